@@ -1,0 +1,1 @@
+"""Optimal power flow for a transmission network with unbalanced distribution feeders."""

@@ -1,0 +1,1 @@
+"""Arrays and names of grids, feeders and solutions. No input or output."""

@@ -1,0 +1,153 @@
+"""The electrical model of one unbalanced feeder.
+
+A node is one energised conductor of one bus. Voltages are per unit of the node's line-to-ground base, and the power
+base is 1 MVA per conductor, so ``v * conj(i)`` is in MVA. A port is a pair of nodes of one bus, of which the second
+may be ``GROUND``; its voltage is ``v[port[0]] - v[port[1]]``.
+
+Ragged data is concatenated: element ``k`` owns entries ``offset[k]:offset[k + 1]``, and its square matrix follows
+those of the earlier elements in row-major order.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, NameArray
+
+GROUND = -1
+INTERVAL_HOURS = 5 / 60
+
+
+class DerKind(IntEnum):
+    PV_SYSTEM = 0
+    GENERATOR = 1
+    STORAGE = 2
+
+
+@dataclass(frozen=True, slots=True)
+class Nodes:
+    name: NameArray  # b"650.1"
+    bus_index: IndexArray  # Numbered from zero without gaps.
+    base_kv: FloatArray  # Line to ground; equal for the nodes of one bus.
+
+
+@dataclass(frozen=True, slots=True)
+class Source:
+    """An ideal source behind an impedance: ``v[node] = magnitude * phasor - impedance @ current``."""
+
+    node: IndexArray
+    phasor: ComplexArray  # Unit magnitude; the first has angle zero.
+    impedance: ComplexArray  # [conductor, conductor]
+
+
+@dataclass(frozen=True, slots=True)
+class Lines:
+    """Pi sections between two different buses of equal base voltage. No conductor is open or ends at ``GROUND``.
+
+    With series current ``i``: ``v[from_node] - v[to_node] = impedance @ i``, and the terminal currents are
+    ``i + end_admittance @ v[from_node]`` and ``-i + end_admittance @ v[to_node]``.
+    """
+
+    name: NameArray  # b"line.650632"
+    offset: IndexArray
+    from_node: IndexArray
+    to_node: IndexArray
+    impedance: ComplexArray
+    end_admittance: ComplexArray  # Half of the shunt admittance.
+    current_max_pu: FloatArray  # Per line, before ampacity_scale; infinite if unlimited.
+
+
+@dataclass(frozen=True, slots=True)
+class AdmittanceElements:
+    """Transformers, capacitors, reactors and the lines that do not fit ``Lines``, at the imported device settings.
+
+    The currents into an element are ``admittance @ v[node]``. Its nodes are distinct and never ``GROUND``.
+    """
+
+    name: NameArray  # b"transformer.reg1"
+    offset: IndexArray
+    node: IndexArray
+    admittance: ComplexArray
+    current_max_pu: FloatArray  # Per entry of node, before ampacity_scale; finite only for lines.
+
+
+@dataclass(frozen=True, slots=True)
+class Loads:
+    """OpenDSS loads. A load's ports share its nominal power equally."""
+
+    name: NameArray  # b"load.671"
+    offset: IndexArray
+    port: IndexArray  # [port, 2]
+    model: IndexArray  # 1 to 8
+    rated_voltage_pu: FloatArray  # The port voltage at which the load's own per-unit voltage is 1.
+    vlow_pu: FloatArray  # The three edges are in the load's own per-unit voltage.
+    vmin_pu: FloatArray
+    vmax_pu: FloatArray
+    # [load, 7]. Model 4: CVRwatts, CVRvars, then zeros. Model 8: ZIPV. Other models: zeros.
+    parameters: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class Ders:
+    """Controllable constant-power injections. A DER's ports share its power equally."""
+
+    name: NameArray  # b"pvsystem.pv3"
+    offset: IndexArray
+    port: IndexArray  # [port, 2]
+    kind: IndexArray  # DerKind
+    rating_kva: FloatArray  # Radius of the apparent-power circle; infinite for a generator.
+    q_min_kvar: FloatArray
+    q_max_kvar: FloatArray
+    # PV: Pmpp x irradiance, before any cap. Generator: kW. Storage: kWrated. A forecast's scale multiplies this.
+    nominal_kw: FloatArray
+    p_cap_kw: FloatArray  # PV: the lesser of %Pmpp and kVA. Generator: infinite. Storage: lesser of kWrated and kVA.
+    # Storage only; zero energy and unit efficiency for the other kinds.
+    capacity_kwh: FloatArray
+    stored_kwh: FloatArray
+    reserve_kwh: FloatArray
+    charge_efficiency: FloatArray
+    discharge_efficiency: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class VoltageLimits:
+    """The ports whose voltage magnitude is limited. A line-to-line magnitude is divided by sqrt(3) first."""
+
+    port: IndexArray  # [limit, 2]
+    is_line_to_line: BoolArray
+
+
+@dataclass(frozen=True, slots=True)
+class Regulator:
+    """A transformer under a RegControl. Its setting is the tap ratio of winding 2."""
+
+    element_index: int  # In AdmittanceElements.
+    tap: float  # As imported.
+    tap_min: float
+    tap_max: float
+    tap_step: float  # Whole positions are tap_min + k * tap_step.
+    winding_port: IndexArray  # [phase, 2]: the terminals of winding 2.
+    admittance_terms: ComplexArray  # [3, node, node]: the admittance is the sum of terms[k] / tap ** k.
+
+
+@dataclass(frozen=True, slots=True)
+class SwitchedCapacitor:
+    """A capacitor under a CapControl. Its setting is the count of closed steps."""
+
+    element_index: int  # In AdmittanceElements; present even when every step is open.
+    closed_step_count: int  # As imported.
+    admittance_by_setting: ComplexArray  # [step count + 1, node, node]
+
+
+@dataclass(frozen=True, slots=True)
+class Circuit:
+    """Arrays of device settings list the regulators first, then the capacitors."""
+
+    nodes: Nodes
+    source: Source
+    lines: Lines
+    elements: AdmittanceElements
+    loads: Loads
+    ders: Ders
+    voltage_limits: VoltageLimits
+    regulators: tuple[Regulator, ...]
+    capacitors: tuple[SwitchedCapacitor, ...]

@@ -1,0 +1,61 @@
+"""A combined grid: the transmission network, its feeders and the operator's settings."""
+
+from dataclasses import dataclass
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.circuit import Circuit
+from tdopf.model.transmission import TransmissionNetwork
+
+
+@dataclass(frozen=True, slots=True)
+class FeederConditions:
+    """Everything about a feeder that can differ from one interval to the next."""
+
+    load_kw: FloatArray  # Nominal power of each load, loadmult included.
+    load_kvar: FloatArray
+    der_p_min_kw: FloatArray  # Delivered power; negative when charging.
+    der_p_max_kw: FloatArray
+    der_cost_per_mwh: FloatArray
+    der_cost_per_mw2h: FloatArray
+    voltage_min_pu: float
+    voltage_max_pu: float
+    ampacity_scale: float
+    device_setting: FloatArray  # The present settings.
+    # The whole settings that bound this interval's move. Both equal device_setting for a device that is not optimized.
+    device_setting_min: FloatArray
+    device_setting_max: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class Feeder:
+    name: str  # Lower case.
+    bus_number: int
+    source_ratio: float
+    circuit: Circuit
+    conditions: FeederConditions  # The grid's own values, which apply without a forecast.
+
+
+@dataclass(frozen=True, slots=True)
+class GridSettings:
+    optimize_discrete_controls: bool = False
+    max_tap_moves: int = 4  # Positions per interval.
+    max_capacitor_moves: int = 1  # Steps per interval.
+    # Per generator row, in MW per interval, infinite if unlimited. None disables ramp limits.
+    generator_ramp_mw: FloatArray | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class GridHeader:
+    """The part of a grid that the master needs: everything but the feeders' circuits."""
+
+    name: str
+    settings: GridSettings
+    transmission: TransmissionNetwork
+    feeder_names: tuple[str, ...]
+    feeder_bus_numbers: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Grid:
+    header: GridHeader
+    feeders: tuple[Feeder, ...]  # In the order of header.feeder_names.

@@ -1,0 +1,36 @@
+"""What the solver returns, before it is encoded, verified and published."""
+
+from dataclasses import dataclass
+
+from tdopf.model.arrays import ComplexArray, FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class FeederSolution:
+    voltage_pu: ComplexArray  # Per node, relative to phase 1 of the ideal source.
+    der_p_kw: FloatArray
+    der_q_kvar: FloatArray
+    device_setting: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class TransmissionSolution:
+    """One entry per row of the network, zero where out of service, and one boundary entry per feeder."""
+
+    voltage_pu: FloatArray
+    angle_deg: FloatArray
+    price_per_mwh: FloatArray
+    generator_p_mw: FloatArray
+    generator_q_mvar: FloatArray
+    boundary_p_mw: FloatArray  # The master's value of each feeder's draw.
+    boundary_q_mvar: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class SolveStatistics:
+    objective: float  # $/h, generators and DERs.
+    master_iterations: int
+    gather_rounds: int
+    final_barrier: float
+    kkt_residual: float  # The largest scaled stationarity or complementarity residual; at most 1e-6 when converged.
+    warm_started: bool

@@ -1,0 +1,1 @@
+"""Smoothed two-stage decomposition. No sockets, files or clocks."""

@@ -1,0 +1,1 @@
+"""The barrier subproblem of one feeder."""

@@ -1,0 +1,84 @@
+"""How the two-stage loop reaches the feeders, and how a solve ends."""
+
+from dataclasses import dataclass
+from enum import IntEnum, StrEnum
+from typing import Protocol
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.solution import SolveStatistics, TransmissionSolution
+
+
+class Operation(IntEnum):
+    START = 0  # Discard the iterate, initialize it and reply. Earlier requests no longer affect the feeder.
+    PROBE = 1  # Report the largest step lengths for a boundary step. The only operation that changes no state.
+    ADVANCE = 2  # Take a step, solve the barrier problem, and reply with cost, gradient and Hessian.
+
+
+@dataclass(frozen=True, slots=True)
+class FeederCommand:
+    """The part of a request that all feeders share."""
+
+    operation: Operation
+    barrier: float
+    penalty: float
+    parameters: tuple[float, ...]  # Defined by the operation; opaque to a pool.
+
+
+class FeederStateLostError(Exception):
+    """A pool cannot reproduce some feeder's iterate. It is ready for a START, which the loop sends next."""
+
+
+class FeederPool(Protocol):
+    """All feeders of one case.
+
+    A feeder's state is a deterministic function of its conditions, its warm start and the requests since the last
+    START, so a pool can rebuild it elsewhere by replaying those requests, with or without the PROBEs.
+    """
+
+    def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
+        """Apply ``command`` with ``rows[k]`` to feeder ``k``; return one reply row per feeder, in feeder order."""
+
+    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
+        """Return ``FeederSolver.describe_violation()`` of each listed feeder at its present iterate."""
+
+
+class Coupling(StrEnum):
+    """How much feeders solve between master steps; see journal/coupling.md."""
+
+    DEFAULT = "default"
+    EXACT = "exact"
+    SINGLE_STEP = "single-step"
+
+
+@dataclass(frozen=True, slots=True)
+class IterationReport:
+    """Progress after one master iteration. The observer may raise an exception to abandon the solve."""
+
+    iteration: int
+    barrier: float
+    objective: float
+    primal_residual: float
+    dual_residual: float
+    boundary_mismatch_pu: float
+    step_length: float
+
+
+@dataclass(frozen=True, slots=True)
+class MasterResult:
+    """A converged solve. Each feeder's setpoints are in the state that gave its last reply."""
+
+    solution: TransmissionSolution
+    statistics: SolveStatistics
+    warm_start: bytes  # For the next solve; still safe to pass after an outage or a model change.
+
+
+class SolveError(Exception):
+    """A solve that ended without an optimum. ``str(error)`` is the reason shown to the operator."""
+
+
+class InfeasibleError(SolveError):
+    """The limits cannot all hold. The message starts with "infeasible:"."""
+
+
+class ConvergenceError(SolveError):
+    """Every attempt stopped short of the tolerances. The message starts with "did not converge:"."""

@@ -1,0 +1,1 @@
+"""The release check. It shares no equation code with the solver."""
