@@ -1,0 +1,57 @@
+"""The bounds of a feeder's controls, shared by the grid's own conditions and by forecasts."""
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray, NameArray
+from tdopf.model.circuit import INTERVAL_HOURS, Circuit, DerKind, Ders
+from tdopf.model.grid import GridSettings
+
+_POSITION_TOLERANCE = 1e-6
+
+
+def compute_der_bounds(ders: Ders, nominal_kw: FloatArray, stored_kwh: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return each DER's minimum and maximum delivered kW over one interval.
+
+    ``nominal_kw`` and ``stored_kwh`` replace the fields of ``ders`` with the same names.
+    """
+    available_kw = np.maximum(np.minimum(nominal_kw, ders.p_cap_kw), 0.0)
+    discharge_kw = np.maximum(stored_kwh - ders.reserve_kwh, 0.0) * ders.discharge_efficiency / INTERVAL_HOURS
+    charge_kw = np.maximum(ders.capacity_kwh - stored_kwh, 0.0) / ders.charge_efficiency / INTERVAL_HOURS
+    is_storage = ders.kind == DerKind.STORAGE
+    return (
+        np.where(is_storage, 0.0 - np.minimum(available_kw, charge_kw), 0.0),
+        np.where(is_storage, np.minimum(available_kw, discharge_kw), available_kw),
+    )
+
+
+def get_device_names(circuit: Circuit) -> NameArray:
+    """Return the element names of the regulators, then of the switched capacitors."""
+    indices = [regulator.element_index for regulator in circuit.regulators]
+    indices += [capacitor.element_index for capacitor in circuit.capacitors]
+    return circuit.elements.name[indices]
+
+
+def get_device_settings(circuit: Circuit) -> FloatArray:
+    """Return the imported tap ratios, then the imported counts of closed capacitor steps."""
+    taps = [regulator.tap for regulator in circuit.regulators]
+    return np.array(taps + [capacitor.closed_step_count for capacitor in circuit.capacitors], np.float64)
+
+
+def compute_device_bounds(
+    circuit: Circuit, device_setting: FloatArray, is_optimized: BoolArray, settings: GridSettings
+) -> tuple[FloatArray, FloatArray]:
+    """Return the lowest and highest whole setting that each device can reach from ``device_setting`` in one interval.
+
+    Both bounds equal ``device_setting`` where ``is_optimized`` is false or no whole setting is within reach.
+    """
+    ranges = [(item.tap_min, item.tap_max, item.tap_step, settings.max_tap_moves) for item in circuit.regulators]
+    ranges += [(0, len(item.admittance_by_setting) - 1, 1, settings.max_capacitor_moves) for item in circuit.capacitors]
+    first, last, step, max_moves = np.array(ranges, np.float64).reshape(-1, 4).T
+    position = (device_setting - first) / step
+    lowest = np.ceil(np.maximum(position - max_moves, 0.0) - _POSITION_TOLERANCE)
+    highest = np.floor(np.minimum(position + max_moves, (last - first) / step) + _POSITION_TOLERANCE)
+    is_movable = is_optimized & (lowest < highest) & settings.optimize_discrete_controls
+    return (
+        np.where(is_movable, first + lowest * step, device_setting),
+        np.where(is_movable, first + highest * step, device_setting),
+    )
