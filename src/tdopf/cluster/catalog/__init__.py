@@ -1,0 +1,1 @@
+"""The metadata of grids, models, cases and results, kept in etcd."""

@@ -1,0 +1,129 @@
+"""The values stored in etcd, as JSON. Timestamps named ``*_at`` are Unix seconds on the writer's clock."""
+
+from datetime import UTC, datetime
+from enum import StrEnum
+
+from msgspec import Struct
+
+
+def format_time(time: datetime) -> str:
+    """Return the canonical RFC 3339 spelling of ``time``, which is also the case ID of its forecast."""
+    return time.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+
+class CaseKind(StrEnum):
+    FORECAST = "forecast"
+    STUDY = "study"
+    REPLAY = "replay"
+
+
+class CaseStatus(StrEnum):
+    QUEUED = "queued"
+    SOLVING = "solving"
+    PUBLISHED = "published"
+    FAILED = "failed"
+    MISSED_DEADLINE = "missed_deadline"
+    SUPERSEDED = "superseded"
+
+    @property
+    def is_final(self) -> bool:
+        return self not in (CaseStatus.QUEUED, CaseStatus.SOLVING)
+
+
+class ModelVersion(Struct, frozen=True):
+    number: int  # From 1.
+    model_digest: str
+    manifest_digest: str  # Of the ModelManifest blob.
+    bus_count: int
+    feeder_count: int
+    node_count: int
+    created_at: float
+
+
+class CaseRecord(Struct, frozen=True, omit_defaults=True):
+    grid: str
+    case_id: str  # format_time(forecast_time) for a forecast, "study-..." for a study or a replay.
+    kind: CaseKind
+    forecast_time: datetime
+    forecast_digest: str
+    model: ModelVersion  # The version that the forecast was validated against.
+    received_at: float
+    deadline_seconds: float  # From received_at.
+    status: CaseStatus
+    reason: str | None = None
+    # The blob with the generator outputs and device settings that this case moves from; fixed when it starts.
+    previous_setpoints_digest: str | None = None
+    replay_of: str | None = None
+    attempt_count: int = 0
+    finished_at: float | None = None
+    # Set on publication.
+    result_digest: str | None = None  # Of the ResultManifest blob.
+    objective: float | None = None
+    master_iterations: int | None = None
+    # Set by retention.
+    nodes_expired: bool = False
+    result_expired: bool = False
+
+
+class Publication(Struct, frozen=True):
+    """The newest published forecast of a grid."""
+
+    case: CaseRecord
+    setpoints_digest: str | None  # The next case's previous_setpoints_digest.
+
+
+class GridPolicy(Struct, frozen=True):
+    is_priority: bool = True  # Work for the other grids, and for study cases, yields to this grid's forecasts.
+    interval_seconds: float = 300.0
+    result_retention_seconds: float | None = None  # None keeps results for ever.
+    nodes_retention_seconds: float | None = None
+
+
+class GridRecord(Struct, frozen=True, omit_defaults=True):
+    """Every change to a grid or its cases is a compare-and-swap on this record."""
+
+    name: str
+    model: ModelVersion
+    policy: GridPolicy
+    pending: tuple[CaseRecord, ...] = ()  # The queued and solving cases, in order of acceptance.
+    newest_accepted_time: datetime | None = None
+    latest: Publication | None = None
+    last_failure: CaseRecord | None = None  # The newest forecast that failed or missed its deadline.
+    # Publications up to this forecast time are missing from etcd, and an operator has acknowledged it.
+    lost_until: datetime | None = None
+
+
+class IterationRecord(Struct, frozen=True):
+    """An IterationReport with the time since the case started."""
+
+    iteration: int
+    barrier: float
+    objective: float | None  # None stands for a non-finite value.
+    primal_residual: float | None
+    dual_residual: float | None
+    boundary_mismatch_pu: float | None
+    step_length: float | None
+    elapsed_seconds: float
+
+
+class Progress(Struct, frozen=True):
+    """The convergence of a grid's running case, or of its last one."""
+
+    case_id: str
+    phase: str
+    iterations: tuple[IterationRecord, ...]
+
+
+class GridHealth(Struct, frozen=True):
+    """Written by a grid's leader, and deleted when its lease ends."""
+
+    leader: str
+    loaded_model_number: int | None  # The version that every primary has loaded.
+    worker_count: int
+    unreachable_workers: tuple[str, ...]
+    demoted_workers: tuple[str, ...]
+    draining_workers: tuple[str, ...]  # Marked as drained, and still holding feeders of this grid.
+    feeder_count: int
+    feeders_without_standby: int
+    warm_feeder_count: int  # Feeders whose primary holds the newest warm start.
+    replicated_feeder_count: int  # Feeders whose standby holds it too.

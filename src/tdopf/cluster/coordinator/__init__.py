@@ -1,0 +1,1 @@
+"""The coordinator role: leads grids, solves their master problems and publishes results."""

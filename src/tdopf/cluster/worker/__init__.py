@@ -1,0 +1,1 @@
+"""The worker role: holds feeder models and their solver state, as primary or standby."""
