@@ -1,0 +1,215 @@
+"""The reader of every input table: CSV as spreadsheets save it, or Parquet.
+
+The caller declares the columns. The result has exactly those, with empty cells and absent columns as nulls and without
+blank rows. Column names ignore letter case, and a space or a hyphen equals an underscore.
+"""
+
+import csv
+import difflib
+import io
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as arrow_csv
+import pyarrow.parquet as pq
+
+from tdopf.formats.problems import ProblemList
+from tdopf.formats.table_cells import convert_booleans, convert_integers, convert_numbers, convert_text, trim_text
+from tdopf.model.errors import InputError
+
+MAX_ROW_COUNT = 50_000_000
+MAX_UNCOMPRESSED_BYTES = 4 << 30
+
+_PARQUET_MAGIC = b"PAR1"
+_DELIMITERS = ",;\t|"
+_HEADER_SEARCH_BYTES = 1 << 16
+
+
+class ColumnKind(Enum):
+    TEXT = pa.string()
+    NUMBER = pa.float64()
+    INTEGER = pa.int64()
+    BOOLEAN = pa.bool_()
+
+
+@dataclass(frozen=True, slots=True)
+class Column:
+    name: str
+    kind: ColumnKind = ColumnKind.TEXT
+    required: bool = False  # The header must have it; its cells may still be empty.
+
+
+@dataclass(frozen=True, slots=True)
+class Table:
+    source: str
+    data: pa.Table  # Text is as stored: untrimmed, and possibly dictionary-encoded.
+
+    def to_records(self) -> list[dict[str, Any]]:
+        """Return one dictionary per row, with text trimmed and ``None`` for an empty cell."""
+        return [
+            {name: (value.strip() or None) if isinstance(value, str) else value for name, value in record.items()}
+            for record in self.data.to_pylist()
+        ]
+
+    def describe_row(self, row_index: int) -> str:
+        return f"{self.source}, data row {row_index + 1}"
+
+
+def read_file(path: Path) -> bytes:
+    """Return the contents of ``path``, or raise ``InputError``."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+
+
+def read_table(path: Path, columns: Sequence[Column]) -> Table:
+    """Read the CSV or Parquet file at ``path``."""
+    return parse_table(read_file(path), str(path), columns)
+
+
+def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
+    """Parse CSV or Parquet ``data``; ``source`` names it in error messages."""
+    problems = ProblemList(source)
+    try:
+        if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
+            cells, delimiter = _read_parquet(data, source, columns), ","
+        else:
+            cells, delimiter = _read_csv(data, source, columns)
+        converted = {column.name: _convert_column(cells, column, delimiter, problems) for column in columns}
+    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
+        raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
+    problems.raise_if_any()
+    return Table(source, _drop_blank_rows(pa.table(converted)))
+
+
+def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Table:
+    file = pq.ParquetFile(pa.BufferReader(data))
+    metadata = file.metadata
+    byte_count = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
+    if metadata.num_rows > MAX_ROW_COUNT or byte_count > MAX_UNCOMPRESSED_BYTES:
+        raise InputError(
+            f"{source}: {metadata.num_rows} rows and {byte_count} uncompressed bytes exceed the limit of "
+            f"{MAX_ROW_COUNT} rows or {MAX_UNCOMPRESSED_BYTES} bytes"
+        )
+    header = file.schema_arrow.names
+    matched = _match_header(header, source, columns)
+    cells = file.read([header[position] for position in matched])
+    return cells.rename_columns([column.name for column in matched.values()])
+
+
+def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, str]:
+    header, delimiter, body_offset = _find_header(data, source, columns)
+    matched = _match_header(header, source, columns)
+    names = [matched[position].name if position in matched else str(position) for position in range(len(header))]
+    text_types = {column.name: pa.string() for column in matched.values()}
+    if body_offset >= len(data):
+        return pa.schema(text_types).empty_table(), delimiter
+    body = pa.py_buffer(data).slice(body_offset)
+    number_types = {column.name: pa.float64() for column in matched.values() if column.kind is ColumnKind.NUMBER}
+    has_decimal_comma = delimiter == ";" and b"," in data[body_offset : body_offset + _HEADER_SEARCH_BYTES]
+    parse_options = arrow_csv.ParseOptions(delimiter=delimiter, newlines_in_values=b'"' in data)
+
+    def read_cells(buffer: pa.Buffer, types: dict[str, pa.DataType]) -> pa.Table:
+        convert_options = arrow_csv.ConvertOptions(
+            column_types=types,
+            include_columns=list(types),
+            null_values=[""],
+            decimal_point="," if has_decimal_comma else ".",
+        )
+        return arrow_csv.read_csv(buffer, arrow_csv.ReadOptions(column_names=names), parse_options, convert_options)
+
+    try:
+        return read_cells(body, text_types | number_types), delimiter
+    except pa.ArrowInvalid:
+        # Arrow stops at the first short row or unusual number. Text cells let the converters accept or report each.
+        return read_cells(_pad_rows(body, delimiter, len(header), source), text_types), delimiter
+
+
+def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[list[str], str, int]:
+    """Return the cells, delimiter and end offset of the first line that has every required column."""
+    known = {column.name for column in columns}
+    required = {column.name for column in columns if column.required}
+    best_count, best_candidate, offset = 0, None, 0
+    for line in data[:_HEADER_SEARCH_BYTES].splitlines(keepends=True):
+        offset += len(line)
+        text = line.decode("utf-8-sig", errors="replace")
+        for delimiter in sorted(_DELIMITERS, key=text.count, reverse=True):
+            cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+            found = known.intersection(map(_normalize_name, cells))
+            if found and required <= found:
+                return cells, delimiter, offset
+            if len(found) > best_count:
+                best_count, best_candidate = len(found), (cells, delimiter, offset)
+    if best_candidate is None:
+        expected = ", ".join(sorted(required or known))
+        raise InputError(f"{source}: no header row with the columns {expected}; expected UTF-8 CSV or Parquet")
+    return best_candidate  # _match_header reports its missing columns.
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[\s-]+", "_", name.strip().lower())
+
+
+def _match_header(header: Sequence[str], source: str, columns: Sequence[Column]) -> dict[int, Column]:
+    """Map header positions to columns. Other columns are ignored, unless one resembles an absent declared column."""
+    names = [_normalize_name(name) for name in header]
+    declared = {column.name: column for column in columns}
+    absent = [name for name in declared if name not in names]
+    problems = ProblemList(source)
+    for name, column in declared.items():
+        if column.required and name in absent:
+            problems.add(f"the required column {name!r} is missing; the header has {list(header)}")
+        if names.count(name) > 1:
+            problems.add(f"the column {name!r} appears {names.count(name)} times")
+    for original, name in zip(header, names, strict=True):
+        if name not in declared and (similar := difflib.get_close_matches(name, absent, n=1, cutoff=0.7)):
+            problems.add(f"unknown column {original!r}; did you mean {similar[0]!r}?")
+    problems.raise_if_any()
+    return {position: declared[name] for position, name in enumerate(names) if name in declared}
+
+
+def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Buffer:
+    """Rewrite CSV rows to ``width`` cells each, by adding or removing empty cells at the end."""
+    output = io.StringIO()
+    writer = csv.writer(output, delimiter=delimiter)
+    lines = io.StringIO(body.to_pybytes().decode(), newline="")
+    try:
+        for row in csv.reader(lines, delimiter=delimiter, skipinitialspace=True):
+            if "".join(row[width:]).strip():
+                raise InputError(f"{source}: the row {row} has {len(row)} cells, but the header has {width}")
+            writer.writerow(row[:width] + [""] * (width - len(row)))
+    except csv.Error as error:
+        raise InputError(f"{source}: {error}") from error
+    return pa.py_buffer(output.getvalue().encode())
+
+
+def _convert_column(cells: pa.Table, column: Column, delimiter: str, problems: ProblemList) -> pa.ChunkedArray:
+    if column.name not in cells.column_names or cells[column.name].null_count == len(cells):
+        return pa.chunked_array([pa.nulls(len(cells))])
+    values = cells[column.name]
+    if column.kind is ColumnKind.TEXT:
+        return convert_text(values)
+    if column.kind is ColumnKind.BOOLEAN:
+        return convert_booleans(values, column.name, problems)
+    numbers = convert_numbers(values, column.name, delimiter, problems)
+    return convert_integers(numbers, column.name, problems) if column.kind is ColumnKind.INTEGER else numbers
+
+
+def _drop_blank_rows(table: pa.Table) -> pa.Table:
+    if any(pa.types.is_floating(values.type) and values.null_count == 0 for values in table.columns):
+        return table
+    is_blank = pa.repeat(True, len(table))
+    # Text columns come last, because trimming them is only necessary for a row with no other value.
+    for values in sorted(table.columns, key=lambda values: not pa.types.is_primitive(values.type)):
+        cells = values if pa.types.is_primitive(values.type) else trim_text(values)
+        is_blank = pc.and_(is_blank, cells.is_null())
+        if not pc.any(is_blank).as_py():
+            return table
+    return table.filter(pc.invert(is_blank))
