@@ -1,0 +1,240 @@
+"""Small dense matrices that live in SIMD registers, as a Numba value type with ``@``, ``+``, ``-`` and ``.T``.
+
+A dimension is either a static size (``make_size(6)``), which yields a block of unrolled vector instructions with one
+vector per row, or an integer, which yields an ordinary NumPy array. A formula written against this module therefore
+compiles to both, and is written once. The functions exist only inside Numba kernels. Offsets and strides count
+elements of a C-contiguous array and are not bounds-checked.
+"""
+
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core.typing.templates import AttributeTemplate
+from numba.extending import (
+    infer_getattr,
+    intrinsic,
+    lower_builtin,
+    lower_getattr,
+    models,
+    overload,
+    register_jitable,
+    register_model,
+    type_callable,
+)
+
+Block = Any
+Size = Any
+
+_DOUBLE = ir.DoubleType()
+_INDEX = ir.IntType(32)
+FUSED = ("contract",)
+
+
+def make_size(count: int) -> Size:
+    """Return a static size: a tuple, because its length is part of its Numba type."""
+    return (False,) * count
+
+
+ONE, TWO = make_size(1), make_size(2)
+
+
+class BlockType(types.Type):
+    def __init__(self, row_count: int, column_count: int) -> None:
+        self.row_count, self.column_count = row_count, column_count
+        super().__init__(f"Block{row_count}x{column_count}")
+
+
+@register_model(BlockType)
+class _BlockModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, block: BlockType) -> None:
+        super().__init__(manager, block, ir.ArrayType(ir.VectorType(_DOUBLE, block.column_count), block.row_count))
+
+
+def unpack_rows(builder: Any, block: Any) -> list[Any]:
+    return [builder.extract_value(block, index) for index in range(block.type.count)]
+
+
+def pack_rows(builder: Any, rows: Sequence[Any]) -> Any:
+    block = ir.ArrayType(rows[0].type, len(rows))(ir.Undefined)
+    for index, row in enumerate(rows):
+        block = builder.insert_value(block, row, index)
+    return block
+
+
+def pack_lanes(builder: Any, values: Sequence[Any]) -> Any:
+    row = ir.VectorType(_DOUBLE, len(values))(ir.Undefined)
+    for index, value in enumerate(values):
+        row = builder.insert_element(row, value, _INDEX(index))
+    return row
+
+
+def get_lane(builder: Any, row: Any, index: int) -> Any:
+    return builder.extract_element(row, _INDEX(index))
+
+
+def shuffle_lanes(builder: Any, first: Any, second: Any, lanes: Sequence[int]) -> Any:
+    return builder.shuffle_vector(first, second, ir.VectorType(_INDEX, len(lanes))(list(lanes)))
+
+
+def scale_by_lane(builder: Any, row: Any, factors: Any, lane: int) -> Any:
+    """Emit ``row * factors[lane]``."""
+    return builder.fmul(shuffle_lanes(builder, factors, factors, [lane] * row.type.count), row, flags=FUSED)
+
+
+def combine_rows(builder: Any, rows: Sequence[Any], factors: Any, first_lane: int) -> Any:
+    """Emit the sum of ``rows[k] * factors[first_lane + k]``."""
+    total = scale_by_lane(builder, rows[0], factors, first_lane)
+    for lane, row in enumerate(rows[1:], first_lane + 1):
+        total = builder.fadd(total, scale_by_lane(builder, row, factors, lane), flags=FUSED)
+    return total
+
+
+def define_kernel_function(select_implementation: Callable[..., Any]) -> Any:
+    """Turn a function from argument types to an implementation into a function that kernels can call."""
+    overload(select_implementation, strict=False, jit_options={"error_model": "numpy", "forceinline": True})(
+        select_implementation
+    )
+    return select_implementation
+
+
+def _get_row_pointers(context: Any, builder: Any, array_type: Any, arguments: Any, block: BlockType) -> list[Any]:
+    array, offset, stride = arguments[:3]
+    data = context.make_array(array_type)(context, builder, array).data
+    pointer_type = ir.VectorType(_DOUBLE, block.column_count).as_pointer()
+    starts = (builder.add(offset, builder.mul(stride, stride.type(row))) for row in range(block.row_count))
+    return [builder.bitcast(builder.gep(data, [start]), pointer_type) for start in starts]
+
+
+@intrinsic
+def _load_static(_: Any, array: Any, offset: Any, stride: Any, rows: Any, columns: Any) -> Any:
+    width = 2 if isinstance(array.dtype, types.Complex) else 1
+    stored = BlockType(rows.count, width * columns.count)
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        result = []
+        for pointer in _get_row_pointers(context, builder, array, arguments, stored):
+            row = builder.load(pointer, align=8, typ=ir.VectorType(_DOUBLE, stored.column_count))
+            if width == 1:
+                result.append(row)
+                continue
+            lanes = range(stored.column_count)
+            result.append(shuffle_lanes(builder, row, builder.fneg(row), [k + k % 2 * len(lanes) for k in lanes]))
+            result.append(shuffle_lanes(builder, row, row, [k ^ 1 for k in lanes]))
+        return pack_rows(builder, result)
+
+    return BlockType(width * rows.count, stored.column_count)(array, types.intp, types.intp, rows, columns), generate
+
+
+@register_jitable
+def _load_real(array: Any, offset: int, stride: int, rows: int, columns: int) -> Block:
+    block = np.empty((rows, columns))
+    for row in range(rows):
+        for column in range(columns):
+            block[row, column] = array.flat[offset + row * stride + column]
+    return block
+
+
+@register_jitable
+def _load_complex(array: Any, offset: int, stride: int, rows: int, columns: int) -> Block:
+    block = np.empty((2 * rows, 2 * columns))
+    for row in range(rows):
+        for column in range(columns):
+            value = array.flat[offset + row * stride + column]
+            block[2 * row, 2 * column] = block[2 * row + 1, 2 * column + 1] = value.real
+            block[2 * row, 2 * column + 1], block[2 * row + 1, 2 * column] = -value.imag, value.imag
+    return block
+
+
+@define_kernel_function
+def load_block(array: Any, offset: Any, stride: Any, rows: Size, columns: Size) -> Any:
+    """Read a block. A complex array yields the real matrix that acts on interleaved real and imaginary parts."""
+    if isinstance(columns, types.UniTuple):
+        return lambda array, offset, stride, rows, columns: _load_static(array, offset, stride, rows, columns)
+    load = _load_complex if isinstance(array.dtype, types.Complex) else _load_real
+    return lambda array, offset, stride, rows, columns: load(
+        array, np.intp(offset), np.intp(stride), get_count(rows), columns
+    )
+
+
+@define_kernel_function
+def get_count(size: Size) -> Any:
+    """Return a static or dynamic size as an integer."""
+    return (lambda size: len(size)) if isinstance(size, types.UniTuple) else (lambda size: size)
+
+
+@intrinsic
+def _store_static(_: Any, array: Any, offset: Any, stride: Any, block: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        pointers = _get_row_pointers(context, builder, array, arguments, block)
+        for row, pointer in zip(unpack_rows(builder, arguments[3]), pointers, strict=True):
+            builder.store(row, pointer, align=8)
+
+    return types.none(array, types.intp, types.intp, block), generate
+
+
+@define_kernel_function
+def store_block(array: Any, offset: Any, stride: Any, block: Block) -> Any:
+    """Write a block to a real array."""
+
+    def store_dynamic(array: Any, offset: int, stride: int, block: Block) -> None:
+        for row in range(block.shape[0]):
+            for column in range(block.shape[1]):
+                array.flat[offset + row * stride + column] = block[row, column]
+
+    if isinstance(block, BlockType):
+        return lambda array, offset, stride, block: _store_static(array, offset, stride, block)
+    return store_dynamic
+
+
+def _define_operator(
+    symbol: Callable[..., Any], get_result: Callable[..., BlockType | None], emit: Callable[..., Sequence[Any]]
+) -> None:
+    """Register an operator on blocks; ``emit`` maps the operands' rows to the result's rows."""
+
+    @type_callable(symbol)
+    def get_typer(_: Any) -> Any:
+        return lambda left, right: (
+            get_result(left, right) if isinstance(left, BlockType) and isinstance(right, BlockType) else None
+        )
+
+    @lower_builtin(symbol, BlockType, BlockType)
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        return pack_rows(builder, emit(builder, *(unpack_rows(builder, argument) for argument in arguments)))
+
+
+def _define_elementwise(symbol: Callable[..., Any], instruction: str) -> None:
+    def emit(builder: Any, left: list[Any], right: list[Any]) -> list[Any]:
+        return [getattr(builder, instruction)(*rows, flags=FUSED) for rows in zip(left, right, strict=True)]
+
+    _define_operator(symbol, lambda left, right: left if left == right else None, emit)
+
+
+def _emit_product(builder: Any, left: list[Any], right: list[Any]) -> list[Any]:
+    return [combine_rows(builder, right, factors, 0) for factors in left]
+
+
+_define_elementwise(operator.add, "fadd")
+_define_elementwise(operator.sub, "fsub")
+_define_operator(
+    operator.matmul,
+    lambda left, right: BlockType(left.row_count, right.column_count) if left.column_count == right.row_count else None,
+    _emit_product,
+)
+
+
+@infer_getattr
+class _BlockAttributes(AttributeTemplate):
+    key = BlockType
+
+    def resolve_T(self, block: BlockType) -> BlockType:  # noqa: N802
+        return BlockType(block.column_count, block.row_count)
+
+
+@lower_getattr(BlockType, "T")
+def _emit_transpose(_: Any, builder: Any, block_type: BlockType, block: Any) -> Any:
+    rows, columns = unpack_rows(builder, block), range(block_type.column_count)
+    return pack_rows(builder, [pack_lanes(builder, [get_lane(builder, row, k) for row in rows]) for k in columns])
