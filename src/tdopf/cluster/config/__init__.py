@@ -1,0 +1,1 @@
+"""The cluster configuration file, its secrets and its directory layout."""

@@ -1,0 +1,116 @@
+"""The directory that holds one host's configuration, secrets, node data and logs."""
+
+import logging
+import secrets
+import ssl
+import time
+from pathlib import Path
+
+import msgspec
+
+from tdopf.cluster.config.files import write_durably
+from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.model.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+RELOAD_INTERVAL_SECONDS = 1.0
+
+
+class Tokens(msgspec.Struct, frozen=True):
+    """Bearer tokens of the HTTP API. Each one also grants the permissions of those before it."""
+
+    read: str
+    submit: str
+    admin: str
+
+
+def generate_tokens() -> Tokens:
+    return Tokens(*(f"{scope}-{secrets.token_hex(24)}" for scope in Tokens.__struct_fields__))
+
+
+class ClusterDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path.resolve()
+        self.config_path = self.path / "cluster.toml"
+        self.host_name_path = self.path / "host-name"
+        self.lock_path = self.path / "supervisor.lock"
+        # Exists from initialisation until this host's etcd members first serve; permits an empty etcd cluster.
+        self.bootstrap_path = self.path / "bootstrap-allowed"
+        self.log_directory = self.path / "logs"
+        self.secrets_directory = self.path / "secrets"
+        self.authority_certificate_path = self.secrets_directory / "ca.pem"
+        self.authority_key_path = self.secrets_directory / "ca.key"
+        self.certificate_path = self.secrets_directory / "host.pem"
+        self.key_path = self.secrets_directory / "host.key"
+        self.https_certificate_path = self.secrets_directory / "https.pem"
+        self.https_key_path = self.secrets_directory / "https.key"
+        self.tokens_path = self.secrets_directory / "tokens.json"
+        self._config: ClusterConfig | None = None
+        self._config_version: tuple[int, int] | None = None
+        self._next_check_time = 0.0
+
+    def get_node_directory(self, node_name: str) -> Path:
+        return self.path / "nodes" / node_name
+
+    def get_log_path(self, process_name: str) -> Path:
+        return self.log_directory / f"{process_name}.log"
+
+    def read_host_name(self) -> str:
+        return self.host_name_path.read_text().strip()
+
+    def read_tokens(self) -> Tokens:
+        return msgspec.json.decode(self.tokens_path.read_bytes(), type=Tokens)
+
+    def read_config(self) -> ClusterConfig:
+        """Return the current contents of ``cluster.toml``: the same object until the file changes."""
+        try:
+            status = self.config_path.stat()
+            version = (status.st_ino, status.st_mtime_ns)
+            if self._config is not None and version == self._config_version:
+                return self._config
+            config = msgspec.toml.decode(self.config_path.read_bytes(), type=ClusterConfig)
+        except OSError as error:
+            raise InputError(f"{self.config_path}: {error.strerror}") from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"{self.config_path}: {error}") from error
+        self._validate_config(config)
+        self._config, self._config_version = config, version
+        return config
+
+    def get_config(self) -> ClusterConfig:
+        """Return the last valid configuration, checking the file at most once per ``RELOAD_INTERVAL_SECONDS``."""
+        if self._config is None:
+            return self.read_config()
+        if time.monotonic() >= self._next_check_time:
+            self._next_check_time = time.monotonic() + RELOAD_INTERVAL_SECONDS
+            try:
+                return self.read_config()
+            except InputError as error:
+                logger.warning("keeping the previous configuration", extra={"error": str(error)})
+        return self._config
+
+    def write_config(self, config: ClusterConfig) -> None:
+        self._validate_config(config)
+        write_durably(self.config_path, msgspec.toml.encode(config))
+        self._config = None
+
+    def create_tls_context(self, *, server_side: bool) -> ssl.SSLContext:
+        """Return a context that presents this host's certificate and accepts only the cluster's own authority.
+
+        Every holder of such a certificate is a cluster member with equal rights, so host names are not compared.
+        """
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_2  # etcd 3.4 does not offer TLS 1.3.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(self.authority_certificate_path)
+        context.load_cert_chain(self.certificate_path, self.key_path)
+        if server_side:
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.num_tickets = 0
+        return context
+
+    def _validate_config(self, config: ClusterConfig) -> None:
+        if problems := config.find_problems():
+            raise InputError(*(f"{self.config_path}: {problem}" for problem in problems))

@@ -1,0 +1,136 @@
+"""The contents of ``cluster.toml``, which is identical on every host."""
+
+import ipaddress
+from collections import Counter
+from enum import StrEnum
+from typing import Annotated, Any, NamedTuple, TypeVar
+
+import msgspec
+
+from tdopf.model.errors import InputError
+
+T = TypeVar("T")
+
+Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class Role(StrEnum):
+    ETCD = "etcd"
+    STORAGE = "storage"
+    COORDINATOR = "coordinator"
+    GATEWAY = "gateway"
+    RELAY = "relay"
+    WORKER = "worker"
+
+
+class Address(NamedTuple):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+class HostConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One machine. Its supervisor listens on ``port``."""
+
+    name: Name
+    hostname: str
+    port: Port
+    listen_host: str | None = None  # The interface to bind; by default, each node's own hostname.
+
+    @property
+    def address(self) -> Address:
+        return Address(self.hostname, self.port)
+
+
+class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One process, run by the supervisor of ``host`` and reached at ``hostname:port``."""
+
+    name: Name
+    role: Role
+    host: Name
+    failure_domain: str
+    hostname: str
+    port: Port
+    peer_port: Port | None = None  # etcd members only.
+    draining: bool = False  # A draining worker is assigned no feeders.
+
+    @property
+    def address(self) -> Address:
+        return Address(self.hostname, self.port)
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    cluster_id: str
+    hosts: tuple[HostConfig, ...]
+    nodes: tuple[NodeConfig, ...]
+    settings: dict[str, dict[str, Any]] = {}
+
+    def get_nodes(self, role: Role) -> list[NodeConfig]:
+        return [node for node in self.nodes if node.role is role]
+
+    def get_node(self, name: str) -> NodeConfig:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise InputError(f"cluster.toml has no node named {name!r}")
+
+    def get_host(self, name: str) -> HostConfig:
+        for host in self.hosts:
+            if host.name == name:
+                return host
+        raise InputError(f"cluster.toml has no host named {name!r}")
+
+    def get_listen_host(self, node: NodeConfig) -> str:
+        return self.get_host(node.host).listen_host or node.hostname
+
+    def uses_https(self, gateway: NodeConfig) -> bool:
+        return not is_loopback(self.get_listen_host(gateway))
+
+    def get_gateway_url(self, gateway: NodeConfig) -> str:
+        return f"{'https' if self.uses_https(gateway) else 'http'}://{gateway.address}"
+
+    def get_gateway_urls(self) -> list[str]:
+        return [self.get_gateway_url(gateway) for gateway in self.get_nodes(Role.GATEWAY)]
+
+    def get_settings(self, section: str, settings_type: type[T]) -> T:
+        """Return the table ``[settings.<section>]`` as ``settings_type``, whose fields supply the defaults."""
+        try:
+            return msgspec.convert(self.settings.get(section, {}), settings_type, strict=False)
+        except msgspec.ValidationError as error:
+            raise InputError(f"cluster.toml: [settings.{section}]: {error}") from error
+
+    def find_problems(self) -> list[str]:
+        """Return every inconsistency between the hosts and nodes."""
+        addresses = [host.address for host in self.hosts] + [node.address for node in self.nodes]
+        addresses += [Address(node.hostname, node.peer_port) for node in self.nodes if node.peer_port]
+        unique_values = {
+            "host name": [host.name for host in self.hosts],
+            "node name": [node.name for node in self.nodes],
+            "address": [str(address) for address in addresses],
+        }
+        problems = [
+            f"{kind} {value} is used {count} times"
+            for kind, values in unique_values.items()
+            for value, count in Counter(values).items()
+            if count > 1
+        ]
+        for node in self.nodes:
+            if node.host not in unique_values["host name"]:
+                problems.append(f"node {node.name}: host {node.host!r} is not listed in hosts")
+            if node.role is Role.ETCD and node.peer_port is None:
+                problems.append(f"node {node.name}: an etcd member requires peer_port")
+        return problems
+
+
+def is_loopback(hostname: str) -> bool:
+    try:
+        return ipaddress.ip_address(hostname).is_loopback
+    except ValueError:
+        return hostname == "localhost"
+
+
+def compute_majority(member_count: int) -> int:
+    return member_count // 2 + 1

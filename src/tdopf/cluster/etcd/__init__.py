@@ -1,0 +1,1 @@
+"""The etcd client, and the safe start-up of etcd members."""

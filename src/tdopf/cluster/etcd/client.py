@@ -1,0 +1,193 @@
+"""Linearizable reads, transactions, leases and watches on an etcd cluster.
+
+A slow request is sent again to another member, so a write may be applied twice, or after the call has failed. Guard
+each write with a comparison, and read the key in the failure branch to recognise an earlier attempt.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import aclosing
+
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.etcd.endpoints import EtcdEndpoints
+from tdopf.cluster.etcd.messages import (
+    Compare,
+    Delete,
+    EtcdError,
+    EtcdUnavailableError,
+    Get,
+    Json,
+    KeyValue,
+    Operation,
+    Put,
+    RangeResult,
+    TransactionResult,
+    decode_items,
+    decode_revision,
+    encode_key_range,
+    get_prefix_end,
+)
+from tdopf.cluster.transport.tasks import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+DEFAULT_TIMEOUT = 5.0
+_READ_HEDGE_SECONDS = 0.1
+_WRITE_HEDGE_SECONDS = 0.3
+_WATCH_PROBE_SECONDS = 1.0
+_WATCH_RETRY_SECONDS = 0.1
+
+Snapshot = dict[str, KeyValue]
+
+
+class EtcdClient:
+    def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
+        self.endpoints = EtcdEndpoints(get_addresses, tls_context)
+
+    async def get(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> KeyValue | None:
+        result = await self.get_range(Get(key), timeout=timeout)
+        return result.items[0] if result.items else None
+
+    async def get_prefix(
+        self,
+        prefix: str,
+        *,
+        limit: int = 0,
+        descending: bool = False,
+        keys_only: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> RangeResult:
+        return await self.get_range(Get(prefix, get_prefix_end(prefix), limit, descending, keys_only), timeout=timeout)
+
+    async def get_range(self, request: Get, *, timeout: float = DEFAULT_TIMEOUT) -> RangeResult:
+        response = await self._post("kv/range", request.to_json()["request_range"], _READ_HEDGE_SECONDS, timeout)
+        return RangeResult(decode_items(response), decode_revision(response))
+
+    async def put(self, key: str, value: bytes, *, lease: int = 0, timeout: float = DEFAULT_TIMEOUT) -> int:
+        """Write ``key`` unconditionally and return the revision."""
+        return (await self.transact([], [Put(key, value, lease)], timeout=timeout)).revision
+
+    async def delete(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await self.transact([], [Delete(key)], timeout=timeout)
+
+    async def transact(
+        self,
+        comparisons: Sequence[Compare],
+        success: Sequence[Operation],
+        failure: Sequence[Operation] = (),
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> TransactionResult:
+        """Atomically run ``success`` if all ``comparisons`` hold, and ``failure`` otherwise."""
+        body = {
+            "compare": [comparison.to_json() for comparison in comparisons],
+            "success": [operation.to_json() for operation in success],
+            "failure": [operation.to_json() for operation in failure],
+        }
+        is_read_only = all(isinstance(operation, Get) for operation in (*success, *failure))
+        hedge_delay = _READ_HEDGE_SECONDS if is_read_only else _WRITE_HEDGE_SECONDS
+        response, attempt_count = await self.endpoints.post("kv/txn", body, hedge_delay=hedge_delay, timeout=timeout)
+        results = response.get("responses", ())
+        reads = [decode_items(result["response_range"]) for result in results if "response_range" in result]
+        return TransactionResult(response.get("succeeded", False), decode_revision(response), reads, attempt_count > 1)
+
+    async def grant_lease(self, ttl_seconds: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
+        return int((await self._post("lease/grant", {"TTL": ttl_seconds}, _WRITE_HEDGE_SECONDS, timeout))["ID"])
+
+    async def renew_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> bool:
+        """Restart the time to live of ``lease``; return False if it has expired."""
+        response = await self._post("lease/keepalive", {"ID": str(lease)}, _READ_HEDGE_SECONDS, timeout)
+        return int(response.get("TTL", 0)) > 0
+
+    async def hold_lease(self, lease: int, ttl_seconds: float) -> None:
+        """Renew ``lease`` periodically; return when it has expired or a renewal times out.
+
+        A new etcd leader restarts every lease, so a renewal is retried for twice ``ttl_seconds``. This call gives no
+        mutual exclusion: fence each write with a comparison on the leased key.
+        """
+        try:
+            while await self.renew_lease(lease, timeout=2 * ttl_seconds):
+                await asyncio.sleep(ttl_seconds / 4)
+        except EtcdError as error:
+            logger.warning("lease renewal failed", extra={"lease": lease, "error": str(error)})
+
+    async def revoke_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Delete ``lease`` and its keys, unless it has already expired."""
+        try:
+            await self._post("lease/revoke", {"ID": str(lease)}, _WRITE_HEDGE_SECONDS, timeout)
+        except EtcdError as error:
+            if "lease not found" not in str(error):
+                raise
+
+    async def is_member_serving(self, address: Address, *, timeout: float) -> bool:
+        """Return whether the member at ``address`` answers a linearizable read, which requires a quorum."""
+        try:
+            async with asyncio.timeout(timeout):
+                await self.endpoints.post_to_member(address, "kv/range", encode_key_range("health", None))
+        except (EtcdError, TimeoutError):
+            return False
+        return True
+
+    async def watch_prefix(self, prefix: str) -> AsyncGenerator[Snapshot, None]:
+        """Yield the keys under ``prefix`` now and after each change, in revision order, across any etcd failure.
+
+        A slow consumer skips to the newest state.
+        """
+        newest: asyncio.Queue[Snapshot] = asyncio.Queue(maxsize=1)
+
+        def publish_snapshot(snapshot: Snapshot) -> None:
+            if newest.full():
+                newest.get_nowait()
+            newest.put_nowait(dict(snapshot))
+
+        task = asyncio.create_task(self._follow_prefix(prefix, publish_snapshot))
+        try:
+            while True:
+                yield await newest.get()
+        finally:
+            await cancel_tasks([task])
+
+    async def close(self) -> None:
+        await self.endpoints.close()
+
+    async def _post(self, path: str, body: Json, hedge_delay: float, timeout: float) -> Json:
+        response, _ = await self.endpoints.post(path, body, hedge_delay=hedge_delay, timeout=timeout)
+        return response
+
+    async def _follow_prefix(self, prefix: str, publish_snapshot: Callable[[Snapshot], None]) -> None:
+        while True:
+            try:
+                initial = await self.get_prefix(prefix)
+                address = self.endpoints.get_addresses()[0]
+                stream = asyncio.create_task(self._apply_events(address, prefix, initial, publish_snapshot))
+                try:
+                    # A paused or partitioned member keeps the stream open and sends nothing.
+                    while not stream.done() and await self.is_member_serving(address, timeout=_WATCH_PROBE_SECONDS):
+                        await asyncio.wait([stream], timeout=_WATCH_PROBE_SECONDS)
+                finally:
+                    await cancel_tasks([stream])
+                logger.info("restarting a watch", extra={"prefix": prefix, "member": str(address)})
+            except EtcdError as error:
+                logger.warning("watch is waiting for etcd", extra={"prefix": prefix, "error": str(error)})
+            await asyncio.sleep(_WATCH_RETRY_SECONDS)
+
+    async def _apply_events(
+        self, address: Address, prefix: str, initial: RangeResult, publish_snapshot: Callable[[Snapshot], None]
+    ) -> None:
+        snapshot = {item.key: item for item in initial.items}
+        publish_snapshot(snapshot)
+        request = encode_key_range(prefix, get_prefix_end(prefix)) | {"start_revision": initial.revision + 1}
+        async with aclosing(self.endpoints.stream_from_member(address, "watch", {"create_request": request})) as stream:
+            async for message in stream:
+                if message.get("canceled"):
+                    raise EtcdUnavailableError(f"etcd member {address} cancelled the watch of {prefix!r}")
+                for event in message.get("events", ()):
+                    item = KeyValue.from_json(event["kv"])
+                    if event.get("type") == "DELETE":
+                        snapshot.pop(item.key, None)
+                    else:
+                        snapshot[item.key] = item
+                if "events" in message:
+                    publish_snapshot(snapshot)

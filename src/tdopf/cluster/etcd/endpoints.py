@@ -1,0 +1,98 @@
+"""HTTP requests to the JSON gateways of the etcd members, with failover between them."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncGenerator, Callable, Sequence
+from functools import cached_property, partial
+
+import aiohttp
+import msgspec
+
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, Json
+from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
+
+# gRPC status codes: cancelled, unknown, deadline exceeded, internal, unavailable.
+_RETRYABLE_CODES = {1, 2, 4, 13, 14}
+_RETRY_DELAY_SECONDS = 0.05
+# A member forwards a request to its leader only once, so one sent just after the leader stopped gets no answer.
+# The first round of attempts is abandoned after about one election; later rounds last longer, for slow disks.
+_FIRST_ROUND_TIMEOUT_SECONDS = 1.0
+# A member without a leader then refuses a request at once instead of holding it.
+_HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+_CONNECTION_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+
+class EtcdEndpoints:
+    def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
+        self._get_addresses = get_addresses
+        self._tls_context = tls_context
+        self._last_responder: Address | None = None
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, limit_per_host=64, keepalive_timeout=600)
+        return aiohttp.ClientSession(connector=connector, headers=_HEADERS, timeout=aiohttp.ClientTimeout())
+
+    def get_addresses(self) -> list[Address]:
+        """Return the members' addresses, starting with the one that answered last."""
+        return sorted(self._get_addresses(), key=lambda address: address != self._last_responder)
+
+    async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
+        """Send one request to one member. The caller sets the timeout."""
+        try:
+            async with self._session.post(f"https://{address}/v3/{path}", data=msgspec.json.encode(body)) as response:
+                return _decode_response(address, await response.read())
+        except _CONNECTION_ERRORS as error:
+            raise EtcdUnavailableError(f"etcd member {address}: {type(error).__name__}") from error
+
+    async def post(self, path: str, body: Json, *, hedge_delay: float, timeout: float) -> tuple[Json, int]:
+        """Return the first response of any member, and the number of attempts that were started."""
+        attempt_count = 0
+        reason = "no member answered"
+
+        async def attempt_request(address: Address) -> Json:
+            nonlocal attempt_count
+            attempt_count += 1
+            response = await self.post_to_member(address, path, body)
+            self._last_responder = address
+            return response
+
+        loop = asyncio.get_running_loop()
+        deadline, round_timeout = loop.time() + timeout, _FIRST_ROUND_TIMEOUT_SECONDS
+        while loop.time() < deadline:
+            attempts = [partial(attempt_request, address) for address in self.get_addresses()]
+            try:
+                async with asyncio.timeout_at(min(deadline, loop.time() + round_timeout)):
+                    return await run_hedged(attempts, hedge_delay, (EtcdUnavailableError,)), attempt_count
+            except TimeoutError:
+                round_timeout *= 2
+            except AttemptsFailedError as error:
+                reason = str(error)
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s: {reason}")
+
+    async def stream_from_member(self, address: Address, path: str, body: Json) -> AsyncGenerator[Json, None]:
+        """Yield the messages of a streaming call, one per line of the response."""
+        try:
+            async with self._session.post(f"https://{address}/v3/{path}", data=msgspec.json.encode(body)) as response:
+                incomplete_line = b""
+                async for data in response.content.iter_any():
+                    *lines, incomplete_line = (incomplete_line + data).split(b"\n")
+                    for line in lines:
+                        yield _decode_response(address, line)
+        except _CONNECTION_ERRORS as error:
+            raise EtcdUnavailableError(f"etcd member {address}: {type(error).__name__}") from error
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+def _decode_response(address: Address, data: bytes) -> Json:
+    response = msgspec.json.decode(data, type=Json)
+    # A streaming call nests its status under "error" and its message under "result".
+    status = response["error"] if isinstance(response.get("error"), dict) else response
+    if code := status.get("grpc_code", status.get("code")):
+        error_type = EtcdUnavailableError if code in _RETRYABLE_CODES else EtcdError
+        raise error_type(f"etcd member {address}: {status.get('message')}")
+    return response.get("result", response)

@@ -1,0 +1,137 @@
+"""Requests and results of etcd's version 3 API, and their form in its JSON gateway.
+
+The gateway writes bytes in base64 and 64-bit integers as strings, and omits fields that hold their default.
+"""
+
+from base64 import b64decode, b64encode
+from dataclasses import dataclass
+from typing import Any, Literal, Self
+
+Json = dict[str, Any]
+Relation = Literal["EQUAL", "NOT_EQUAL", "LESS", "GREATER"]
+
+
+class EtcdError(Exception):
+    """etcd rejected a request, or could not be reached."""
+
+
+class EtcdUnavailableError(EtcdError):
+    """No member answered within the timeout. A write may still be applied."""
+
+
+def encode_bytes(value: str | bytes) -> str:
+    return b64encode(value.encode() if isinstance(value, str) else value).decode()
+
+
+def encode_key_range(key: str, end: str | None) -> Json:
+    return {"key": encode_bytes(key), "range_end": encode_bytes(end or "")}
+
+
+def get_prefix_end(prefix: str) -> str:
+    """Return the smallest key above every key that starts with the non-empty ``prefix``."""
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)
+
+
+@dataclass(frozen=True, slots=True)
+class KeyValue:
+    key: str
+    value: bytes
+    create_revision: int
+    mod_revision: int
+    version: int
+    lease: int
+
+    @classmethod
+    def from_json(cls, item: Json) -> Self:
+        integers = (int(item.get(name, 0)) for name in ("create_revision", "mod_revision", "version", "lease"))
+        return cls(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), *integers)
+
+
+@dataclass(frozen=True, slots=True)
+class Compare:
+    """The condition ``stored <relation> operand``. A missing key has revisions of 0 and fails any value comparison."""
+
+    key: str
+    target: Literal["CREATE", "MOD", "VALUE"]
+    operand: int | bytes
+    relation: Relation = "EQUAL"
+
+    @classmethod
+    def create_revision(cls, key: str, revision: int, relation: Relation = "EQUAL") -> Self:
+        return cls(key, "CREATE", revision, relation)
+
+    @classmethod
+    def mod_revision(cls, key: str, revision: int, relation: Relation = "EQUAL") -> Self:
+        return cls(key, "MOD", revision, relation)
+
+    @classmethod
+    def value(cls, key: str, value: bytes, relation: Relation = "EQUAL") -> Self:
+        return cls(key, "VALUE", value, relation)
+
+    def to_json(self) -> Json:
+        field = {"CREATE": "create_revision", "MOD": "mod_revision", "VALUE": "value"}[self.target]
+        operand = encode_bytes(self.operand) if isinstance(self.operand, bytes) else str(self.operand)
+        return {"key": encode_bytes(self.key), "target": self.target, "result": self.relation, field: operand}
+
+
+@dataclass(frozen=True, slots=True)
+class Get:
+    """Read ``key``, or the keys in [``key``, ``end``) in key order. A ``limit`` of 0 is unlimited."""
+
+    key: str
+    end: str | None = None
+    limit: int = 0
+    descending: bool = False
+    keys_only: bool = False
+
+    def to_json(self) -> Json:
+        order = "DESCEND" if self.descending else "NONE"
+        options = {"limit": self.limit, "keys_only": self.keys_only, "sort_order": order}
+        return {"request_range": encode_key_range(self.key, self.end) | options}
+
+
+@dataclass(frozen=True, slots=True)
+class Put:
+    key: str
+    value: bytes
+    lease: int = 0
+
+    def to_json(self) -> Json:
+        fields = {"key": encode_bytes(self.key), "value": encode_bytes(self.value), "lease": str(self.lease)}
+        return {"request_put": fields}
+
+
+@dataclass(frozen=True, slots=True)
+class Delete:
+    """Delete ``key``, or the keys in [``key``, ``end``)."""
+
+    key: str
+    end: str | None = None
+
+    def to_json(self) -> Json:
+        return {"request_delete_range": encode_key_range(self.key, self.end)}
+
+
+Operation = Get | Put | Delete
+
+
+@dataclass(frozen=True, slots=True)
+class RangeResult:
+    items: list[KeyValue]
+    revision: int
+
+
+@dataclass(frozen=True, slots=True)
+class TransactionResult:
+    succeeded: bool
+    revision: int
+    reads: list[list[KeyValue]]  # One entry per Get of the branch that ran.
+    was_retried: bool = False  # If so, another attempt of this same transaction may have been applied.
+
+
+def decode_items(range_response: Json) -> list[KeyValue]:
+    return [KeyValue.from_json(item) for item in range_response.get("kvs", ())]
+
+
+def decode_revision(response: Json) -> int:
+    return int(response["header"]["revision"])

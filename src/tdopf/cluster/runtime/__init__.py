@@ -1,0 +1,1 @@
+"""What every node process has: its context, logging and entry point."""

@@ -1,0 +1,113 @@
+"""A process's access to the cluster: the configuration and the clients of the other nodes."""
+
+import asyncio
+import os
+import ssl
+from collections.abc import Callable, Iterable
+from functools import cached_property, partial
+from typing import Any, Self
+
+import aiohttp
+
+from tdopf.cluster.config.directory import ClusterDirectory, Tokens
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.server import Handlers, RpcServer
+from tdopf.cluster.transport.tasks import map_concurrently
+
+_CONCURRENT_PROBES = 128
+
+
+class ClusterContext:
+    """Creates each client on first use. Use it from one event loop, and close it."""
+
+    def __init__(self, directory: ClusterDirectory) -> None:
+        self.directory = directory
+
+    @property
+    def config(self) -> ClusterConfig:
+        """The current configuration: the same object until ``cluster.toml`` changes."""
+        return self.directory.get_config()
+
+    @cached_property
+    def tokens(self) -> Tokens:
+        return self.directory.read_tokens()
+
+    @cached_property
+    def rpc(self) -> RpcClient:
+        return RpcClient(self.directory.create_tls_context(server_side=False))
+
+    @cached_property
+    def etcd(self) -> EtcdClient:
+        return EtcdClient(partial(self._get_addresses, Role.ETCD), self.directory.create_tls_context(server_side=False))
+
+    @cached_property
+    def blobs(self) -> BlobClient:
+        return BlobClient(partial(self._get_addresses, Role.STORAGE), self.rpc)
+
+    async def get_node_statuses(
+        self, nodes: Iterable[NodeConfig] | None = None, *, timeout: float = 2.0
+    ) -> dict[str, NodeStatus | None]:
+        """Probe ``nodes`` (by default, all). The status is None for a node that is not serving."""
+        nodes = list(self.config.nodes if nodes is None else nodes)
+        statuses = await map_concurrently(partial(self._probe_node, timeout=timeout), nodes, _CONCURRENT_PROBES)
+        return {node.name: status for node, status in zip(nodes, statuses, strict=True)}
+
+    async def close(self) -> None:
+        if "rpc" in vars(self):
+            self.rpc.close()
+        if "etcd" in vars(self):
+            await self.etcd.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _get_addresses(self, role: Role) -> list[Address]:
+        return [node.address for node in self.config.get_nodes(role)]
+
+    async def _probe_node(self, node: NodeConfig, timeout: float) -> NodeStatus | None:
+        if node.role is Role.ETCD:
+            return NodeStatus() if await self.etcd.is_member_serving(node.address, timeout=timeout) else None
+        try:
+            if node.role is not Role.GATEWAY:
+                return await self.rpc.call(node.address, GET_STATUS, None, timeout=timeout)
+            # Any response shows liveness. The request carries no secret, so the certificate's issuer is irrelevant.
+            url = f"{self.config.get_gateway_url(node)}/healthz"
+            async with asyncio.timeout(timeout), aiohttp.ClientSession() as session, session.get(url, ssl=False):
+                return NodeStatus()
+        except (RpcError, aiohttp.ClientError, TimeoutError):
+            return None
+
+
+class NodeContext(ClusterContext):
+    """The argument of a role's entry point."""
+
+    def __init__(self, directory: ClusterDirectory, node_name: str) -> None:
+        super().__init__(directory)
+        self.node = self.config.get_node(node_name)
+        self.data_directory = directory.get_node_directory(node_name)
+        self.listen_host = self.config.get_listen_host(self.node)
+
+    async def serve(self, handlers: Handlers, *, get_details: Callable[[], dict[str, Any]] = dict) -> None:
+        """Answer ``handlers`` and ``GET_STATUS`` on this node's port until cancelled."""
+        handlers = {**handlers, GET_STATUS: lambda _: NodeStatus(os.getpid(), get_details())}
+        tls_context = self.directory.create_tls_context(server_side=True)
+        await RpcServer(Address(self.listen_host, self.node.port), tls_context, handlers).serve()
+
+    def create_https_context(self) -> ssl.SSLContext | None:
+        """Return a gateway's TLS context, with the operator's certificate if one is installed; None on loopback."""
+        if not self.config.uses_https(self.node):
+            return None
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        if self.directory.https_certificate_path.exists():
+            context.load_cert_chain(self.directory.https_certificate_path, self.directory.https_key_path)
+        else:
+            context.load_cert_chain(self.directory.certificate_path, self.directory.key_path)
+        return context

@@ -1,0 +1,15 @@
+"""The entry point of each Python role.
+
+An entry point is ``async def run_x(context: NodeContext) -> None`` and runs until it is cancelled. Its module may
+define ``preload() -> None``, which runs once before the nodes of a host are forked and must not start a thread.
+"""
+
+from tdopf.cluster.config.schema import Role
+
+ENTRY_POINTS = {
+    Role.STORAGE: "tdopf.cluster.storage.node:run_storage",
+    Role.COORDINATOR: "tdopf.cluster.coordinator.node:run_coordinator",
+    Role.GATEWAY: "tdopf.service.gateway:run_gateway",
+    Role.RELAY: "tdopf.cluster.relay.node:run_relay",
+    Role.WORKER: "tdopf.cluster.worker.node:run_worker",
+}

@@ -1,0 +1,97 @@
+"""The RPC methods of a storage node, and the errors of the blob client."""
+
+from types import NoneType
+from typing import Annotated
+
+import msgspec
+
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.transport.method import Method
+
+# Blobs are partitioned by the first byte of their digest, for directories, repair and garbage collection.
+BUCKET_COUNT = 256
+BULK_CHANNEL = "bulk"
+REQUEST_TIMEOUT_SECONDS = 10.0
+_MIN_BYTES_PER_SECOND = 2e6
+
+Bucket = Annotated[int, msgspec.Meta(ge=0, lt=BUCKET_COUNT)]
+Marks = dict[str, int]
+
+
+class StorageError(Exception):
+    """A storage operation failed."""
+
+
+class StorageUnavailableError(StorageError):
+    """Too few storage nodes completed the operation. A write may still be applied."""
+
+
+class BlobNotFoundError(StorageError):
+    """Every storage node answered, and none holds an intact copy of the blob."""
+
+
+def get_bucket(digest: str) -> int:
+    return int(digest[:2], 16)
+
+
+def merge_marks(*replicas: Marks) -> Marks:
+    """Return the highest mark of each grid."""
+    return {grid: max(other[grid] for other in replicas if grid in other) for marks in replicas for grid in marks}
+
+
+def compute_transfer_timeout(size: int) -> float:
+    return REQUEST_TIMEOUT_SECONDS + size / _MIN_BYTES_PER_SECOND
+
+
+class WriteRequest(msgspec.Struct, frozen=True):
+    ref: BlobRef
+    data: memoryview
+
+
+class ReadRequest(msgspec.Struct, frozen=True):
+    """The chunk-aligned range [``start``, ``end``) of a blob."""
+
+    ref: BlobRef
+    start: int
+    end: int
+
+
+class ReadReply(msgspec.Struct, frozen=True):
+    """Bytes as they are on disk, which the reader verifies. ``hash_list`` is None if the node lacks the blob."""
+
+    hash_list: bytes | None
+    data: memoryview
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    """Per bucket, a checksum of the set of digests that the node holds; and the node's high-water marks."""
+
+    bucket_checksums: list[int]
+    marks: Marks
+
+
+class NodeTime(msgspec.Struct, frozen=True):
+    """A reading of one storage process's monotonic clock."""
+
+    process_id: str
+    seconds: float
+
+
+class SweepRequest(msgspec.Struct, frozen=True):
+    """Delete the blobs of ``bucket`` that are not live and were last written or retained before ``cutoff``."""
+
+    bucket: Bucket
+    live_digests: set[str]
+    cutoff: NodeTime
+
+
+WRITE_BLOB = Method("storage.write_blob", WriteRequest, NoneType)
+READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
+REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
+RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
+GET_INVENTORY = Method("storage.get_inventory", NoneType, Inventory)
+LIST_BUCKET = Method("storage.list_bucket", int, list[BlobRef])
+ADVANCE_MARKS = Method("storage.advance_marks", Marks, NoneType)
+READ_MARKS = Method("storage.read_marks", NoneType, Marks)
+READ_CLOCK = Method("storage.read_clock", NoneType, NodeTime)
+SWEEP_BUCKET = Method("storage.sweep_bucket", SweepRequest, list[str])

@@ -1,0 +1,1 @@
+"""Starting, restarting and stopping the node processes of one host."""

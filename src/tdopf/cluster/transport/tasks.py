@@ -1,0 +1,109 @@
+"""Concurrency patterns for requests to replicas: background tasks, hedging and quorums."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, TypeVar
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+
+
+class AttemptsFailedError(Exception):
+    """Too few attempts succeeded; ``errors`` holds the exception of each failed one."""
+
+    def __init__(self, errors: list[BaseException]) -> None:
+        super().__init__("; ".join(str(error) or repr(error) for error in errors))
+        self.errors = errors
+
+
+class BackgroundTasks:
+    """Holds references to running tasks, which the event loop does not."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Future[Any]] = set()
+
+    def start(self, awaitable: Awaitable[T], *, log_failure: bool = True) -> asyncio.Future[T]:
+        task = asyncio.ensure_future(awaitable)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        if log_failure:
+            task.add_done_callback(_log_failure)
+        return task
+
+    async def cancel_all(self) -> None:
+        await cancel_tasks(self._tasks)
+
+
+def _log_failure(task: asyncio.Future[Any]) -> None:
+    if not task.cancelled() and task.exception():
+        logger.error("background task failed", exc_info=task.exception())
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel ``tasks`` and wait until they have ended."""
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def map_concurrently(function: Callable[[Item], Awaitable[T]], items: Iterable[Item], limit: int) -> list[T]:
+    """Apply ``function`` to ``items`` in order, at most ``limit`` at a time. The first failure cancels the rest."""
+    semaphore = asyncio.Semaphore(limit)
+
+    async def apply_function(item: Item) -> T:
+        async with semaphore:
+            return await function(item)
+
+    tasks = [asyncio.create_task(apply_function(item)) for item in items]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        await cancel_tasks(tasks)
+
+
+async def run_hedged(
+    attempts: Iterable[Callable[[], Awaitable[T]]], hedge_delay: float, retryable: tuple[type[Exception], ...]
+) -> T:
+    """Return the first result of ``attempts``, and cancel the others.
+
+    The next attempt starts when one fails with a ``retryable`` exception or ``hedge_delay`` seconds pass.
+    """
+    remaining = list(attempts)
+    running: set[asyncio.Future[T]] = set()
+    errors: list[BaseException] = []
+    try:
+        while remaining or running:
+            if remaining:
+                running.add(asyncio.ensure_future(remaining.pop(0)()))
+            timeout = hedge_delay if remaining else None
+            finished, _ = await asyncio.wait(running, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+            for attempt in finished:
+                running.remove(attempt)
+                try:
+                    return attempt.result()
+                except retryable as error:
+                    errors.append(error)
+        raise AttemptsFailedError(errors)
+    finally:
+        await cancel_tasks(running)
+
+
+async def gather_quorum(calls: Iterable[asyncio.Future[T]], quorum_size: int) -> list[T]:
+    """Return as soon as ``quorum_size`` of the ``calls`` have succeeded. The others continue."""
+    running = set(calls)
+    results: list[T] = []
+    errors: list[BaseException] = []
+    while len(results) < quorum_size:
+        if len(results) + len(running) < quorum_size:
+            raise AttemptsFailedError(errors)
+        finished, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+        for call in finished:
+            if error := call.exception():
+                errors.append(error)
+            else:
+                results.append(call.result())
+    return results
