@@ -1,0 +1,141 @@
+"""The polar AC OPF of a transmission network as per-unit arrays for the kernels.
+
+    minimize cost(x)  subject to  balance(x) = 0,  g(x) - s = 0,  s >= 0
+
+``x`` holds (angle, voltage) per bus, then (P, Q, epigraph) per generator, for every row of the network. The epigraph
+variable bounds a piecewise-linear cost from above. Variables that are out of service or have equal bounds are fixed.
+
+A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
+``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in four groups:
+
+    bound     sign * (x[variable] - limit)
+    segment   epigraph - slope * P - intercept
+    angle     limit - (angle at the terminal - angle at the opposite terminal)
+    flow      1 - |power into the terminal|^2 / rating^2
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.model.transmission import Branches, TransmissionNetwork
+
+# Numba omits the negative-index check for unsigned indices.
+UnsignedArray = NDArray[np.uint32]
+
+FIXED_WIDTH_PU = 1e-8  # A variable whose bounds are closer than this is fixed at their midpoint.
+
+
+class Formulation(NamedTuple):
+    lower: FloatArray  # Per variable.
+    upper: FloatArray
+    is_free: BoolArray
+    load: ComplexArray  # Per bus.
+    shunt: ComplexArray  # Power consumed at 1 pu.
+    generator_bus: UnsignedArray
+    cost_polynomial: FloatArray  # $/h, in P per unit.
+    epigraph_cost: FloatArray  # $/h per unit of the epigraph variable; zero without segments.
+    terminal_bus: UnsignedArray
+    self_admittance: ComplexArray  # Per terminal, conjugated; zero when out of service.
+    mutual_admittance: ComplexArray
+    bound_variable: UnsignedArray
+    bound_sign: FloatArray
+    bound_limit: FloatArray
+    segment_generator: UnsignedArray
+    segment_slope: FloatArray
+    segment_intercept: FloatArray
+    angle_terminal: UnsignedArray
+    angle_limit: FloatArray
+    flow_terminal: UnsignedArray
+    flow_weight: FloatArray  # 1 / rating^2
+    segment_start: int  # Index in g of each group's first row.
+    angle_start: int
+    flow_start: int
+    inequality_count: int
+
+
+def build_formulation(network: TransmissionNetwork) -> Formulation:
+    buses, generators, branches, base_mva = network.buses, network.generators, network.branches, network.base_mva
+
+    segments = np.flatnonzero(generators.in_service[generators.segment_generator])
+    segment_generator = generators.segment_generator[segments]
+    segment_slope = generators.segment_slope[segments] * base_mva
+    # Dividing by the steepest slope gives the epigraph variable the magnitude of a per-unit power.
+    epigraph_cost = np.zeros(len(generators.bus_index))
+    np.maximum.at(epigraph_cost, segment_generator, np.maximum(np.abs(segment_slope), 1.0))
+
+    lower, upper = _build_variable_bounds(network, has_segments=epigraph_cost > 0)
+    is_free = upper - lower > FIXED_WIDTH_PU
+    limits = _interleave_columns(lower, upper)
+    bounds = np.flatnonzero(np.isfinite(limits) & np.repeat(is_free, 2))
+
+    terminal_in_service = np.repeat(branches.in_service, 2)
+    angle_limit = np.radians(_interleave_columns(branches.angle_max_deg, -branches.angle_min_deg))
+    angle_terminal = np.flatnonzero(terminal_in_service & np.isfinite(angle_limit))
+    rating = np.repeat(branches.rating_mva / base_mva, 2)
+    flow_terminal = np.flatnonzero(terminal_in_service & np.isfinite(rating))
+    self_admittance, mutual_admittance = _compute_terminal_admittances(branches)
+
+    cost_polynomial = generators.cost_polynomial * float(base_mva) ** np.arange(generators.cost_polynomial.shape[1])
+    group_ends = np.cumsum([len(bounds), len(segments), len(angle_terminal), len(flow_terminal)]).tolist()
+    return Formulation(
+        lower=lower,
+        upper=upper,
+        is_free=is_free,
+        load=np.where(buses.in_service, buses.load_mw + 1j * buses.load_mvar, 0) / base_mva,
+        shunt=np.where(buses.in_service, buses.shunt_mw - 1j * buses.shunt_mvar, 0) / base_mva,
+        generator_bus=generators.bus_index.astype(np.uint32),
+        cost_polynomial=np.ascontiguousarray(np.where(generators.in_service[:, None], cost_polynomial, 0.0)),
+        epigraph_cost=epigraph_cost,
+        terminal_bus=_interleave_columns(branches.from_index, branches.to_index).astype(np.uint32),
+        self_admittance=self_admittance,
+        mutual_admittance=mutual_admittance,
+        bound_variable=(bounds >> 1).astype(np.uint32),
+        bound_sign=1.0 - 2.0 * (bounds & 1),
+        bound_limit=limits[bounds],
+        segment_generator=segment_generator.astype(np.uint32),
+        segment_slope=segment_slope / epigraph_cost[segment_generator],
+        segment_intercept=generators.segment_intercept[segments] / epigraph_cost[segment_generator],
+        angle_terminal=angle_terminal.astype(np.uint32),
+        angle_limit=angle_limit[angle_terminal],
+        flow_terminal=flow_terminal.astype(np.uint32),
+        flow_weight=1 / rating[flow_terminal] ** 2,
+        segment_start=group_ends[0],
+        angle_start=group_ends[1],
+        flow_start=group_ends[2],
+        inequality_count=group_ends[3],
+    )
+
+
+def _interleave_columns(*columns: np.ndarray) -> np.ndarray:
+    return np.column_stack(columns).ravel()
+
+
+def _build_variable_bounds(network: TransmissionNetwork, has_segments: BoolArray) -> tuple[FloatArray, FloatArray]:
+    buses, generators = network.buses, network.generators
+
+    def build_side(infinity: float, voltage_pu: FloatArray, p_mw: FloatArray, q_mvar: FloatArray) -> FloatArray:
+        bus_side = _interleave_columns(np.full(len(voltage_pu), infinity), voltage_pu)
+        epigraph = np.where(has_segments, infinity, 0.0)
+        generator_side = _interleave_columns(p_mw / network.base_mva, q_mvar / network.base_mva, epigraph)
+        return np.where(in_service, np.concatenate([bus_side, generator_side]), 0.0)
+
+    in_service = np.concatenate([np.repeat(buses.in_service, 2), np.repeat(generators.in_service, 3)])
+    return (
+        build_side(-np.inf, buses.voltage_min_pu, generators.p_min_mw, generators.q_min_mvar),
+        build_side(np.inf, buses.voltage_max_pu, generators.p_max_mw, generators.q_max_mvar),
+    )
+
+
+def _compute_terminal_admittances(branches: Branches) -> tuple[ComplexArray, ComplexArray]:
+    """Return the conjugated self and mutual admittances of the pi model with an ideal transformer at the from end."""
+    impedance = branches.resistance_pu + 1j * branches.reactance_pu
+    series = np.divide(1, impedance, out=np.zeros_like(impedance), where=branches.in_service)
+    total = series + 0.5j * branches.charging_pu * branches.in_service
+    rotation = np.exp(1j * np.radians(branches.shift_deg)) / branches.tap_ratio
+    return (
+        _interleave_columns(total / branches.tap_ratio**2, total).conj(),
+        _interleave_columns(-series * rotation, -series * rotation.conj()).conj(),
+    )

@@ -1,0 +1,61 @@
+"""The master's primal-dual iterate, and steps along a direction."""
+
+from dataclasses import dataclass
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.transmission.compilation import compile_kernel
+
+
+@dataclass(frozen=True, slots=True)
+class MasterIterate:
+    """A primal-dual point, or a direction. ``formulation.py`` defines the order of the entries."""
+
+    x: FloatArray
+    y: FloatArray  # [bus, (P, Q)] balance multipliers: cost_scale times the price in $/h per unit of load.
+    s: FloatArray  # Slack of each inequality.
+    z: FloatArray  # Multiplier of each inequality.
+
+    @property
+    def angle(self) -> FloatArray:
+        return self.x[0 : self.y.size : 2]
+
+    @property
+    def voltage(self) -> FloatArray:
+        return self.x[1 : self.y.size : 2]
+
+    @property
+    def generation(self) -> FloatArray:
+        """A view of ``x`` as [generator, (P, Q, epigraph)]."""
+        return self.x[self.y.size :].reshape(-1, 3)
+
+    def copy(self) -> "MasterIterate":
+        return MasterIterate(self.x.copy(), self.y.copy(), self.s.copy(), self.z.copy())
+
+
+def compute_step_lengths(iterate: MasterIterate, direction: MasterIterate, fraction: float) -> tuple[float, float]:
+    """Return the largest primal and dual lengths, at most 1, that reduce no s or z by more than ``fraction`` of it."""
+    return (
+        _compute_step_length(iterate.s, direction.s, float(fraction)),
+        _compute_step_length(iterate.z, direction.z, float(fraction)),
+    )
+
+
+def take_step(
+    iterate: MasterIterate, direction: MasterIterate, primal_length: float, dual_length: float
+) -> MasterIterate:
+    """Return a new iterate with x, y and s moved by ``primal_length`` and z by ``dual_length``."""
+    return MasterIterate(
+        primal_length * direction.x + iterate.x,
+        primal_length * direction.y + iterate.y,
+        primal_length * direction.s + iterate.s,
+        dual_length * direction.z + iterate.z,
+    )
+
+
+@compile_kernel
+def _compute_step_length(values: FloatArray, steps: FloatArray, fraction: float) -> float:
+    length = 1.0
+    for row in range(len(values)):
+        if length * steps[row] < -fraction * values[row]:
+            length = -fraction * values[row] / steps[row]
+    return length

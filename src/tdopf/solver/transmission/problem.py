@@ -1,0 +1,158 @@
+"""The master problem and its residuals at an iterate.
+
+With the feeders' ``draw`` and ``voltage_gradient`` summed per bus, the optimality conditions are
+
+    cost_scale * grad cost + grad balance' y - grad g' z + voltage_gradient = 0
+    balance(x) + draw - softness.balance * y = 0
+    g(x) + softness.limits * z - s = 0        (the softness applies to angle and flow rows only)
+    s * z = barrier
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.transmission import equations
+from tdopf.solver.transmission.block_ldl import BlockLDL
+from tdopf.solver.transmission.formulation import Formulation, build_formulation
+from tdopf.solver.transmission.iterate import MasterIterate
+
+SCALED_GRADIENT_MAX = 100.0  # The default cost_scale maps the largest marginal cost to this value.
+
+
+class Softness(NamedTuple):
+    """Reciprocal weights of quadratic penalties that replace constraints. Zero keeps a constraint exact."""
+
+    limits: float = 0.0
+    balance: float = 0.0
+
+
+NO_SOFTNESS = Softness()
+
+
+class MasterProblem:
+    """One network's formulation and factor storage. Use an instance from one thread at a time."""
+
+    def __init__(self, network: TransmissionNetwork, cost_scale: float | None = None) -> None:
+        self.network = network
+        self.formulation = build_formulation(network)
+        self.bus_count = len(network.buses.number)
+        self.cost_scale = _compute_cost_scale(self.formulation) if cost_scale is None else cost_scale
+        self.linear_solver = BlockLDL(self.bus_count, self.formulation.terminal_bus.reshape(-1, 2))
+
+    def evaluate_point(
+        self,
+        iterate: MasterIterate,
+        draw: FloatArray | None = None,
+        voltage_gradient: FloatArray | None = None,
+        softness: Softness = NO_SOFTNESS,
+    ) -> "MasterPoint":
+        """Return the residuals at ``iterate``. ``draw`` is [bus, (P, Q)] in per unit; ``None`` stands for zeros."""
+        return MasterPoint(
+            self,
+            iterate,
+            np.zeros((self.bus_count, 2)) if draw is None else draw,
+            np.zeros(self.bus_count) if voltage_gradient is None else voltage_gradient,
+            softness,
+        )
+
+
+class MasterPoint:
+    """Function values and residuals. The dual ones are computed on first use, so the arguments must not change."""
+
+    def __init__(
+        self,
+        problem: MasterProblem,
+        iterate: MasterIterate,
+        draw: FloatArray,
+        voltage_gradient: FloatArray,
+        softness: Softness,
+    ) -> None:
+        model = problem.formulation
+        self.problem = problem
+        self.iterate = iterate
+        self.draw = draw
+        self.voltage_gradient = voltage_gradient
+        self.softness = softness
+
+        costs, self.marginal_cost, self.cost_curvature = equations.evaluate_costs(
+            model.cost_polynomial, iterate.generation
+        )
+        self.cost = float((costs + model.epigraph_cost * iterate.generation[:, 2]).sum())  # $/h
+
+        self.mutual = np.empty_like(model.mutual_admittance)
+        self.balance = np.empty((problem.bus_count, 2))
+        equations.evaluate_balance(model, iterate.x, self.mutual, self.balance.view(np.complex128).ravel())
+        self.balance += draw - softness.balance * iterate.y
+
+        self.inequality = np.empty(model.inequality_count)
+        self.flow_gradient = np.empty((len(model.flow_terminal), 3))
+        equations.evaluate_inequalities(model, iterate.x, self.mutual, self.inequality, self.flow_gradient)
+        self.slack_residual = self.inequality - iterate.s
+        self.slack_residual[model.angle_start :] += softness.limits * iterate.z[model.angle_start :]
+
+    @cached_property
+    def stationarity(self) -> FloatArray:
+        """The gradient of the Lagrangian; zero for fixed variables."""
+        model, iterate = self.problem.formulation, self.iterate
+        generator_start = iterate.y.size
+        gradient = np.zeros_like(iterate.x)
+        gradient[1:generator_start:2] = self.voltage_gradient
+        gradient[generator_start::3] = self.problem.cost_scale * self.marginal_cost
+        gradient[generator_start + 2 :: 3] = self.problem.cost_scale * model.epigraph_cost
+        equations.add_balance_gradient(model, iterate.x, self.mutual, iterate.y, gradient)
+        equations.subtract_inequality_gradient(model, self.flow_gradient, iterate.z, gradient)
+        gradient *= model.is_free
+        return gradient
+
+    @cached_property
+    def primal_error(self) -> float:
+        return float(np.maximum(compute_max_norm(self.balance), compute_max_norm(self.slack_residual)))
+
+    @cached_property
+    def violation(self) -> float:
+        """The l1 norm of the primal residuals."""
+        return float(np.abs(self.balance).sum() + np.abs(self.slack_residual).sum())
+
+    @cached_property
+    def log_slack_sum(self) -> float:
+        """The barrier objective is ``cost_scale * cost - barrier * log_slack_sum``."""
+        return float(np.log(self.iterate.s).sum())
+
+    @cached_property
+    def dual_scale(self) -> float:
+        """The divisor of dual and complementarity errors; above 1 only when the mean multiplier is large."""
+        y, z = self.iterate.y, self.iterate.z
+        return max(1.0, float(np.abs(y).sum() + z.sum()) / (y.size + z.size) / SCALED_GRADIENT_MAX)
+
+    @cached_property
+    def dual_error(self) -> float:
+        return compute_max_norm(self.stationarity) / self.dual_scale
+
+    def compute_complementarity_error(self, barrier: float) -> float:
+        return compute_max_norm(self.iterate.s * self.iterate.z - barrier) / self.dual_scale
+
+
+def compute_max_norm(values: FloatArray) -> float:
+    return float(max(values.max(initial=0.0), -values.min(initial=0.0)))
+
+
+def compute_central_values(model: Formulation) -> FloatArray:
+    """Return the midpoint of each variable's bounds or, if one is infinite, an interior value near the nominal one."""
+    nominal = np.zeros(len(model.lower))
+    nominal[1 : 2 * len(model.load) : 2] = 1.0
+    values = np.clip(nominal, model.lower + 0.1, model.upper - 0.1)
+    is_bounded = np.isfinite(model.upper - model.lower)
+    values[is_bounded] = (model.lower[is_bounded] + model.upper[is_bounded]) / 2
+    return values
+
+
+def _compute_cost_scale(model: Formulation) -> float:
+    generator_start = 2 * len(model.load)
+    generation = compute_central_values(model)[generator_start:].reshape(-1, 3)
+    marginal_cost = np.abs(equations.evaluate_costs(model.cost_polynomial, generation)[1]) + model.epigraph_cost
+    largest = marginal_cost[model.is_free[generator_start::3]].max(initial=SCALED_GRADIENT_MAX)
+    return SCALED_GRADIENT_MAX / float(largest)

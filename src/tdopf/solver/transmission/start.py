@@ -1,0 +1,117 @@
+"""Initial iterates: the cold start, and a stored iterate mapped onto a changed network."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.problem import MasterProblem, compute_central_values
+
+BOUND_MARGIN = 0.1  # A cold start keeps this fraction of a variable's range from each bound.
+SLACK_MIN = 1e-2  # The initial slack of a violated or nearly active branch limit.
+_HEADER_LENGTH = 4
+
+
+def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatArray | None = None) -> MasterIterate:
+    """Return a centered iterate with small branch flows, whose generation covers the load and ``draw[bus, (P, Q)]``.
+
+    This overwrites the problem's factorization.
+    """
+    model = problem.formulation
+    x = compute_central_values(model)
+    iterate = MasterIterate(
+        x, np.zeros((problem.bus_count, 2)), np.ones(model.inequality_count), np.ones(model.inequality_count)
+    )
+    margin = BOUND_MARGIN * np.nan_to_num(model.upper - model.lower, posinf=0.2)
+    iterate.angle[:], iterate.voltage[:] = _minimize_series_flows(problem, iterate.voltage)
+
+    active_range = np.nan_to_num((model.upper - model.lower)[iterate.y.size :: 3], posinf=0.0)
+    shortfall = model.load.real.sum() + (0.0 if draw is None else draw[:, 0].sum()) - iterate.generation[:, 0].sum()
+    if active_range.any():
+        iterate.generation[:, 0] += shortfall * active_range / active_range.sum()
+    np.clip(x, model.lower + margin, model.upper - margin, out=x)
+
+    segment_cost = model.segment_slope * iterate.generation[model.segment_generator, 0] + model.segment_intercept
+    iterate.generation[model.segment_generator, 2] = -np.inf
+    np.maximum.at(iterate.generation[:, 2], model.segment_generator, segment_cost + BOUND_MARGIN)
+    _center_inequalities(problem, iterate, np.arange(model.inequality_count), barrier)
+    return iterate
+
+
+def export_iterate(problem: MasterProblem, iterate: MasterIterate) -> FloatArray:
+    """Return ``iterate`` as one array that also identifies its inequalities. Fixed variables are stored as NaN."""
+    model = problem.formulation
+    header = [*_get_row_counts(model), model.inequality_count]
+    x = np.where(model.is_free, iterate.x, np.nan)
+    return np.concatenate([header, x, iterate.y.ravel(), _compute_inequality_keys(model), iterate.s, iterate.z])
+
+
+def import_iterate(problem: MasterProblem, stored: FloatArray, barrier: float) -> MasterIterate | None:
+    """Map an exported iterate onto ``problem``, whose loads, limits, costs and in-service flags may differ.
+
+    Inequalities that were stored keep their slack and multiplier, so a moved limit becomes a slack residual; new ones
+    are centered at ``barrier``. Return ``None`` if the numbers of buses, generators or branches differ.
+    """
+    model = problem.formulation
+    if tuple(stored[: _HEADER_LENGTH - 1]) != _get_row_counts(model):
+        return None
+    _, x, y, inequalities = np.split(stored, np.cumsum([_HEADER_LENGTH, len(model.lower), 2 * problem.bus_count]))
+    stored_keys, s, z = inequalities.reshape(3, int(stored[_HEADER_LENGTH - 1]))
+    iterate = MasterIterate(
+        np.where(model.is_free & ~np.isnan(x), x, compute_central_values(model)),
+        y.reshape(-1, 2) * problem.network.buses.in_service[:, None],
+        np.ones(model.inequality_count),
+        np.ones(model.inequality_count),
+    )
+    keys = _compute_inequality_keys(model)
+    stored_rows = np.searchsorted(stored_keys, keys)
+    is_stored = np.append(stored_keys, -1)[stored_rows] == keys
+    iterate.s[is_stored], iterate.z[is_stored] = s[stored_rows[is_stored]], z[stored_rows[is_stored]]
+    _center_inequalities(problem, iterate, np.flatnonzero(~is_stored), barrier)
+    return iterate
+
+
+def _get_row_counts(model: Formulation) -> tuple[int, int, int]:
+    return len(model.load), len(model.generator_bus), len(model.terminal_bus) // 2
+
+
+def _compute_inequality_keys(model: Formulation) -> IntegerArray:
+    """Return ascending identifiers of the inequalities that do not depend on which other inequalities exist."""
+    generator = model.segment_generator.astype(np.int64)
+    segment_ordinal = np.arange(len(generator)) - np.searchsorted(generator, generator)
+    groups = (
+        2 * model.bound_variable + (model.bound_sign < 0),
+        (generator << 20) + segment_ordinal,
+        model.angle_terminal,
+        model.flow_terminal,
+    )
+    return np.concatenate([keys.astype(np.int64) + (index << 48) for index, keys in enumerate(groups)])
+
+
+def _center_inequalities(problem: MasterProblem, iterate: MasterIterate, rows: IntegerArray, barrier: float) -> None:
+    values = problem.evaluate_point(iterate).inequality[rows]
+    is_interior_bound = (rows < problem.formulation.segment_start) & (values > 0)
+    iterate.s[rows] = np.where(is_interior_bound, values, np.maximum(values, SLACK_MIN))
+    iterate.z[rows] = barrier / iterate.s[rows]
+
+
+def _minimize_series_flows(problem: MasterProblem, central_voltage: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the angles and voltages that minimize the linearized flows that phase shifts and taps cause.
+
+    These are two weighted Laplacian systems, in angle and in log voltage; they share one block factorization.
+    """
+    branches, solver, bus_count = problem.network.branches, problem.linear_solver, problem.bus_count
+    terminal_bus = problem.formulation.terminal_bus
+    weight = np.abs(problem.formulation.mutual_admittance)
+    degree = np.bincount(terminal_bus, weight, bus_count)
+    solver.diagonal[:] = np.diag([1e-6, 1.0, 1.0, 1.0])
+    solver.off_diagonal[:] = 0.0
+    right_hand_side = np.zeros((bus_count, 4))
+    np.log(central_voltage, out=right_hand_side[:, 1], where=central_voltage > 0)
+    for axis, difference in enumerate([np.radians(branches.shift_deg), np.log(branches.tap_ratio)]):
+        solver.diagonal[:, axis, axis] += degree
+        solver.off_diagonal[:, axis, axis] = -weight[::2]
+        right_hand_side[:, axis] += np.bincount(terminal_bus, weight * np.outer(difference, [1, -1]).ravel(), bus_count)
+    solver.factor_matrix()
+    solution = solver.solve_system(right_hand_side)
+    return solution[:, 0], np.exp(solution[:, 1])
