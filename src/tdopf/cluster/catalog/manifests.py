@@ -1,33 +1,46 @@
 """The blobs that list the other blobs of a model or a result, as JSON."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
 from tdopf.cluster.catalog.records import IterationRecord
+from tdopf.cluster.storage.digest import BlobRef
 
 
 class FeederEntry(Struct, frozen=True):
     name: str
-    digest: str  # Of the encode_feeder blob.
+    blob: BlobRef  # The output of encode_feeder.
+    digest: str  # The blob's SHA-256, an input of the model digest.
+    circuit_digest: str  # A warm start stays valid for as long as this does not change.
+    source_digest: str  # Identifies the source files, so that an unchanged feeder is not imported again.
     node_count: int
-    source_digest: str = ""  # Identifies the source files, so that an unchanged feeder is not imported again.
 
 
 class ModelManifest(Struct, frozen=True, tag_field="format", tag="model/1"):
     grid: str
     model_digest: str
-    header_digest: str  # Of the encode_header blob.
+    header: BlobRef  # The output of encode_header.
+    index: BlobRef  # An encoded tuple[FeederIndex, ...].
     bus_count: int
     feeders: tuple[FeederEntry, ...]  # In the order of header.feeder_names.
-    attachments: dict[str, str] = {}  # Digests of further blobs by name, such as the index of element names.
+
+
+class Extent(NamedTuple):
+    blob_index: int  # In StoredFile.blobs.
+    offset: int
+    length: int
 
 
 class StoredFile(Struct, frozen=True):
-    """A file whose content is the concatenation of blobs."""
+    """A file whose content is the concatenation of ``extents``. Extent k of the node voltages is feeder k's part."""
 
-    size: int
-    part_digests: tuple[str, ...]
+    blobs: tuple[BlobRef, ...]
+    extents: tuple[Extent, ...]
+
+    @property
+    def size(self) -> int:
+        return sum(extent.length for extent in self.extents)
 
 
 class ResultManifest(Struct, frozen=True, tag_field="format", tag="result/1"):

@@ -5,6 +5,8 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from tdopf.cluster.storage.digest import BlobRef
+
 
 def format_time(time: datetime) -> str:
     """Return the canonical RFC 3339 spelling of ``time``, which is also the case ID of its forecast."""
@@ -33,7 +35,7 @@ class CaseStatus(StrEnum):
 class ModelVersion(Struct, frozen=True):
     number: int  # From 1.
     model_digest: str
-    manifest_digest: str  # Of the ModelManifest blob.
+    manifest: BlobRef  # A ModelManifest.
     bus_count: int
     feeder_count: int
     node_count: int
@@ -45,19 +47,21 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     case_id: str  # format_time(forecast_time) for a forecast, "study-..." for a study or a replay.
     kind: CaseKind
     forecast_time: datetime
-    forecast_digest: str
+    forecast: BlobRef
     model: ModelVersion  # The version that the forecast was validated against.
     received_at: float
+    accepted_at: float
     deadline_seconds: float  # From received_at.
     status: CaseStatus
     reason: str | None = None
-    # The blob with the generator outputs and device settings that this case moves from; fixed when it starts.
-    previous_setpoints_digest: str | None = None
+    # The generator outputs and device settings that this case moves from; fixed when it starts.
+    initial_state: BlobRef | None = None
     replay_of: str | None = None
     attempt_count: int = 0
     finished_at: float | None = None
     # Set on publication.
-    result_digest: str | None = None  # Of the ResultManifest blob.
+    result: BlobRef | None = None  # A ResultManifest.
+    tables: BlobRef | None = None  # Every file but the node voltages; spares garbage collection a manifest read.
     objective: float | None = None
     master_iterations: int | None = None
     # Set by retention.
@@ -69,7 +73,8 @@ class Publication(Struct, frozen=True):
     """The newest published forecast of a grid."""
 
     case: CaseRecord
-    setpoints_digest: str | None  # The next case's previous_setpoints_digest.
+    solve_id: int  # CaseTag.solve_id of the published attempt; it labels the feeders' warm starts on the workers.
+    warm_state: BlobRef  # The master's warm start; garbage after the next publication.
 
 
 class GridPolicy(Struct, frozen=True):
@@ -122,7 +127,7 @@ class GridHealth(Struct, frozen=True):
     worker_count: int
     unreachable_workers: tuple[str, ...]
     demoted_workers: tuple[str, ...]
-    draining_workers: tuple[str, ...]  # Marked as drained, and still holding feeders of this grid.
+    draining_workers: tuple[str, ...]  # Configured as draining, and still holding feeders of this grid.
     feeder_count: int
     feeders_without_standby: int
     warm_feeder_count: int  # Feeders whose primary holds the newest warm start.

@@ -1,0 +1,229 @@
+"""The operations that gateways perform on grids, cases and results. Each is linearizable and safe to repeat."""
+
+import asyncio
+import logging
+import time
+import uuid
+from collections import defaultdict
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import datetime
+
+from msgspec import json
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import keys, transitions
+from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
+from tdopf.cluster.catalog.grid_store import GridStore
+from tdopf.cluster.catalog.manifest_reader import ManifestReader
+from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
+from tdopf.cluster.catalog.records import (
+    CaseKind,
+    CaseRecord,
+    CaseStatus,
+    GridPolicy,
+    GridRecord,
+    ModelVersion,
+    format_time,
+)
+from tdopf.cluster.catalog.transitions import Change
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import EtcdError, Get, get_prefix_end
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import StorageError
+
+logger = logging.getLogger(__name__)
+
+_REFRESH_SECONDS = 1.0
+
+
+@dataclass(frozen=True, slots=True)
+class Latest:
+    case: CaseRecord
+    manifest: ResultManifest
+    stale_reason: str | None  # None if the result is fresh.
+
+
+class Catalog(ManifestReader):
+    def __init__(self, etcd: EtcdClient, blobs: BlobClient) -> None:
+        super().__init__(blobs)
+        self.store = GridStore(etcd, blobs)
+        # The newest records that follow_grids has received. They may lag: use them for scheduling, never for answers.
+        self.watched_grids: dict[str, GridRecord] = {}
+        self._etcd = etcd
+        self._change_counts: dict[str, int] = defaultdict(int)
+        self._changed = asyncio.Condition()
+
+    async def follow_grids(self) -> None:
+        """Run until cancelled: notify waiters of changes, and keep the deadlines and high-water marks current."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._refresh_periodically())
+            async for snapshot in self._etcd.watch_prefix(keys.GRIDS):
+                for item in snapshot.values():
+                    grid = json.decode(item.value, type=GridRecord)
+                    self._change_counts[grid.name] += grid != self.watched_grids.get(grid.name)
+                    self.watched_grids[grid.name] = grid
+                async with self._changed:
+                    self._changed.notify_all()
+
+    def get_change_count(self, grid: str) -> int:
+        return self._change_counts.get(grid, 0)
+
+    async def wait_for_change(self, grid: str, since: int, timeout_seconds: float) -> None:
+        """Return when ``get_change_count(grid)`` differs from ``since``, or after ``timeout_seconds``."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds), self._changed:
+                await self._changed.wait_for(lambda: self.get_change_count(grid) != since)
+
+    async def register_model(self, manifest: ModelManifest, policy: GridPolicy | None = None) -> GridRecord:
+        """Create the grid, or switch it to a new model version. The blobs that ``manifest`` lists must be stored."""
+        model = ModelVersion(
+            number=1,
+            model_digest=manifest.model_digest,
+            manifest=await self._blobs.put(json.encode(manifest)),
+            bus_count=manifest.bus_count,
+            feeder_count=len(manifest.feeders),
+            node_count=sum(feeder.node_count for feeder in manifest.feeders),
+            created_at=time.time(),
+        )
+        first = await self.store.record_metadata_loss(GridRecord(manifest.grid, model, policy or GridPolicy()))
+        if await self.store.commit_change(0, Change(first, has_new_model=True)):
+            return first
+        change = await self.store.update_grid(manifest.grid, lambda grid: transitions.set_model(grid, model, policy))
+        return change.grid
+
+    async def set_policy(self, grid: str, policy: GridPolicy) -> GridRecord:
+        return (await self.store.update_grid(grid, lambda record: Change(replace(record, policy=policy)))).grid
+
+    async def get_grid(self, grid: str) -> GridRecord:
+        return (await self.store.read_grid(grid)).record
+
+    async def list_grids(self) -> list[GridRecord]:
+        return await asyncio.gather(*(self.get_grid(grid.name) for grid in await self.store.read_all_grids()))
+
+    async def list_model_versions(self, grid: str) -> list[ModelVersion]:
+        await self.get_grid(grid)
+        items = (await self._etcd.get_prefix(keys.format_model_prefix(grid))).items
+        return [json.decode(item.value, type=ModelVersion) for item in items]
+
+    async def acknowledge_metadata_loss(self, grid: str) -> None:
+        """Resume service after etcd lost publications. The grid has no ``latest`` until its next forecast."""
+        while True:
+            current = await self.store.read_grid(grid, check_mark=False)
+            record = await self.store.record_metadata_loss(current.record)
+            if record == current.record:
+                return
+            await self.store.commit_change(
+                current.revision, transitions.miss_deadlines(record, record.pending, time.time())
+            )
+
+    async def announce_forecast(self, grid: str, forecast: BlobRef) -> None:
+        """Let the grid's leader fetch and parse a stored forecast that is still being validated."""
+        await self._etcd.put(keys.ANNOUNCEMENTS + grid, json.encode(forecast))
+
+    async def accept_forecast(
+        self,
+        grid: str,
+        forecast_time: datetime,
+        forecast: BlobRef,
+        *,
+        model: ModelVersion,
+        received_at: float,
+        deadline_seconds: float,
+    ) -> CaseRecord:
+        identity = (grid, format_time(forecast_time), CaseKind.FORECAST)
+        timing = (received_at, time.time(), deadline_seconds)
+        return await self._accept_case(
+            CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED)
+        )
+
+    async def accept_study(
+        self,
+        grid: str,
+        forecast_time: datetime,
+        forecast: BlobRef,
+        *,
+        model: ModelVersion,
+        received_at: float,
+        deadline_seconds: float,
+        request_id: str | None = None,
+    ) -> CaseRecord:
+        identity = (grid, _create_study_id(request_id), CaseKind.STUDY)
+        timing = (received_at, time.time(), deadline_seconds)
+        return await self._accept_case(
+            CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED)
+        )
+
+    async def accept_replay(
+        self, grid: str, case_id: str, *, received_at: float, deadline_seconds: float, request_id: str | None = None
+    ) -> CaseRecord:
+        """Queue a study with the forecast, model version and initial state of the finished case ``case_id``."""
+        original = await self.get_case(grid, case_id)
+        if not original.status.is_final:
+            raise ConflictError(f"case {case_id} of grid {grid!r} cannot be replayed while it is {original.status}")
+        inputs = [ref for ref in (original.forecast, original.initial_state) if ref]
+        if original.result_expired or await self._blobs.retain(inputs):
+            raise ExpiredError(f"the forecast of case {case_id} of grid {grid!r} is no longer stored")
+        identity = (grid, _create_study_id(request_id), CaseKind.REPLAY)
+        content = (original.forecast_time, original.forecast, original.model)
+        case = CaseRecord(*identity, *content, received_at, time.time(), deadline_seconds, CaseStatus.QUEUED)
+        return await self._accept_case(replace(case, initial_state=original.initial_state, replay_of=original.case_id))
+
+    async def get_case(self, grid: str, case_id: str) -> CaseRecord:
+        record = await self.get_grid(grid)
+        known = [*record.pending, *([record.latest.case] if record.latest else [])]
+        case = next((case for case in known if case.case_id == case_id), None)
+        case = case or await self.store.read_case(grid, case_id)
+        if case is None:
+            raise NotFoundError(f"grid {grid!r} has no case {case_id}")
+        return transitions.apply_retention(record, case, time.time())
+
+    async def list_cases(
+        self, grid: str, *, studies: bool = False, before: str | None = None, limit: int = 100
+    ) -> list[CaseRecord]:
+        """Return up to ``limit`` cases, newest first, that are older than the case ``before``."""
+        record = await self.get_grid(grid)
+        prefix = keys.format_list_prefix(grid, studies=studies)
+        start = max(prefix, keys.format_list_key(await self.get_case(grid, before)) + "\0") if before else prefix
+        items = (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items
+        cases = (json.decode(item.value, type=CaseRecord) for item in items)
+        return [transitions.apply_retention(record, case, time.time()) for case in cases]
+
+    async def get_latest(self, grid: str) -> Latest:
+        record = await self.get_grid(grid)
+        if record.latest is None:
+            raise NotFoundError(f"grid {grid!r} has no published result")
+        case = record.latest.case
+        return Latest(
+            case, await self.read_result_manifest(case), transitions.get_stale_reason(record, case, time.time())
+        )
+
+    async def _accept_case(self, case: CaseRecord) -> CaseRecord:
+        accept = transitions.accept_forecast if case.kind is CaseKind.FORECAST else transitions.accept_study
+        while True:
+            # In this order, a case that is created after the second read makes the commit fail.
+            current = await self.store.read_grid(case.grid)
+            existing = await self.store.read_case(case.grid, case.case_id)
+            if existing and existing.forecast != case.forecast:
+                raise ConflictError(f"grid {case.grid!r} already has a different forecast for {case.case_id}")
+            if existing:
+                return existing
+            if await self.store.commit_change(current.revision, accept(current.record, case)):
+                return case
+
+    async def _refresh_periodically(self) -> None:
+        while True:
+            try:
+                grids = await self.store.read_all_grids()
+                async with asyncio.timeout(_REFRESH_SECONDS):
+                    await self.store.refresh_marks()
+                    # Covers a leader that failed between a commit and the advance of its mark.
+                    await self.store.advance_marks(grids)
+            except (EtcdError, StorageError, TimeoutError) as error:
+                logger.debug("catalog refresh failed", extra={"error": repr(error)})
+            await asyncio.sleep(_REFRESH_SECONDS)
+
+
+def _create_study_id(request_id: str | None) -> str:
+    return keys.STUDY_ID_PREFIX + (request_id or uuid.uuid4().hex[:16])

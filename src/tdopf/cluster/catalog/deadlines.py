@@ -1,0 +1,34 @@
+"""Deadlines that do not depend on the machines' clocks agreeing."""
+
+from math import inf
+
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord
+
+
+class DeadlineTracker:
+    """Converts the deadlines of one grid's pending cases to this process's monotonic clock.
+
+    A case's age when it is first seen is estimated from the wall clocks, but it cannot be negative, nor exceed the time
+    since the start of the last read that did not contain the case. In a process that reads the grid every second, clock
+    skew therefore moves a deadline by at most a second.
+    """
+
+    def __init__(self) -> None:
+        self._first_seen_and_expiry: dict[str, tuple[float, float]] = {}
+        self._last_read_started = -inf
+
+    def observe_grid(self, grid: GridRecord, *, read_started: float, now: float, wall_time: float) -> None:
+        """Record a linearizable read that ran from the monotonic time ``read_started`` until ``now``."""
+        known = self._first_seen_and_expiry
+        # Reads finish in any order: one that started before a case was first seen says nothing of its absence.
+        current = {case_id: times for case_id, times in known.items() if times[0] >= read_started}
+        for case in grid.pending:
+            age = min(max(wall_time - case.accepted_at, 0.0), now - self._last_read_started)
+            remaining_at_acceptance = case.deadline_seconds - (case.accepted_at - case.received_at)
+            current[case.case_id] = known.get(case.case_id, (now, now - age + remaining_at_acceptance))
+        self._first_seen_and_expiry = current
+        self._last_read_started = max(self._last_read_started, read_started)
+
+    def find_overdue_cases(self, grid: GridRecord, now: float) -> list[CaseRecord]:
+        """Return the pending cases of ``grid``, which was observed last, whose deadline has passed."""
+        return [case for case in grid.pending if now >= self._first_seen_and_expiry[case.case_id][1]]

@@ -1,0 +1,33 @@
+"""The reasons for which the catalog refuses an operation."""
+
+
+class CatalogError(Exception):
+    """An operation that the catalog refused."""
+
+
+class NotFoundError(CatalogError):
+    """The grid, case or result does not exist."""
+
+
+class ConflictError(CatalogError):
+    """The submission contradicts one that was accepted earlier."""
+
+
+class ExpiredError(CatalogError):
+    """The file is past its retention period."""
+
+
+class QueueFullError(CatalogError):
+    """The grid has too many pending study cases."""
+
+
+class MetadataBehindError(CatalogError):
+    """etcd lacks a publication that the storage nodes have recorded."""
+
+
+class LeadershipLostError(CatalogError):
+    """The writer no longer leads the grid."""
+
+
+class CaseEndedError(CatalogError):
+    """The case already has a final status."""

@@ -1,0 +1,49 @@
+"""The etcd key layout. A change that older code cannot read needs a new ``ROOT``.
+
+Case keys sort newest first, because etcd answers a descending range by loading the whole range, whatever its limit.
+"""
+
+from datetime import UTC, datetime, timedelta
+
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord
+
+ROOT = "tdopf/v1/"
+
+GRIDS = ROOT + "grids/"  # {grid}: GridRecord
+LEADERS = ROOT + "leaders/"  # {grid}: the coordinator's name, under its lease
+ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: the BlobRef of the forecast that was stored last
+PROGRESS = ROOT + "progress/"  # {grid}: Progress
+HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
+
+STUDY_ID_PREFIX = "study-"
+
+
+def format_model_prefix(grid: str) -> str:
+    return f"{ROOT}models/{grid}/"
+
+
+def format_model_key(grid: str, number: int) -> str:
+    return f"{format_model_prefix(grid)}{number:010d}"
+
+
+def format_list_prefix(grid: str, *, studies: bool) -> str:
+    return f"{ROOT}{'studies-by-time' if studies else 'cases'}/{grid}/"
+
+
+def format_case_key(grid: str, case_id: str) -> str:
+    """Return the key at which a CaseRecord is found by its ID."""
+    if case_id.startswith(STUDY_ID_PREFIX):
+        return f"{ROOT}studies/{grid}/{case_id}"
+    return format_list_prefix(grid, studies=False) + _format_descending(datetime.fromisoformat(case_id))
+
+
+def format_list_key(case: CaseRecord) -> str:
+    """Return the key at which ``case`` is listed: its case key for a forecast, a second key for a study."""
+    if case.kind is CaseKind.FORECAST:
+        return format_case_key(case.grid, case.case_id)
+    order = _format_descending(datetime.fromtimestamp(case.received_at, UTC))
+    return f"{format_list_prefix(case.grid, studies=True)}{order}/{case.case_id}"
+
+
+def _format_descending(time: datetime) -> str:
+    return f"{(datetime.max.replace(tzinfo=UTC) - time) // timedelta(microseconds=1):018d}"

@@ -1,0 +1,158 @@
+"""The state machine of a grid's cases, as pure functions of its record.
+
+    queued --> solving --> published | failed | missed_deadline
+       '-----> superseded | missed_deadline
+
+Only a case in ``GridRecord.pending`` can change status, and a final status removes it from there. Since each change
+is committed by compare-and-swap on the grid record, a case reaches exactly one final status.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, QueueFullError
+from tdopf.cluster.catalog.records import (
+    CaseKind,
+    CaseRecord,
+    CaseStatus,
+    GridPolicy,
+    GridRecord,
+    ModelVersion,
+    Publication,
+    format_time,
+)
+from tdopf.cluster.storage.digest import BlobRef
+
+MAX_PENDING_STUDIES = 32
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """A grid's new record, and the case records to write in the same transaction."""
+
+    grid: GridRecord
+    cases: tuple[CaseRecord, ...] = ()
+    has_new_model: bool = False
+
+
+def set_model(grid: GridRecord, model: ModelVersion, policy: GridPolicy | None) -> Change:
+    """Make ``model`` the next version unless it equals the current one. Pending cases keep their own version."""
+    grid = replace(grid, policy=policy or grid.policy)
+    if model.manifest == grid.model.manifest:
+        return Change(grid)
+    if model.model_digest == grid.model.model_digest:
+        # Only the source digests differ, as after an edit of a comment.
+        return Change(replace(grid, model=replace(grid.model, manifest=model.manifest)), has_new_model=True)
+    return Change(replace(grid, model=replace(model, number=grid.model.number + 1)), has_new_model=True)
+
+
+def accept_forecast(grid: GridRecord, case: CaseRecord) -> Change:
+    """Queue a forecast that has no record yet, superseding an older one that is still queued."""
+    if grid.newest_accepted_time is not None and case.forecast_time <= grid.newest_accepted_time:
+        raise ConflictError(
+            f"forecast time {case.case_id} is not after the newest accepted forecast of grid {grid.name!r}, "
+            f"{format_time(grid.newest_accepted_time)}"
+        )
+    reason = f"superseded by the forecast for {case.case_id}"
+    superseded = [
+        replace(older, status=CaseStatus.SUPERSEDED, reason=reason, finished_at=case.received_at)
+        for older in grid.pending
+        if older.kind is CaseKind.FORECAST and older.status is CaseStatus.QUEUED
+    ]
+    return _write_cases(replace(grid, newest_accepted_time=case.forecast_time), [case, *superseded])
+
+
+def accept_study(grid: GridRecord, case: CaseRecord) -> Change:
+    """Queue a study case or a replay that has no record yet."""
+    if sum(pending.kind is not CaseKind.FORECAST for pending in grid.pending) >= MAX_PENDING_STUDIES:
+        raise QueueFullError(f"grid {grid.name!r} already has the maximum of {MAX_PENDING_STUDIES} pending study cases")
+    return _write_cases(grid, [case])
+
+
+def select_next_case(grid: GridRecord) -> CaseRecord | None:
+    """Return the oldest pending forecast, else the oldest pending study case."""
+    return min(grid.pending, key=lambda case: case.kind is not CaseKind.FORECAST, default=None)
+
+
+def start_case(grid: GridRecord, case_id: str, initial_state: BlobRef | None) -> Change:
+    """Begin an attempt, and record the ``initial_state`` that its ramp and device limits apply from."""
+    case = replace(get_pending_case(grid, case_id), initial_state=initial_state)
+    return _write_cases(grid, [replace(case, status=CaseStatus.SOLVING, attempt_count=case.attempt_count + 1)])
+
+
+def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | None) -> Change:
+    """Record the published ``case``. A forecast comes with its ``publication``, which becomes ``latest``."""
+    get_pending_case(grid, case.case_id)
+    if case.kind is CaseKind.FORECAST:
+        if grid.latest is not None and case.forecast_time <= grid.latest.case.forecast_time:
+            raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
+        grid = replace(grid, latest=publication)
+    return _write_cases(grid, [case])
+
+
+def fail_case(grid: GridRecord, case_id: str, reason: str, now: float) -> Change:
+    case = get_pending_case(grid, case_id)
+    return _write_cases(grid, [replace(case, status=CaseStatus.FAILED, reason=reason, finished_at=now)])
+
+
+def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) -> Change:
+    missed = [
+        replace(
+            case,
+            status=CaseStatus.MISSED_DEADLINE,
+            reason=f"still {case.status} at its deadline of {case.deadline_seconds:g} s",
+            finished_at=now,
+        )
+        for case in overdue
+    ]
+    return _write_cases(grid, missed)
+
+
+def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | None:
+    """Return why the grid's ``latest`` case is stale, or None if it is fresh."""
+    failure = grid.last_failure
+    if failure is not None and failure.forecast_time > latest.forecast_time:
+        outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
+        return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
+    if latest.finished_at is not None and now - latest.finished_at > 2 * grid.policy.interval_seconds:
+        return f"nothing has been published for two intervals of {grid.policy.interval_seconds:g} s"
+    return None
+
+
+def apply_retention(grid: GridRecord, case: CaseRecord, now: float) -> CaseRecord:
+    """Return ``case`` with the expiry flags that the grid's policy implies. The latest result never expires."""
+    if case.finished_at is None or (grid.latest and grid.latest.case.case_id == case.case_id):
+        return case
+    age, policy = now - case.finished_at, grid.policy
+    is_result_old, are_nodes_old = (
+        period is not None and age > period
+        for period in (policy.result_retention_seconds, policy.nodes_retention_seconds)
+    )
+    result_expired = case.result_expired or is_result_old
+    return replace(
+        case, result_expired=result_expired, nodes_expired=case.nodes_expired or are_nodes_old or result_expired
+    )
+
+
+def get_pending_case(grid: GridRecord, case_id: str) -> CaseRecord:
+    for case in grid.pending:
+        if case.case_id == case_id:
+            return case
+    raise CaseEndedError(f"case {case_id} of grid {grid.name!r} is not pending")
+
+
+def _write_cases(grid: GridRecord, cases: list[CaseRecord]) -> Change:
+    pending = {case.case_id: case for case in (*grid.pending, *cases)}
+    failures = [
+        case
+        for case in (grid.last_failure, *cases)
+        if case and case.kind is CaseKind.FORECAST and case.status in (CaseStatus.FAILED, CaseStatus.MISSED_DEADLINE)
+    ]
+    grid = replace(
+        grid,
+        pending=tuple(case for case in pending.values() if not case.status.is_final),
+        last_failure=max(failures, key=lambda case: case.forecast_time, default=None),
+    )
+    return Change(grid, tuple(cases))

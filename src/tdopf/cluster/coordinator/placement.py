@@ -1,0 +1,112 @@
+"""Which worker is each feeder's primary and which its standby: balanced by cost, with little movement."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+
+_NO_WORKER = -1
+# Differences between the most and the least loaded worker, as fractions of the mean load. The hysteresis keeps noise in
+# the measured costs from moving feeders after every solve.
+_PRIMARY_IMBALANCE_TRIGGER = 0.15
+_PRIMARY_IMBALANCE_TARGET = 0.05
+_STANDBY_IMBALANCE_TARGET = 0.5
+
+
+class Replicas(NamedTuple):
+    primary: str | None
+    standby: str | None
+
+
+def plan_placement(
+    costs: Mapping[str, float], previous: Mapping[str, Replicas], failure_domains: Mapping[str, str]
+) -> dict[str, Replicas]:
+    """Place the feeders that key ``costs`` on the workers that key ``failure_domains``, starting from ``previous``.
+
+    A standby is in another failure domain than its primary or, if there is only one domain, on another worker.
+    """
+    if not failure_domains or not costs:
+        return dict.fromkeys(costs, Replicas(None, None))
+    workers: dict[int, str] = dict(enumerate(sorted(failure_domains)))
+    worker_index: dict[str | None, int] = {name: index for index, name in workers.items()}
+    domain = np.unique([failure_domains[name] for name in workers.values()], return_inverse=True)[1]
+    if not domain.any():
+        domain = np.arange(len(workers))
+    cost = np.array(list(costs.values()), np.float64)
+    primary, standby = np.array(
+        [[worker_index.get(name, _NO_WORKER) for name in previous.get(key, (None, None))] for key in costs]
+    ).T
+
+    is_promoted = primary == _NO_WORKER
+    primary[is_promoted] = standby[is_promoted]
+    former_primary = primary.copy()
+    _place_primaries(cost, primary, len(workers))
+
+    # A feeder that moved keeps its former primary as standby if the former standby is no longer usable.
+    for replacement in (former_primary, _NO_WORKER):
+        is_usable = (standby != _NO_WORKER) & (domain[standby] != domain[primary])
+        standby = np.where(is_usable, standby, replacement)
+    if len(workers) > 1:
+        _place_standbys(cost, primary, standby, domain)
+    return {
+        key: Replicas(workers[first], workers.get(second))
+        for key, first, second in zip(costs, primary.tolist(), standby.tolist(), strict=True)
+    }
+
+
+def _sum_load(cost: FloatArray, worker: IntegerArray, worker_count: int) -> FloatArray:
+    is_placed = worker != _NO_WORKER
+    return np.bincount(worker[is_placed], cost[is_placed], worker_count).astype(np.float64)
+
+
+def _sort_unplaced_feeders(cost: FloatArray, worker: IntegerArray) -> list[int]:
+    """Return the feeders that have no worker, most expensive first."""
+    order = np.argsort(-cost, kind="stable")
+    return order[worker[order] == _NO_WORKER].tolist()
+
+
+def _place_primaries(cost: FloatArray, primary: IntegerArray, worker_count: int) -> None:
+    load = _sum_load(cost, primary, worker_count)
+    for feeder in _sort_unplaced_feeders(cost, primary):
+        primary[feeder] = load.argmin()
+        load[primary[feeder]] += cost[feeder]
+    if np.ptp(load) > _PRIMARY_IMBALANCE_TRIGGER * load.mean():
+        _balance_load(cost, primary, np.ones((len(cost), worker_count), np.bool_), _PRIMARY_IMBALANCE_TARGET)
+
+
+def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArray, domain: IntegerArray) -> None:
+    """Spread standbys so that the loss of a worker, or of a domain, adds about the same load to each survivor."""
+    worker_count = len(domain)
+    is_allowed = domain[primary][:, None] != domain
+    is_placed = standby != _NO_WORKER
+    load = _sum_load(cost, standby, worker_count)
+    inherited_from_worker = np.zeros((worker_count, worker_count))
+    inherited_from_domain = np.zeros((worker_count, worker_count))
+    np.add.at(inherited_from_worker, (primary[is_placed], standby[is_placed]), cost[is_placed])
+    np.add.at(inherited_from_domain, (domain[primary[is_placed]], standby[is_placed]), cost[is_placed])
+    for feeder in _sort_unplaced_feeders(cost, standby):
+        loads = (inherited_from_worker[primary[feeder]], inherited_from_domain[domain[primary[feeder]]], load)
+        standby[feeder] = np.where(is_allowed[feeder], 4 * loads[0] + 2 * loads[1] + loads[2], np.inf).argmin()
+        for row in loads:
+            row[standby[feeder]] += cost[feeder]
+    _balance_load(cost, standby, is_allowed, _STANDBY_IMBALANCE_TARGET)
+
+
+def _balance_load(cost: FloatArray, worker: IntegerArray, is_allowed: BoolArray, imbalance_target: float) -> None:
+    """Move feeders from the most to the least loaded workers. ``is_allowed`` is indexed by feeder and worker."""
+    load = _sum_load(cost, worker, is_allowed.shape[1])
+    tolerance = imbalance_target * load.mean()
+    while True:
+        target = int(load.argmin())
+        gap = load[worker] - load[target]
+        # Each such move lowers the sum of squared loads, so the loop ends.
+        movable = np.flatnonzero(is_allowed[:, target] & (gap > tolerance) & (cost > 0) & (cost < 0.75 * gap))
+        if not len(movable):
+            return
+        movable = movable[gap[movable] == gap[movable].max()]
+        feeder = movable[np.abs(cost[movable] - gap[movable] / 2).argmin()]
+        load[worker[feeder]] -= cost[feeder]
+        load[target] += cost[feeder]
+        worker[feeder] = target

@@ -1,0 +1,199 @@
+"""One scatter-gather round as a pure state machine: which worker to ask, when to hedge, and which reply to use.
+
+There are no sockets or clocks here; time arrives in the events. journal/hedging.md explains the thresholds.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.cluster.protocol.tags import RoundTag, find_discard_reason
+from tdopf.model.arrays import BoolArray, IndexArray
+
+# A request is late after this multiple of the round's median reply time, plus RoundRules.slack_seconds.
+_LATE_MEDIAN_MULTIPLE = 1.75
+_MIN_RECHECK_SECONDS = 0.005
+
+
+@dataclass(frozen=True, slots=True)
+class RoundRules:
+    slack_seconds: float
+    timeout_seconds: float  # Applies until the median is known, and to hedged requests, which have a log to replay.
+    is_divisible: bool = True  # Whether a reply can be used for some of its feeders only.
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class SendRequest:
+    worker: str
+    feeder_indices: IndexArray
+    is_hedge: bool
+    sent_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class AcceptReply:
+    is_used: BoolArray  # Per feeder of the request.
+
+
+@dataclass(frozen=True, slots=True)
+class DiscardReply:
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class AbandonRound:
+    """No worker is left that can answer for these feeders."""
+
+    feeder_indices: list[int]
+
+
+@dataclass(frozen=True, slots=True)
+class ReplyReceived:
+    request: SendRequest
+    tag: RoundTag
+    now: float
+
+
+@dataclass(frozen=True, slots=True)
+class RequestFailed:
+    request: SendRequest
+    may_retry: bool  # The same worker may succeed if it is sent the whole log.
+    now: float
+
+
+@dataclass(frozen=True, slots=True)
+class TimerFired:
+    now: float
+
+
+Event = ReplyReceived | RequestFailed | TimerFired
+Action = SendRequest | AcceptReply | DiscardReply | AbandonRound
+
+
+class Round:
+    """Collects exactly one reply per feeder of ``batches``, each tagged ``tag``.
+
+    ``get_replicas(feeder_index)`` lists, best first, the workers that can reproduce a feeder's state. The caller
+    executes the returned actions, and delivers ``TimerFired`` at ``timer_at``.
+    """
+
+    def __init__(
+        self,
+        tag: RoundTag,
+        batches: Mapping[str, IndexArray],
+        feeder_count: int,
+        get_replicas: Callable[[int], Sequence[str]],
+        rules: RoundRules,
+        now: float,
+    ) -> None:
+        self.tag = tag
+        self.timer_at = now + rules.timeout_seconds
+        self._get_replicas = get_replicas
+        self._rules = rules
+        self._late_after_seconds = rules.timeout_seconds
+        self._replies_until_median = (len(batches) + 1) // 2
+        # Used as an ordered set, so that the actions are reproducible.
+        self._outstanding = {SendRequest(worker, indices, False, now): None for worker, indices in batches.items()}
+        self._failed: list[SendRequest] = []
+        self._is_waiting = np.zeros(feeder_count, np.bool_)
+        for indices in batches.values():
+            self._is_waiting[indices] = True
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._is_waiting.any()
+
+    def start_requests(self, mirrored_workers: Collection[str], now: float) -> list[Action]:
+        """Return the first requests. The feeders of ``mirrored_workers`` are also requested from their standbys."""
+        requests = list(self._outstanding)
+        mirrored = [request for request in requests if request.worker in mirrored_workers]
+        return [*requests, *self._hedge_feeders(self._mark_feeders(mirrored), (), now)]
+
+    def handle_event(self, event: Event) -> list[Action]:
+        match event:
+            case ReplyReceived():
+                return [self._judge_reply(event)]
+            case RequestFailed(request, may_retry, now) if request in self._outstanding:
+                del self._outstanding[request]
+                if not may_retry:
+                    self._failed.append(request)
+                self.timer_at = now
+            case TimerFired(now):
+                self.timer_at = now + max(_MIN_RECHECK_SECONDS, self._late_after_seconds / 8)
+                punctual = [request for request in self._outstanding if not self._is_late(request, now)]
+                # A standby that has not finished its own share would answer no sooner than the late primary.
+                busy_workers = {request.worker for request in self._outstanding if not request.is_hedge}
+                return self._hedge_feeders(self._is_waiting & ~self._mark_feeders(punctual), busy_workers, now)
+        return []
+
+    def _judge_reply(self, reply: ReplyReceived) -> AcceptReply | DiscardReply:
+        request = reply.request
+        if reason := find_discard_reason(self.tag, reply.tag):
+            self.handle_event(RequestFailed(request, False, reply.now))
+            return DiscardReply(reason)
+        if request not in self._outstanding:
+            return DiscardReply("request withdrawn")
+        del self._outstanding[request]
+        if not request.is_hedge:
+            self._update_median(reply)
+        is_used = self._is_waiting[request.feeder_indices]
+        if not is_used.any():
+            return DiscardReply("already answered")
+        self._is_waiting[request.feeder_indices] = False
+        if not self._rules.is_divisible and any(other.is_hedge for other in (request, *self._outstanding)):
+            self._withdraw_overlapping_requests(reply.now)
+        return AcceptReply(is_used)
+
+    def _update_median(self, reply: ReplyReceived) -> None:
+        self._replies_until_median -= 1
+        if self._replies_until_median == 0:
+            median_seconds = reply.now - reply.request.sent_at
+            self._late_after_seconds = _LATE_MEDIAN_MULTIPLE * median_seconds + self._rules.slack_seconds
+            self.timer_at = min(self.timer_at, reply.request.sent_at + self._late_after_seconds)
+
+    def _withdraw_overlapping_requests(self, now: float) -> None:
+        for request in list(self._outstanding):
+            if not self._is_waiting[request.feeder_indices].all():
+                del self._outstanding[request]
+                self.timer_at = now
+
+    def _is_late(self, request: SendRequest, now: float) -> bool:
+        extra_seconds = self._rules.timeout_seconds if request.is_hedge else 0.0
+        return now >= request.sent_at + self._late_after_seconds + extra_seconds
+
+    def _mark_feeders(self, requests: list[SendRequest]) -> BoolArray:
+        is_marked = np.zeros_like(self._is_waiting)
+        for request in requests:
+            is_marked[request.feeder_indices] = True
+        return is_marked
+
+    def _hedge_feeders(self, is_needed: BoolArray, busy_workers: Collection[str], now: float) -> list[Action]:
+        """Request each needed feeder from its best replica that has not been asked."""
+        if not is_needed.any():
+            return []
+        pending_workers = _group_workers_by_feeder(self._outstanding, is_needed)
+        failed_workers = _group_workers_by_feeder(self._failed, is_needed)
+        batches: dict[str, list[int]] = defaultdict(list)
+        lost = []
+        for index in np.flatnonzero(is_needed).tolist():
+            asked = pending_workers[index] | failed_workers[index]
+            worker = next((replica for replica in self._get_replicas(index) if replica not in asked), None)
+            if worker is None and not pending_workers[index]:
+                lost.append(index)
+            elif worker is not None and not (pending_workers[index] and worker in busy_workers):
+                batches[worker].append(index)
+        if lost:
+            return [AbandonRound(lost)]
+        requests = [SendRequest(worker, np.array(indices, np.int32), True, now) for worker, indices in batches.items()]
+        self._outstanding.update(dict.fromkeys(requests))
+        return [*requests]
+
+
+def _group_workers_by_feeder(requests: Collection[SendRequest], is_needed: BoolArray) -> dict[int, set[str]]:
+    workers: dict[int, set[str]] = defaultdict(set)
+    for request in requests:
+        for index in request.feeder_indices[is_needed[request.feeder_indices]].tolist():
+            workers[index].add(request.worker)
+    return workers

@@ -1,0 +1,1 @@
+"""The messages between coordinators, relays and workers."""
