@@ -1,0 +1,60 @@
+"""The files of a result: their names, and access to them without the grid."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from tdopf.model.errors import InputError
+
+FORMAT_VERSION = 1
+
+SUMMARY_FILE = "summary.json"
+NODES_FILE = "nodes.parquet"
+LIMITS_FILE = "limits.parquet"
+INITIAL_STATE_FILE = "initial_state.parquet"  # Present only if the case depended on the previous result.
+RESULT_FILES = (
+    SUMMARY_FILE,
+    "buses.parquet",
+    "generators.parquet",
+    "boundaries.parquet",
+    "ders.parquet",
+    "devices.parquet",
+    LIMITS_FILE,
+    NODES_FILE,
+)
+
+
+def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
+    """Decode a result table or a node part, on the calling thread; with ``feeder``, only that feeder's rows."""
+    file = pq.ParquetFile(pa.BufferReader(data), pre_buffer=False)
+    if feeder is None:
+        return file.read(use_threads=False)
+    name, column = feeder.lower(), file.schema_arrow.names.index("feeder")
+    statistics = (file.metadata.row_group(index).column(column).statistics for index in range(file.num_row_groups))
+    row_groups = [
+        index
+        for index, bounds in enumerate(statistics)
+        if bounds is None or not bounds.has_min_max or bounds.min <= name <= bounds.max
+    ]
+    table = file.read_row_groups(row_groups, use_threads=False)
+    return table.filter(pc.equal(table["feeder"], name))
+
+
+def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
+    """Write ``files``, replacing an earlier result. The summary is written last, so it marks a complete result."""
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in (*RESULT_FILES, INITIAL_STATE_FILE):
+        (directory / name).unlink(missing_ok=True)
+    for name in sorted(files, key=lambda name: name == SUMMARY_FILE):
+        (directory / name).write_bytes(files[name])
+
+
+def read_result_directory(directory: Path) -> dict[str, bytes]:
+    """Return the result files that ``directory`` holds."""
+    if not (directory / SUMMARY_FILE).is_file():
+        raise InputError(f"{directory}: not a result directory; it has no {SUMMARY_FILE}")
+    paths = [directory / name for name in (*RESULT_FILES, INITIAL_STATE_FILE)]
+    return {path.name: path.read_bytes() for path in paths if path.is_file()}

@@ -1,0 +1,1 @@
+"""Solving, verifying and exporting on one machine."""

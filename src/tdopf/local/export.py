@@ -1,0 +1,31 @@
+"""Export of a result as a solved MATPOWER case."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.formats.matpower_writer import format_matpower
+from tdopf.formats.result_decoding import decode_transmission_solution
+from tdopf.model.grid import GridHeader
+from tdopf.model.result import find_bus_indices
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.verification.transmission import compute_branch_flows
+
+
+def export_matpower(header: GridHeader, network: TransmissionNetwork, files: Mapping[str, bytes]) -> str:
+    """Return ``network``, which has the forecast applied, at the solution in ``files``.
+
+    Each feeder's draw is added to the load of its bus, so the case is a solved power flow by itself.
+    """
+    solution = decode_transmission_solution(header, files)
+    buses = network.buses
+    feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
+    buses = replace(
+        buses,
+        load_mw=buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(buses.number)),
+        load_mvar=buses.load_mvar + np.bincount(feeder_bus, solution.boundary_q_mvar, len(buses.number)),
+    )
+    return format_matpower(
+        replace(network, buses=buses), header.name, solution, compute_branch_flows(network, solution)
+    )

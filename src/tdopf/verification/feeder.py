@@ -1,0 +1,155 @@
+"""The release check of one feeder."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.conditions import get_device_names
+from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.result import Columns, Tables, build_feeder_solution
+from tdopf.model.solution import FeederSolution
+from tdopf.verification.findings import (
+    RELATIVE_TOLERANCE,
+    SETTING_TOLERANCE,
+    TOLERANCE_PU,
+    Elements,
+    Findings,
+    Violation,
+)
+from tdopf.verification.loads import compute_port_voltages
+from tdopf.verification.power_flow import PowerFlow, solve_power_flow
+
+_SMALLEST_DER_BASE_KVA = 1e-3  # Gives a DER with all limits at zero a tolerance above rounding error.
+
+
+@dataclass(frozen=True, slots=True)
+class FeederTotals:
+    """What the transmission check needs from a feeder, recomputed from its published rows."""
+
+    bus_voltage_pu: float  # The transmission voltage at which the feeder was checked.
+    draw_range_mw: tuple[float, float]  # See PowerFlow.draw_range_mva.
+    draw_range_mvar: tuple[float, float]
+    der_cost: float  # $/h
+    max_voltage_error_pu: float
+    max_limit_violation_pu: float
+
+
+@dataclass(frozen=True, slots=True)
+class FeederCheck:
+    feeder: str
+    violations: tuple[Violation, ...]
+    totals: FeederTotals | None  # None if violations in the rows prevent evaluating the equations.
+
+
+@np.errstate(all="ignore")
+def verify_feeder(
+    feeder: Feeder, conditions: FeederConditions, tables: Tables, bus_voltage_pu: float, base_mva: float
+) -> tuple[FeederCheck, Columns]:
+    """Check the feeder's published ``tables``; return the outcome and the binding limits."""
+    circuit, findings = feeder.circuit, Findings(feeder.name)
+    expected = {
+        "ders": Elements(circuit.ders.name),
+        "devices": Elements(get_device_names(circuit)),
+        "nodes": Elements(circuit.nodes.name, "node."),
+    }
+    tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
+    if not findings.violations:
+        _check_devices(findings, circuit, conditions, expected["devices"], tables["devices"]["setting"])
+    totals = None
+    if not findings.violations:
+        solution = build_feeder_solution(tables)
+        source_voltage_pu = bus_voltage_pu * feeder.source_ratio
+        flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu)
+        _check_equations(findings, circuit, flow, base_mva)
+        _check_voltage_limits(findings, circuit, conditions, solution.voltage_pu)
+        _check_currents(findings, circuit, conditions, flow.terminal_current_pu)
+        _check_ders(findings, circuit, conditions, solution)
+        low, high = flow.draw_range_mva
+        der_mw = solution.der_p_kw / 1e3
+        totals = FeederTotals(
+            bus_voltage_pu=float(bus_voltage_pu),
+            draw_range_mw=(low.real, high.real),
+            draw_range_mvar=(low.imag, high.imag),
+            der_cost=float(der_mw @ (conditions.der_cost_per_mwh + conditions.der_cost_per_mw2h * der_mw)),
+            max_voltage_error_pu=float(flow.voltage_error_pu.max()),
+            max_limit_violation_pu=findings.max_limit_violation_pu,
+        )
+    return FeederCheck(feeder.name, tuple(findings.violations), totals), findings.get_binding_limits()
+
+
+def _check_devices(
+    findings: Findings, circuit: Circuit, conditions: FeederConditions, devices: Elements, setting: FloatArray
+) -> None:
+    lowest, highest = conditions.device_setting_min, conditions.device_setting_max
+    findings.check_errors(devices, "move_limit", setting - np.clip(setting, lowest, highest), SETTING_TOLERANCE, "")
+    # A fixed device stays at its present setting, whole or not. The bounds of any other device are whole positions.
+    step = np.array([regulator.tap_step for regulator in circuit.regulators] + [1.0] * len(circuit.capacitors))
+    first = np.array([regulator.tap_min for regulator in circuit.regulators] + [0.0] * len(circuit.capacitors))
+    error = np.where(lowest < highest, setting - first - np.round((setting - first) / step) * step, 0.0)
+    findings.check_errors(devices, "whole_position", error, SETTING_TOLERANCE, "")
+
+
+def _check_equations(findings: Findings, circuit: Circuit, flow: PowerFlow, base_mva: float) -> None:
+    nodes = Elements(circuit.nodes.name, "node.")
+    findings.check_errors(nodes, "power_flow_voltage", flow.voltage_error_pu, TOLERANCE_PU, "pu")
+    # Line-to-line voltages are exact even where rounding leaves the voltages to ground undetermined.
+    port = circuit.voltage_limits.port
+    if len(port := port[port[:, 1] != GROUND]):
+        error = np.abs(compute_port_voltages(port, flow.correction_pu)) / np.sqrt(3)
+        findings.check_errors(Elements(nodes.keys, "node.", port), "power_flow_voltage", error, TOLERANCE_PU, "pu")
+    findings.check_errors(nodes, "p_balance", flow.mismatch_mva.real, TOLERANCE_PU * base_mva, "MW")
+    findings.check_errors(nodes, "q_balance", flow.mismatch_mva.imag, TOLERANCE_PU * base_mva, "Mvar")
+
+
+def _check_voltage_limits(
+    findings: Findings, circuit: Circuit, conditions: FeederConditions, voltage_pu: ComplexArray
+) -> None:
+    limits = circuit.voltage_limits
+    magnitude = np.abs(compute_port_voltages(limits.port, voltage_pu))
+    magnitude[limits.is_line_to_line] /= np.sqrt(3)
+    bounds = (conditions.voltage_min_pu, conditions.voltage_max_pu)
+    findings.check_bounds(Elements(circuit.nodes.name, "node.", limits.port), "voltage", magnitude, bounds, "pu")
+
+
+def _check_currents(
+    findings: Findings, circuit: Circuit, conditions: FeederConditions, terminal_current_pu: ComplexArray
+) -> None:
+    """Check the conductor ends that are near their limit; a line is reported once, by its most loaded end."""
+    lines, elements = circuit.lines, circuit.elements
+    line_max = np.repeat(lines.current_max_pu, np.diff(lines.offset))
+    limit_pu = np.concatenate((line_max, line_max, elements.current_max_pu)) * (conditions.ampacity_scale or np.inf)
+    loading = np.abs(terminal_current_pu) / limit_pu
+    terminal = np.flatnonzero(~(loading < 0.99))
+    if not len(terminal):
+        return
+    terminal = terminal[np.argsort(-loading[terminal], kind="stable")]
+    conductor_count = len(line_max)
+    starts = np.concatenate((lines.offset[:-1], elements.offset + conductor_count))
+    owner = np.searchsorted(starts, np.where(terminal < conductor_count, terminal, terminal - conductor_count), "right")
+    owner, first = np.unique(owner - 1, return_index=True)
+    terminal = terminal[first]
+    node = np.concatenate((lines.from_node, lines.to_node, elements.node))[terminal]
+    limit_a = limit_pu[terminal] * 1e3 / circuit.nodes.base_kv[node]
+    names = Elements(np.concatenate((lines.name, elements.name)), key_index=owner)
+    findings.check_bounds(
+        names, "current", loading[terminal] * limit_a, (None, limit_a), "A", base=limit_a, tolerance=RELATIVE_TOLERANCE
+    )
+
+
+def _check_ders(findings: Findings, circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> None:
+    """Check DER limits relative to the DER's size: its kVA rating, or a generator's largest finite limit."""
+    ders, p, q = circuit.ders, solution.der_p_kw, solution.der_q_kvar
+    sizes = np.abs((ders.nominal_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar))
+    largest_limit = sizes.max(axis=0, where=np.isfinite(sizes), initial=0.0)
+    base = np.maximum(np.where(np.isfinite(ders.rating_kva), ders.rating_kva, largest_limit), _SMALLEST_DER_BASE_KVA)
+    names = Elements(ders.name)
+    for quantity, value, bounds, unit in (
+        ("p", p, (conditions.der_p_min_kw, conditions.der_p_max_kw), "kW"),
+        ("q", q, (ders.q_min_kvar, ders.q_max_kvar), "kvar"),
+        ("apparent_power", np.hypot(p, q), (None, ders.rating_kva), "kVA"),
+    ):
+        findings.check_bounds(
+            names, quantity, value, bounds, unit, base=base, tolerance=RELATIVE_TOLERANCE, list_binding=False
+        )

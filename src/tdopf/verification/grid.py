@@ -1,0 +1,118 @@
+"""The release check of a whole result: transmission, boundaries and objective, given each feeder's own check."""
+
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass
+from typing import Any
+
+import numpy as np
+
+from tdopf.model.arrays import IntegerArray
+from tdopf.model.grid import GridHeader
+from tdopf.model.result import Columns, Tables, build_transmission_solution, encode_names, find_bus_indices
+from tdopf.model.solution import TransmissionSolution
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.verification.feeder import FeederCheck
+from tdopf.verification.findings import KKT_TOLERANCE, OBJECTIVE_TOLERANCE, TOLERANCE_PU, Elements, Findings, Violation
+from tdopf.verification.transmission import check_transmission, compute_generator_costs
+
+
+@dataclass(frozen=True, slots=True)
+class VerificationReport:
+    """The figures are None if violations in the rows prevent evaluating the equations."""
+
+    violations: tuple[Violation, ...]
+    objective: float | None = None  # Recomputed from the published setpoints.
+    max_boundary_mismatch_pu: float | None = None
+    max_limit_violation_pu: float | None = None
+    max_voltage_error_pu: float | None = None  # Of feeder nodes, against the exact power flow.
+    warnings: tuple[str, ...] = ()
+
+    @property
+    def passed(self) -> bool:
+        return not self.violations
+
+    def to_dict(self) -> dict[str, Any]:
+        violations = [asdict(violation) | {"message": str(violation)} for violation in self.violations]
+        return {"passed": self.passed, **asdict(self), "violations": violations}
+
+
+@np.errstate(all="ignore")
+def verify_grid(
+    header: GridHeader,
+    network: TransmissionNetwork,
+    tables: Tables,
+    feeder_checks: Sequence[FeederCheck],
+    *,
+    objective: float,
+    kkt_residual: float,
+) -> tuple[VerificationReport, Columns]:
+    """Check the published transmission ``tables``; return the report and the binding transmission limits.
+
+    ``network`` has the forecast applied. ``objective`` and ``kkt_residual`` are the solver's values.
+    """
+    if tuple(check.feeder for check in feeder_checks) != tuple(header.feeder_names):
+        raise ValueError("feeder_checks must have one entry per feeder, in the order of header.feeder_names")
+    findings = Findings(None)
+    feeder_violations = [violation for check in feeder_checks for violation in check.violations]
+    totals = [check.totals for check in feeder_checks if check.totals is not None]
+    expected = {
+        "buses": Elements(network.buses.number, "bus."),
+        "generators": Elements(np.arange(1, len(network.generators.bus_index) + 1), "gen."),
+        "boundaries": Elements(encode_names(header.feeder_names), "boundary."),
+    }
+    tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
+    if findings.violations or len(totals) < len(feeder_checks):
+        return VerificationReport((*findings.violations, *feeder_violations)), findings.get_binding_limits()
+
+    solution = build_transmission_solution(tables)
+    feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
+    for name, bus in (("generators", network.generators.bus_index), ("boundaries", feeder_bus)):
+        findings.check_errors(expected[name], "bus_number", tables[name]["bus"] - network.buses.number[bus], 0, "")
+        voltage_error = tables[name]["vm_pu"] - solution.voltage_pu[bus]
+        findings.check_errors(expected[name], "bus_voltage", voltage_error, TOLERANCE_PU, "pu")
+    max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
+    check_transmission(findings, network, solution, feeder_bus)
+
+    generator_costs = compute_generator_costs(network.generators, solution.generator_p_mw)
+    cost = float(generator_costs.sum()) + sum(total.der_cost for total in totals)
+    if not abs(objective - cost) <= OBJECTIVE_TOLERANCE * max(1.0, abs(cost)):
+        detail = f"stated {objective:.12g}, recomputed {cost:.12g}"
+        findings.add_violation("summary", "objective", abs(objective - cost), "$/h", detail)
+    if not 0 <= kkt_residual <= KKT_TOLERANCE:
+        detail = f"value {kkt_residual:.3g}, limit {KKT_TOLERANCE:g}"
+        findings.add_violation("summary", "kkt_residual", kkt_residual - KKT_TOLERANCE, detail=detail)
+    report = VerificationReport(
+        violations=(*feeder_violations, *findings.violations),
+        objective=cost,
+        max_boundary_mismatch_pu=max_mismatch_pu,
+        max_limit_violation_pu=max([findings.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
+        max_voltage_error_pu=max((total.max_voltage_error_pu for total in totals), default=0.0),
+    )
+    return report, findings.get_binding_limits()
+
+
+def _check_boundaries(
+    findings: Findings,
+    solution: TransmissionSolution,
+    feeder_bus: IntegerArray,
+    feeder_checks: Sequence[FeederCheck],
+    base_mva: float,
+) -> float:
+    """Compare each feeder's own boundary values with the master's; return the largest mismatch in per unit."""
+    totals = [check.totals for check in feeder_checks if check.totals is not None]
+    own = np.array([(t.bus_voltage_pu, *t.draw_range_mw, *t.draw_range_mvar) for t in totals]).reshape(-1, 5).T
+    largest_pu = 0.0
+    # The feeder's check has already used the voltage tolerance, so it must have run at the published bus voltage.
+    for limit, value, low, high, base, tolerance, unit in (
+        ("boundary_voltage", solution.voltage_pu[feeder_bus], own[0], own[0], 1.0, 1e-12, "pu"),
+        ("boundary_p", solution.boundary_p_mw, own[1], own[2], base_mva, TOLERANCE_PU, "MW"),
+        ("boundary_q", solution.boundary_q_mvar, own[3], own[4], base_mva, TOLERANCE_PU, "Mvar"),
+    ):
+        mismatch = np.abs(value - np.clip(value, low, high))
+        largest_pu = max(largest_pu, float(mismatch.max(initial=0.0)) / base)
+        for index in np.flatnonzero(~(mismatch <= tolerance * base)):
+            feeder_findings = Findings(feeder_checks[index].feeder)
+            detail = f"transmission {value[index]:.9g}, feeder {low[index]:.9g}"
+            feeder_findings.add_violation("boundary", limit, float(mismatch[index]), unit, detail)
+            findings.violations += feeder_findings.violations
+    return largest_pu

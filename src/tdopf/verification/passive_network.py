@@ -1,0 +1,142 @@
+"""The linear part of a feeder: lines, admittance elements and the source impedance.
+
+A terminal is one conductor end of one of those. Terminal arrays list the lines' from ends, the lines' to ends, the
+elements' nodes and the source's nodes. A terminal current flows from the node into the terminal.
+"""
+
+import numpy as np
+from numba import njit
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.model.circuit import Circuit
+
+# Through a larger admittance, an acceptable voltage error of 1e-7 pu alone drives 1e-4 MVA, a whole power tolerance.
+STIFF_ADMITTANCE_PU = 1e3
+
+_compile = njit(cache=True, nogil=True, error_model="numpy")
+
+
+@_compile
+def _multiply_blocks(offset: IndexArray, matrices: np.ndarray, vector: np.ndarray) -> np.ndarray:
+    product = np.zeros(len(vector), vector.dtype)
+    entry = 0
+    for block in range(len(offset) - 1):
+        for i in range(offset[block], offset[block + 1]):
+            for j in range(offset[block], offset[block + 1]):
+                product[i] += matrices[entry] * vector[j]
+                entry += 1
+    return product
+
+
+@_compile
+def _invert_blocks(offset: IndexArray, matrices: ComplexArray) -> ComplexArray:
+    """Invert by Gauss-Jordan elimination; the impedance matrix of a passive line needs no pivoting."""
+    a = matrices.copy()
+    start = 0
+    for block in range(len(offset) - 1):
+        size = offset[block + 1] - offset[block]
+        for k in range(size):
+            pivot_row = start + k * size
+            pivot = a[pivot_row + k]
+            scale = pivot.conjugate() * (1 / (pivot.real**2 + pivot.imag**2))
+            a[pivot_row + k] = 1
+            for j in range(size):
+                a[pivot_row + j] *= scale
+            for i in range(size):
+                if i != k:
+                    row = start + i * size
+                    factor, a[row + k] = a[row + k], 0
+                    for j in range(size):
+                        a[row + j] -= factor * a[pivot_row + j]
+        start += size * size
+    return a
+
+
+@_compile
+def _write_entries(
+    offset: IndexArray,
+    row_node: IndexArray,
+    column_node: IndexArray,
+    matrices: ComplexArray,
+    output: tuple[IndexArray, IndexArray, ComplexArray],
+) -> None:
+    row, column, coefficients = output
+    entry = 0
+    for block in range(len(offset) - 1):
+        for i in range(offset[block], offset[block + 1]):
+            for j in range(offset[block], offset[block + 1]):
+                value = matrices[entry]
+                row[entry], column[entry] = row_node[i], column_node[j]
+                coefficients[entry, 0], coefficients[entry, 1] = value, complex(-value.imag, value.real)
+                entry += 1
+
+
+def _compute_element_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:
+    admittance = circuit.elements.admittance.copy()
+    ends = np.cumsum(np.diff(circuit.elements.offset) ** 2)
+    taps, step_counts = device_setting[: len(circuit.regulators)], device_setting[len(circuit.regulators) :]
+    matrices = {
+        regulator.element_index: np.tensordot(tap ** -np.arange(3.0), regulator.admittance_terms, 1)
+        for regulator, tap in zip(circuit.regulators, taps, strict=True)
+        if tap != regulator.tap
+    } | {
+        capacitor.element_index: capacitor.admittance_by_setting[round(step_count)]
+        for capacitor, step_count in zip(circuit.capacitors, step_counts, strict=True)
+        if step_count != capacitor.closed_step_count
+    }
+    for index, matrix in matrices.items():
+        admittance[ends[index] - matrix.size : ends[index]] = matrix.ravel()
+    return admittance
+
+
+class PassiveNetwork:
+    """The linear equations of ``circuit`` with its devices at ``device_setting``."""
+
+    def __init__(self, circuit: Circuit, device_setting: FloatArray) -> None:
+        lines, elements, source = circuit.lines, circuit.elements, circuit.source
+        self._circuit = circuit
+        self._series_admittance = _invert_blocks(lines.offset, lines.impedance)
+        self._element_admittance = _compute_element_admittance(circuit, device_setting)
+        self._source_offset = np.array([0, len(source.node)], np.int32)
+        self._source_admittance = _invert_blocks(self._source_offset, source.impedance.ravel())
+        self.terminal_node = np.concatenate((lines.from_node, lines.to_node, elements.node, source.node))
+
+        line_sum = _sum_magnitudes(lines.offset, self._series_admittance)
+        source_sum = _sum_magnitudes(self._source_offset, self._source_admittance)
+        self.element_admittance_sum = _sum_magnitudes(elements.offset, self._element_admittance)
+        sums = np.concatenate((line_sum, line_sum, self.element_admittance_sum, source_sum))
+        self.is_stiff: BoolArray = sums > STIFF_ADMITTANCE_PU
+
+    def compute_currents(self, voltage: ComplexArray, source_voltage: ComplexArray | float) -> ComplexArray:
+        """Return the terminal currents. A series current is computed once, so its rounding error cancels in a sum."""
+        lines, elements, source = self._circuit.lines, self._circuit.elements, self._circuit.source
+        from_voltage, to_voltage = voltage.take(lines.from_node), voltage.take(lines.to_node)
+        series = _multiply_blocks(lines.offset, self._series_admittance, from_voltage - to_voltage)
+        return np.concatenate(
+            (
+                _multiply_blocks(lines.offset, lines.end_admittance, from_voltage) + series,
+                _multiply_blocks(lines.offset, lines.end_admittance, to_voltage) - series,
+                _multiply_blocks(elements.offset, self._element_admittance, voltage.take(elements.node)),
+                _multiply_blocks(self._source_offset, self._source_admittance, voltage[source.node] - source_voltage),
+            )
+        )
+
+    def build_matrix(self, spare_count: int) -> tuple[IndexArray, IndexArray, ComplexArray]:
+        """Return the admittance matrix for ``solve_sparse``, after ``spare_count`` entries for the caller to fill."""
+        lines, elements, source = self._circuit.lines, self._circuit.elements, self._circuit.source
+        own, mutual = self._series_admittance + lines.end_admittance, -self._series_admittance
+        blocks = (
+            (lines.offset, lines.from_node, lines.from_node, own),
+            (lines.offset, lines.to_node, lines.to_node, own),
+            (lines.offset, lines.from_node, lines.to_node, mutual),
+            (lines.offset, lines.to_node, lines.from_node, mutual),
+            (elements.offset, elements.node, elements.node, self._element_admittance),
+            (self._source_offset, source.node, source.node, self._source_admittance),
+        )
+        count = spare_count + sum(len(block[-1]) for block in blocks)
+        row, column, coefficients = np.empty(count, np.int32), np.empty(count, np.int32), np.empty((count, 2), complex)
+        start = spare_count
+        for block in blocks:
+            _write_entries(*block, (row[start:], column[start:], coefficients[start:]))
+            start += len(block[-1])
+        return row, column, coefficients

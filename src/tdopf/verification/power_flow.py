@@ -1,0 +1,121 @@
+"""The distance from a feeder's published voltages to the exact power flow at its published setpoints.
+
+A power mismatch cannot measure that distance: 2e-6 pu is 1e-7 MVA at the end of a service drop, and 400 MVA across a
+switch. With Kirchhoff's current law as ``r(v) = 0``, one Newton step ``J(v) d = -r(v)`` gives the distance ``d`` with
+an error of order ``d ** 2``, whatever the admittances are. Currents are evaluated at ``v + d``, with the two terms
+kept apart, which resolves them in switches and stiff sources as well.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numba import njit
+
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
+from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.solution import FeederSolution
+from tdopf.verification.load_edges import fit_edge_powers
+from tdopf.verification.loads import compute_port_voltages, evaluate_loads
+from tdopf.verification.passive_network import PassiveNetwork
+from tdopf.verification.sparse import solve_sparse
+
+
+@dataclass(frozen=True, slots=True)
+class PowerFlow:
+    correction_pu: ComplexArray  # The exact voltages minus the published ones.
+    # Its magnitude, less what rounding leaves undetermined. That matters only in the common mode of an ungrounded bus.
+    voltage_error_pu: FloatArray
+    mismatch_mva: ComplexArray  # Per node at the published voltages, with exact currents in stiff terminals.
+    terminal_current_pu: ComplexArray  # In the order of PassiveNetwork.terminal_node.
+    draw_mva: complex  # At the ideal source.
+    # The least and greatest P and Q of the draw. They differ only for a load on an edge at a stiff source's own bus.
+    draw_range_mva: tuple[complex, complex]
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def _write_port_entries(
+    port: IndexArray,
+    voltage: ComplexArray,
+    power: ComplexArray,
+    slope: ComplexArray,
+    output: tuple[IndexArray, IndexArray, ComplexArray],
+) -> None:
+    """Write the derivatives of the port currents ``conj(power(|v|) / v)``, where ``slope`` is ``d power / d|v|``."""
+    row, column, coefficients = output
+    entry = 0
+    for k in range(len(port)):
+        v = voltage[k]
+        inverse_square = 1 / (v.real**2 + v.imag**2)
+        reciprocal = v.conjugate() * inverse_square
+        radial = slope[k] * np.sqrt(inverse_square)
+        by_real = ((radial * v.real - power[k] * reciprocal) * reciprocal).conjugate()
+        by_imaginary = ((radial * v.imag - 1j * power[k] * reciprocal) * reciprocal).conjugate()
+        for i in range(2):
+            for j in range(2):
+                if port[k, i] != GROUND and port[k, j] != GROUND:
+                    row[entry], column[entry] = port[k, i], port[k, j]
+                    coefficients[entry, 0] = by_real if i == j else -by_real
+                    coefficients[entry, 1] = by_imaginary if i == j else -by_imaginary
+                    entry += 1
+
+
+@njit(cache=True, nogil=True)
+def _sum_by_node(node: IndexArray, current: ComplexArray, node_count: int) -> ComplexArray:
+    total = np.zeros(node_count, np.complex128)
+    for k in range(len(node)):
+        if node[k] != GROUND:
+            total[node[k]] += current[k]
+    return total
+
+
+def _sum_port_currents(port: IndexArray, current: ComplexArray, node_count: int) -> ComplexArray:
+    return _sum_by_node(port.T.ravel(), np.concatenate((current, -current)), node_count)
+
+
+@np.errstate(all="ignore")  # A zero voltage or a singular Jacobian gives NaN, which fails every check.
+def solve_power_flow(
+    circuit: Circuit, load_kw: FloatArray, load_kvar: FloatArray, solution: FeederSolution, source_voltage_pu: float
+) -> PowerFlow:
+    """Take one Newton step from ``solution``, with the ideal source at the magnitude ``source_voltage_pu``."""
+    voltage, node_count = solution.voltage_pu, len(solution.voltage_pu)
+    network = PassiveNetwork(circuit, solution.device_setting)
+    source_voltage = source_voltage_pu * circuit.source.phasor
+    current = network.compute_currents(voltage, source_voltage)
+
+    loads = evaluate_loads(circuit.loads, load_kw, load_kvar, voltage)
+    port_counts = np.diff(circuit.ders.offset)
+    der_power = np.repeat((solution.der_p_kw + 1j * solution.der_q_kvar) / (-1e3 * port_counts), port_counts)
+    port = np.concatenate((circuit.loads.port, circuit.ders.port))
+    port_voltage = compute_port_voltages(port, voltage)
+    power = np.concatenate((loads.power, der_power))
+    passive_sum = _sum_by_node(network.terminal_node, current, node_count)
+    residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
+
+    draw_changes = (0j, 0j)
+    if len(on_edge := np.flatnonzero(loads.jump)):
+        extra_power, draw_changes = fit_edge_powers(
+            circuit, network.is_stiff, port[on_edge], port_voltage[on_edge], loads.jump[on_edge], residual
+        )
+        power[on_edge] += extra_power
+        residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
+
+    end_counts = (port[:, 0] != GROUND).astype(int) + (port[:, 1] != GROUND)
+    jacobian = network.build_matrix(spare_count=int(end_counts @ end_counts))
+    _write_port_entries(port, port_voltage, power, np.concatenate((loads.slope, 0 * der_power)), jacobian)
+    rounding = _sum_by_node(circuit.elements.node, np.spacing(1.0) * network.element_admittance_sum + 0j, node_count)
+    correction, undetermined = solve_sparse(
+        *jacobian, np.column_stack((-residual, rounding)), int(circuit.source.node[0])
+    ).T.copy()
+
+    current_change = network.compute_currents(correction, 0.0)
+    residual += _sum_by_node(network.terminal_node, current_change * network.is_stiff, node_count)
+    current += current_change
+    draw = -complex(np.vdot(current[-len(source_voltage) :], source_voltage))
+    return PowerFlow(
+        correction_pu=correction,
+        voltage_error_pu=np.maximum(np.abs(correction) - np.abs(undetermined), 0.0),
+        mismatch_mva=voltage * np.conj(residual),
+        terminal_current_pu=current,
+        draw_mva=draw,
+        draw_range_mva=(draw + draw_changes[0], draw + draw_changes[1]),
+    )

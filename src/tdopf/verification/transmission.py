@@ -1,0 +1,99 @@
+"""The equations, limits and cost of the transmission network, evaluated at a published point."""
+
+import numpy as np
+
+from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
+from tdopf.model.solution import TransmissionSolution
+from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
+from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings
+
+_DEGREES_PER_RADIAN = 180 / np.pi
+
+
+def compute_branch_flows(
+    network: TransmissionNetwork, solution: TransmissionSolution
+) -> tuple[ComplexArray, ComplexArray]:
+    """Return the MVA into the from end and the to end of each branch: an ideal transformer, then a pi section."""
+    branches, active = network.branches, network.branches.in_service
+    voltage = solution.voltage_pu * np.exp(1j * np.radians(solution.angle_deg))
+    ratio = branches.tap_ratio[active] * np.exp(1j * np.radians(branches.shift_deg[active]))
+    near, far = voltage[branches.from_index[active]] / ratio, voltage[branches.to_index[active]]
+    series_current = (near - far) / (branches.resistance_pu[active] + 1j * branches.reactance_pu[active])
+    end_admittance = 0.5j * branches.charging_pu[active]
+    flows = np.zeros((2, len(active)), complex)
+    flows[0, active] = network.base_mva * near * np.conj(end_admittance * near + series_current)
+    flows[1, active] = network.base_mva * far * np.conj(end_admittance * far - series_current)
+    return flows[0], flows[1]
+
+
+def compute_generator_costs(generators: Generators, p_mw: FloatArray) -> FloatArray:
+    """Return the cost in $/h of each generator in service."""
+    cost = np.polynomial.polynomial.polyval(p_mw, generators.cost_polynomial.T, tensor=False)
+    owner = generators.segment_generator
+    envelope = np.zeros(len(p_mw))
+    envelope[owner] = -np.inf
+    np.maximum.at(envelope, owner, generators.segment_slope * p_mw[owner] + generators.segment_intercept)
+    return (cost + envelope)[generators.in_service]
+
+
+def check_transmission(
+    findings: Findings, network: TransmissionNetwork, solution: TransmissionSolution, feeder_bus: IntegerArray
+) -> None:
+    """Check the balances and limits, with feeder ``k`` drawing its boundary power at bus index ``feeder_bus[k]``."""
+    flows = compute_branch_flows(network, solution)
+    _check_buses(findings, network, solution, feeder_bus, flows)
+    _check_generators(findings, network, solution)
+    _check_branches(findings, network.branches, solution.angle_deg, flows, network.base_mva)
+
+
+def _check_buses(
+    findings: Findings,
+    network: TransmissionNetwork,
+    solution: TransmissionSolution,
+    feeder_bus: IntegerArray,
+    flows: tuple[ComplexArray, ComplexArray],
+) -> None:
+    buses, active = network.buses, network.buses.in_service
+    mismatch = buses.load_mw + 1j * buses.load_mvar + (buses.shunt_mw - 1j * buses.shunt_mvar) * solution.voltage_pu**2
+    np.add.at(mismatch, network.branches.from_index, flows[0])
+    np.add.at(mismatch, network.branches.to_index, flows[1])
+    np.add.at(mismatch, feeder_bus, solution.boundary_p_mw + 1j * solution.boundary_q_mvar)
+    np.subtract.at(mismatch, network.generators.bus_index, solution.generator_p_mw + 1j * solution.generator_q_mvar)
+
+    names = Elements(buses.number[active], "bus.")
+    findings.check_errors(names, "p_balance", mismatch.real[active], TOLERANCE_PU * network.base_mva, "MW")
+    findings.check_errors(names, "q_balance", mismatch.imag[active], TOLERANCE_PU * network.base_mva, "Mvar")
+    bounds = (np.maximum(buses.voltage_min_pu[active], 0.0), buses.voltage_max_pu[active])
+    findings.check_bounds(names, "voltage", solution.voltage_pu[active], bounds, "pu")
+
+    names = Elements(buses.number, "bus.")
+    findings.check_errors(names, "out_of_service", solution.voltage_pu * ~active, TOLERANCE_PU, "pu")
+    reference_angle = solution.angle_deg * buses.is_reference
+    findings.check_errors(names, "reference_angle", reference_angle, TOLERANCE_PU * _DEGREES_PER_RADIAN, "deg")
+
+
+def _check_generators(findings: Findings, network: TransmissionNetwork, solution: TransmissionSolution) -> None:
+    generators, active, base = network.generators, network.generators.in_service, network.base_mva
+    names, inactive_names = Elements(np.flatnonzero(active) + 1, "gen."), Elements(np.flatnonzero(~active) + 1, "gen.")
+    for quantity, value, lower, upper, unit in (
+        ("p", solution.generator_p_mw, generators.p_min_mw, generators.p_max_mw, "MW"),
+        ("q", solution.generator_q_mvar, generators.q_min_mvar, generators.q_max_mvar, "Mvar"),
+    ):
+        findings.check_bounds(names, quantity, value[active], (lower[active], upper[active]), unit, base=base)
+        findings.check_errors(inactive_names, "out_of_service", value[~active], TOLERANCE_PU * base, unit)
+
+
+def _check_branches(
+    findings: Findings,
+    branches: Branches,
+    angle_deg: FloatArray,
+    flows: tuple[ComplexArray, ComplexArray],
+    base_mva: float,
+) -> None:
+    active = branches.in_service
+    names = Elements(np.flatnonzero(active) + 1, "branch.")
+    flow_mva = np.maximum(np.abs(flows[0]), np.abs(flows[1]))[active]
+    findings.check_bounds(names, "apparent_power", flow_mva, (None, branches.rating_mva[active]), "MVA", base=base_mva)
+    difference = (angle_deg[branches.from_index] - angle_deg[branches.to_index])[active]
+    bounds = (branches.angle_min_deg[active], branches.angle_max_deg[active])
+    findings.check_bounds(names, "angle_difference", difference, bounds, "deg", base=_DEGREES_PER_RADIAN)
