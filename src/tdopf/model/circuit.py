@@ -35,7 +35,7 @@ class Source:
     """An ideal source behind an impedance: ``v[node] = magnitude * phasor - impedance @ current``."""
 
     node: IndexArray
-    phasor: ComplexArray  # Unit magnitude; the first has angle zero.
+    phasor: ComplexArray  # The first has angle zero. The magnitude is the Vsource's basekv over its bus's: usually 1.
     impedance: ComplexArray  # [conductor, conductor]
 
 

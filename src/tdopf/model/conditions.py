@@ -6,6 +6,9 @@ from tdopf.model.arrays import BoolArray, FloatArray, NameArray
 from tdopf.model.circuit import INTERVAL_HOURS, Circuit, DerKind, Ders
 from tdopf.model.grid import GridSettings
 
+DEFAULT_VOLTAGE_MIN_PU = 0.95
+DEFAULT_VOLTAGE_MAX_PU = 1.05
+
 _POSITION_TOLERANCE = 1e-6
 
 

@@ -1,0 +1,51 @@
+"""What a grid directory says about one feeder, apart from its model."""
+
+from dataclasses import dataclass, field
+from typing import Generic, NamedTuple, TypeVar
+
+from tdopf.formats.file_tree import FileTree
+from tdopf.model.grid import GridSettings
+
+T = TypeVar("T")
+
+
+class DerCost(NamedTuple):
+    per_mwh: float = 0.0
+    per_mw2h: float = 0.0
+
+
+@dataclass(frozen=True)
+class ElementRules(Generic[T]):
+    """The rows of a table that can apply to one feeder, by element name or ``class.*``."""
+
+    source: str = ""  # The table's path.
+    own: dict[str, T] = field(default_factory=dict)
+    shared: dict[str, T] = field(default_factory=dict)  # The rows whose feeder is "*".
+
+    def find_value(self, element: str, default: T) -> T:
+        """Apply the precedence: feeder and element, ``*`` and element, feeder and class, ``*`` and class."""
+        for key in (element, f"{element.partition('.')[0]}.*"):
+            for rows in (self.own, self.shared):
+                if key in rows:
+                    return rows[key]
+        return default
+
+
+@dataclass(frozen=True, slots=True)
+class FeederParameters:
+    name: str
+    bus_number: int
+    source_ratio: float
+    voltage_min_pu: float
+    voltage_max_pu: float
+    ampacity_scale: float
+
+
+@dataclass(frozen=True, slots=True)
+class FeederDefinition:
+    parameters: FeederParameters
+    tree: FileTree
+    model_path: str
+    der_costs: ElementRules[DerCost]
+    held_devices: ElementRules[bool]
+    settings: GridSettings  # Without the generator ramp limits.

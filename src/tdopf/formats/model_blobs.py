@@ -1,0 +1,56 @@
+"""The stored form of a grid: one blob for the header and one for each feeder."""
+
+import hashlib
+from collections.abc import Iterable
+from typing import TypeVar
+
+from tdopf.formats.codec import decode_value, encode_value
+from tdopf.model.grid import Feeder, Grid, GridHeader
+
+T = TypeVar("T")
+
+MODEL_FORMAT_VERSION = 1
+
+# A blob is its magic bytes, one version byte and a MessagePack value.
+_FEEDER_MAGIC = b"TDOPFFDR"
+_HEADER_MAGIC = b"TDOPFHDR"
+
+
+def _encode_blob(magic: bytes, value: object) -> bytes:
+    return magic + bytes([MODEL_FORMAT_VERSION]) + encode_value(value)
+
+
+def _decode_blob(magic: bytes, data: bytes | memoryview, value_type: type[T]) -> T:
+    view = memoryview(data)
+    if len(view) <= len(magic) or view[: len(magic)] != magic:
+        raise ValueError(f"the blob is not an encoded {value_type.__name__}")
+    if (version := view[len(magic)]) != MODEL_FORMAT_VERSION:
+        raise ValueError(f"model format version {version} is not supported; expected {MODEL_FORMAT_VERSION}")
+    return decode_value(view[len(magic) + 1 :], value_type)
+
+
+def encode_feeder(feeder: Feeder) -> bytes:
+    return _encode_blob(_FEEDER_MAGIC, feeder)
+
+
+def decode_feeder(data: bytes | memoryview) -> Feeder:
+    return _decode_blob(_FEEDER_MAGIC, data, Feeder)
+
+
+def encode_header(header: GridHeader) -> bytes:
+    return _encode_blob(_HEADER_MAGIC, header)
+
+
+def decode_header(data: bytes | memoryview) -> GridHeader:
+    return _decode_blob(_HEADER_MAGIC, data, GridHeader)
+
+
+def compute_model_digest(header_digest: str, feeder_digests: Iterable[str]) -> str:
+    """Combine the hexadecimal SHA-256 digests of the header blob and of the feeder blobs, in feeder order."""
+    return hashlib.sha256("".join([header_digest, *feeder_digests]).encode()).hexdigest()
+
+
+def compute_grid_digest(grid: Grid) -> str:
+    """Return the model digest of a grid in memory."""
+    feeder_digests = (hashlib.sha256(encode_feeder(feeder)).hexdigest() for feeder in grid.feeders)
+    return compute_model_digest(hashlib.sha256(encode_header(grid.header)).hexdigest(), feeder_digests)

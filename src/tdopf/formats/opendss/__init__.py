@@ -1,0 +1,1 @@
+"""OpenDSS models: screening, compilation by the engine, conversion to arrays, and export."""

@@ -1,0 +1,43 @@
+"""Which commands, options, classes and properties of a model reach the engine. Any other command is refused."""
+
+# ruff: noqa: SIM905
+
+# These only change the circuit in memory.
+FORWARDED_COMMANDS = frozenset(
+    "allocateloads buildy calcvoltagebases clear close disable enable init makebuslist open reconductor remove "
+    "reprocessbuses setkvbase setloadandgenkv".split()
+)
+
+# Reports, plots, coordinates and time stepping have no effect on a snapshot's equations.
+IGNORED_COMMANDS = frozenset(
+    "? _showcontrolqueue about addbusmarker alignfile allpceatbus allpdeatbus buscoords calcincmatrix "
+    "calcincmatrix_o calclaplacian cktlosses classes cleanup clearbusmarkers closedi comhelp comparecases currents "
+    "cvrtloadshapes di_plot dump export exportoverloads exportvviolations fileedit finishtimestep formedit get "
+    "giscoords help interpolate latlongcoords losses next nodediff nodelist panel phaselosses plot powers pstcalc "
+    "puvoltages quit refine_buslevels relcalc reset rotate sample save seqcurrents seqpowers seqvoltages setbusxy show "
+    "summary top totalpowers totals userclasses uuids variable varnames varvalues vdiff visualize voltages wait "
+    "yearlycurves ysc zsc zsc012 zsc10 zscrefresh".split()
+)
+
+# The engine's other options concern output, plots, parallelism and time series, and are ignored.
+FORWARDED_OPTIONS = frozenset(
+    "%growth algorithm allocationfactors allowduplicates basefrequency cfactors cktmodel controlmode "
+    "defaultbasefrequency earthmodel frequency genmult loadmodel loadmult longlinecorrection maxcontroliter "
+    "maxiterations miniterations tolerance voltagebases year".split()
+)
+
+# No property of these classes names a file or a library.
+PASSIVE_CLASSES = ("line", "load", "transformer", "linecode", "xfmrcode", "capacitor", "reactor", "fuse")
+
+# A snapshot does not need their data files, unless a load shape sets UseActual.
+SHAPE_CLASSES = frozenset({"loadshape", "tshape", "priceshape", "growthshape", "spectrum"})
+
+# The Action property of any other class writes files, except for a load shape's Normalize.
+SWITCH_CLASSES = frozenset({"fuse", "recloser", "relay", "swtcontrol"})
+
+# Circuit elements that the feeder model cannot represent. They are accepted only if disabled.
+UNSUPPORTED_CLASSES = tuple("fault gicline gicsource gictransformer indmach012 isource upfc vccs vsconverter".split())
+
+FILE_PROPERTIES = frozenset({"csvfile", "sngfile", "dblfile", "pqcsvfile"})
+LIBRARY_PROPERTIES = frozenset({"usermodel", "shaftmodel", "dynadll"})
+IGNORED_PROPERTIES = frozenset({"debugtrace", "memorymapping", "userdata", "shaftdata", "dynadata"})

@@ -1,0 +1,85 @@
+"""Conversion of primitive admittance matrices to per-unit lines and admittance elements."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.formats.opendss.primitives import Primitives, compute_offsets, expand_counts
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.model.circuit import GROUND, AdmittanceElements, Lines, Nodes
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMap:
+    """The circuit's nodes, and the translation from the engine's node indices."""
+
+    nodes: Nodes
+    index: IndexArray  # GROUND for a de-energised node. An extra last entry maps GROUND to itself.
+
+
+def _convert_admittances(primitives: Primitives, base_kv: FloatArray) -> ComplexArray:
+    return primitives.siemens * (base_kv[primitives.row] * base_kv[primitives.column])
+
+
+def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolArray]:
+    """Return the lines that are pi sections between two buses, and the mask of those elements."""
+    nodes, node, element = node_map.nodes, node_map.index[primitives.node], primitives.element
+    base_kv = nodes.base_kv[node]
+    terminal_size = (primitives.conductor_count // 2)[element]
+    is_from = expand_counts(primitives.conductor_count)[1] < terminal_size
+    other_end = np.arange(len(node)) + np.where(is_from, terminal_size, -terminal_size)
+    is_series = (node != GROUND) & (node[other_end] != GROUND) & (base_kv == base_kv[other_end])
+    is_series &= nodes.bus_index[node] != nodes.bus_index[node[other_end]]
+    is_absent = primitives.is_open & primitives.is_open[other_end]
+    count = np.bincount(element[is_series & is_from], minlength=len(primitives.name))
+    is_selected = primitives.is_line & (count > 0)
+    is_selected[element[~is_series & ~is_absent]] = False
+    count = count[is_selected]
+    is_series &= is_selected[element]
+    is_from, is_to = is_series & is_from, is_series & ~is_from
+
+    admittance = _convert_admittances(primitives, base_kv)
+    series = -admittance[is_from[primitives.row] & is_to[primitives.column]]
+    impedance = np.empty_like(series)
+    entry_order = np.repeat(count, count**2)
+    for order in np.unique(count):
+        is_entry = entry_order == order
+        impedance[is_entry] = np.linalg.inv(series[is_entry].reshape(-1, order, order)).ravel()
+    offset = compute_offsets(count)
+    lines = Lines(
+        name=primitives.name[is_selected],
+        offset=offset,
+        from_node=node[is_from],
+        to_node=node[is_to],
+        impedance=impedance,
+        end_admittance=admittance[is_from[primitives.row] & is_from[primitives.column]] - series,
+        current_max_pu=primitives.current_max_amps[is_selected] * base_kv[is_from][offset[:-1]] / 1000,
+    )
+    return lines, is_selected
+
+
+def build_elements(primitives: Primitives, node_map: NodeMap, is_selected: BoolArray) -> AdmittanceElements:
+    """Return the selected elements that touch an energised node, with the conductors on one node merged."""
+    node, element = node_map.index[primitives.node], primitives.element
+    node_count = len(node_map.nodes.name)
+    is_kept = is_selected[element] & (node != GROUND)
+    keys, merged_index = np.unique((element * node_count + node)[is_kept], return_inverse=True)
+    merged_element, merged_node = np.divmod(keys, node_count)
+    kept_elements, count = np.unique(merged_element, return_counts=True)
+    owner, position = expand_counts(count)
+
+    conductor_to_merged = np.zeros(len(node), np.int64)
+    conductor_to_merged[is_kept] = merged_index
+    is_entry = is_kept[primitives.row] & is_kept[primitives.column]
+    row, column = conductor_to_merged[primitives.row[is_entry]], conductor_to_merged[primitives.column[is_entry]]
+    matrix_offset = compute_offsets(count**2)
+    admittance = np.zeros(matrix_offset[-1], np.complex128)
+    target = matrix_offset[owner[row]] + position[row] * count[owner[row]] + position[column]
+    np.add.at(admittance, target, _convert_admittances(primitives, node_map.nodes.base_kv[node])[is_entry])
+    return AdmittanceElements(
+        name=primitives.name[kept_elements],
+        offset=compute_offsets(count),
+        node=merged_node.astype(np.int32),
+        admittance=admittance,
+        current_max_pu=primitives.current_max_amps[merged_element] * node_map.nodes.base_kv[merged_node] / 1000,
+    )

@@ -1,0 +1,165 @@
+"""Conversion of a compiled model to a ``Circuit``, checked against the engine's own solution."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.formats.opendss import topology
+from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines
+from tdopf.formats.opendss.devices import read_devices, select_controlled
+from tdopf.formats.opendss.engine import Batch, Engine
+from tdopf.formats.opendss.injections import (
+    DER_KINDS,
+    LoadData,
+    find_der_problems,
+    find_load_problems,
+    read_ders,
+    read_loads,
+    split_energised,
+)
+from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, encode_names, expand_counts, read_primitives
+from tdopf.formats.opendss.reference import check_power_flow, solve_no_load, solve_reference
+from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
+from tdopf.model.arrays import ComplexArray
+from tdopf.model.circuit import GROUND, Circuit, Ders, Nodes, Source, VoltageLimits
+from tdopf.model.conditions import (
+    DEFAULT_VOLTAGE_MAX_PU,
+    DEFAULT_VOLTAGE_MIN_PU,
+    compute_der_bounds,
+    get_device_settings,
+)
+from tdopf.model.errors import InputError
+from tdopf.model.grid import FeederConditions
+from tdopf.model.solution import FeederSolution
+
+_MIN_DER_VOLTAGE_PU = 0.3
+_MAX_LISTED_NAMES = 5
+
+
+@dataclass(frozen=True, slots=True)
+class ImportedCircuit:
+    circuit: Circuit
+    conditions: FeederConditions  # With default limits, no costs and fixed devices.
+    # The engine's solution of the model as written.
+    source_pu: float
+    voltage_pu: ComplexArray
+    der_kva: ComplexArray  # Delivered power.
+    warnings: tuple[str, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class _NodeData:
+    node_map: NodeMap
+    no_load_pu: ComplexArray
+    voltage_limits: VoltageLimits
+
+
+def convert_circuit(engine: Engine) -> ImportedCircuit:
+    """Solve and convert the model in ``engine``, which is unusable afterwards."""
+    warnings = solve_reference(engine)
+    source = engine.get_batch("vsource")
+    injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
+    volts = engine.get_node_voltages()
+    der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
+    switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
+    primitives = read_primitives([engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names)
+
+    node_data = _read_nodes(engine, primitives, source, injections)
+    node_map = node_data.node_map
+    energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
+    if names := [name for batch in dropped for name in batch.get_names()]:
+        listed_names = ", ".join(names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES))
+        warnings.append(f"{len(names)} loads or DERs have no path to the source and are omitted: {listed_names}")
+    load_data = read_loads(energised[0], node_map, engine.get_load_multiplier())
+    ders = read_ders(list(energised[1:]), node_map)
+    if problems := [*find_load_problems(load_data), *find_der_problems(ders), *_find_open_ports(ders, node_data)]:
+        raise InputError(*problems)
+
+    lines, is_line = build_lines(primitives, node_map)
+    elements = build_elements(primitives, node_map, ~is_line)
+    parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
+    circuit = Circuit(*parts, node_data.voltage_limits, *read_devices(engine, node_map, elements))
+    conditions = _create_conditions(circuit, load_data)
+
+    rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
+    voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
+    power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
+    source_pu = float(source.get_floats("pu")[0])
+    solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
+    check_power_flow(circuit, conditions, solution, source_pu)
+    return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, tuple(warnings))
+
+
+def _read_delivered_kva(batch: Batch, volts: ComplexArray) -> dict[str, complex]:
+    kva = np.zeros(len(batch), np.complex128)
+    owner, _ = expand_counts(batch.get_conductor_counts())
+    np.subtract.at(kva, owner, np.append(volts, 0)[batch.get_nodes()] * batch.get_currents().conj() / 1000)
+    return dict(zip(batch.get_names(), kva, strict=True))
+
+
+def _get_source_kv(source: Batch) -> float:
+    """Return the line-to-ground magnitude of the ideal source at 1 pu."""
+    (phase_count,), (base_kv,) = source.get_integers("phases"), source.get_floats("basekv")
+    return base_kv if phase_count == 1 else base_kv / (2 * np.sin(np.pi / phase_count))
+
+
+def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injections: list[Batch]) -> _NodeData:
+    names = engine.get_node_names()
+    bus_bases = engine.get_bus_bases()
+    index_by_bus = {bus: index for index, bus in enumerate(bus_bases)}
+    bus_index = np.array([index_by_bus[name.rpartition(".")[0]] for name in names], np.int32)
+    base_kv = np.array(list(bus_bases.values()))[bus_index]
+    source_node = source.get_nodes()[0]
+    is_energised = topology.find_energised_nodes(len(names), primitives, source, injections)
+    section = topology.label_sections(primitives, bus_index)
+    no_load_kv = solve_no_load(engine) / (1000 * source.get_floats("pu")[0])
+    needs_base = find_nodes_without_base(base_kv, bus_index, no_load_kv) & is_energised
+    if needs_base.any():
+        inferred_kv = infer_voltage_bases(engine, section, no_load_kv, source_node, _get_source_kv(source))
+        base_kv = np.where(needs_base & ~np.isclose(base_kv, inferred_kv), inferred_kv, base_kv)
+
+    _, energised_bus_index = np.unique(bus_index[is_energised], return_inverse=True)
+    nodes = Nodes(encode_names(names)[is_energised], energised_bus_index.astype(np.int32), base_kv[is_energised])
+    index = np.append(np.where(is_energised, np.cumsum(is_energised) - 1, GROUND), GROUND).astype(np.int32)
+    no_load_pu = no_load_kv[is_energised] / nodes.base_kv
+    is_grounded = topology.find_grounded_nodes(primitives, section, source_node)[is_energised]
+    voltage_limits = topology.select_voltage_limits(nodes.bus_index, no_load_pu, is_grounded)
+    return _NodeData(NodeMap(nodes, index), no_load_pu, voltage_limits)
+
+
+def _find_open_ports(ders: Ders, node_data: _NodeData) -> list[str]:
+    ends = np.append(node_data.no_load_pu, 0)[ders.port]
+    owner, _ = expand_counts(np.diff(ders.offset))
+    names = np.unique(ders.name[owner[np.abs(ends[:, 0] - ends[:, 1]) < _MIN_DER_VOLTAGE_PU]])
+    return [f"{name.decode()}: a phase is de-energised, so it cannot inject equally on all phases" for name in names]
+
+
+def _read_source(source: Batch, node_map: NodeMap) -> Source:
+    node, return_node = node_map.index[source.get_nodes()].reshape(2, -1)
+    phase_count = len(node)
+    if (return_node != GROUND).any() or len(set(node) - {GROUND}) < phase_count:
+        raise InputError(f"{source.get_names()[0]}: bus1 must have distinct phase nodes and bus2 must be ground")
+    base_kv = node_map.nodes.base_kv[node[0]]
+    siemens = source.get_admittances().reshape(2 * phase_count, -1).T[:phase_count, :phase_count]
+    (sequence,) = source.get_integers("sequence")  # 1, 0 or -1.
+    phasor = np.exp(-2j * np.pi * sequence * np.arange(phase_count) / phase_count)
+    return Source(node, phasor * (_get_source_kv(source) / base_kv), np.linalg.inv(siemens * base_kv**2))
+
+
+def _create_conditions(circuit: Circuit, load_data: LoadData) -> FeederConditions:
+    ders, setting = circuit.ders, get_device_settings(circuit)
+    p_min_kw, p_max_kw = compute_der_bounds(ders, ders.nominal_kw, ders.stored_kwh)
+    return FeederConditions(
+        load_kw=load_data.load_kw,
+        load_kvar=load_data.load_kvar,
+        der_p_min_kw=p_min_kw,
+        der_p_max_kw=p_max_kw,
+        der_cost_per_mwh=np.zeros(len(ders.name)),
+        der_cost_per_mw2h=np.zeros(len(ders.name)),
+        voltage_min_pu=DEFAULT_VOLTAGE_MIN_PU,
+        voltage_max_pu=DEFAULT_VOLTAGE_MAX_PU,
+        ampacity_scale=1.0,
+        device_setting=setting,
+        device_setting_min=setting.copy(),
+        device_setting_max=setting.copy(),
+    )

@@ -1,0 +1,108 @@
+"""The admittance of each regulated transformer and controlled capacitor as a function of its setting."""
+
+import numpy as np
+
+from tdopf.formats.opendss.branches import NodeMap, build_elements
+from tdopf.formats.opendss.engine import Batch, Engine
+from tdopf.formats.opendss.primitives import TRANSFORMER_CLASSES, read_primitives
+from tdopf.formats.opendss.setpoints import format_capacitor_commands, format_tap_command
+from tdopf.model.arrays import ComplexArray, IndexArray
+from tdopf.model.circuit import AdmittanceElements, Regulator, SwitchedCapacitor
+from tdopf.model.errors import InputError
+
+_SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
+_WYE_CONNECTION = 0
+
+
+def select_controlled(engine: Engine, class_name: str) -> Batch:
+    """Return the transformers under an enabled RegControl, or the capacitors under an enabled CapControl."""
+    control_class, reference = (
+        ("capcontrol", "capacitor") if class_name == "capacitor" else ("regcontrol", "transformer")
+    )
+    controlled = set(engine.get_batch(control_class).get_references(reference))
+    return Batch(class_name, [handle for handle in engine.get_batch(class_name).handles if handle in controlled])
+
+
+def _read_admittance(device: Batch, node_map: NodeMap) -> ComplexArray:
+    primitives = read_primitives(
+        [device], frozenset(device.get_names()) if device.class_name == "capacitor" else frozenset()
+    )
+    element = build_elements(primitives, node_map, np.ones(1, np.bool_))
+    return element.admittance.reshape(len(element.node), -1)
+
+
+def _list_sample_commands(name: str, device: Batch) -> list[list[str]]:
+    if device.class_name == "capacitor":
+        (step_count,) = device.get_integers("numsteps")
+        return [format_capacitor_commands(name, count, step_count) for count in range(step_count + 1)]
+    return [[format_tap_command(name, tap)] for tap in _SAMPLE_TAPS]
+
+
+def _sample_admittances(engine: Engine, devices: dict[str, Batch], node_map: NodeMap) -> dict[str, ComplexArray]:
+    """Return the engine's matrix for each of ``_SAMPLE_TAPS`` or each count of closed steps."""
+    commands = {name: _list_sample_commands(name, device) for name, device in devices.items()}
+    samples: dict[str, list[ComplexArray]] = {name: [] for name in devices}
+    for sample_index in range(max(map(len, commands.values()), default=0)):
+        names = [name for name in devices if sample_index < len(commands[name])]
+        for name in names:
+            for command in commands[name][sample_index]:
+                engine.run_command(command)
+        engine.build_admittances()
+        for name in names:
+            samples[name].append(_read_admittance(devices[name], node_map))
+    return {name: np.array(matrices) for name, matrices in samples.items()}
+
+
+def _read_winding_ports(device: Batch, node_map: NodeMap) -> IndexArray:
+    (phase_count,) = device.get_integers("phases")
+    connections = device.get_integer_arrays("conns")
+    nodes = node_map.index[device.get_nodes()].reshape(len(connections), -1)[1]
+    if connections[1] == _WYE_CONNECTION or phase_count == 1:
+        return np.column_stack([nodes[:phase_count], np.full(phase_count, nodes[-1])])
+    return np.column_stack([nodes[:phase_count], np.roll(nodes[: max(phase_count, 3)], -1)[:phase_count]])
+
+
+def _read_setting(device: Batch) -> float:
+    if device.class_name != "capacitor":
+        return float(device.get_float_arrays("taps")[1])
+    return 0 if device.is_first_terminal_open(0) else int(np.count_nonzero(device.get_integer_arrays("states")))
+
+
+def read_devices(
+    engine: Engine, node_map: NodeMap, elements: AdmittanceElements
+) -> tuple[tuple[Regulator, ...], tuple[SwitchedCapacitor, ...]]:
+    """Return the energised devices. This changes their settings in ``engine``."""
+    element_index = {name.decode(): index for index, name in enumerate(elements.name.tolist())}
+    devices = {
+        name: batch.select_object(index)
+        for batch in (select_controlled(engine, class_name) for class_name in (*TRANSFORMER_CLASSES, "capacitor"))
+        for index, name in enumerate(batch.get_names())
+        if name in element_index
+    }
+    controls = engine.get_batch("regcontrol")
+    adjustable = set(controls.select_objects(controls.get_integers("tapwinding") == 2).get_references("transformer"))
+    imported = {name: (_read_setting(device), _read_admittance(device, node_map)) for name, device in devices.items()}
+    regulators, capacitors = [], []
+    for name, samples in _sample_admittances(engine, devices, node_map).items():
+        device, (setting, admittance) = devices[name], imported[name]
+        if device.class_name == "capacitor":
+            if not np.allclose(samples[int(setting)], admittance, rtol=1e-9, atol=1e-7):
+                raise InputError(f"{name}: a controlled capacitor's steps must close in order and on all phases")
+            samples[int(setting)] = admittance
+            capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples))
+            continue
+        engine.run_command(format_tap_command(name, setting))  # This also selects winding 2 for the tap range.
+        tap_min, tap_max = float(device.get_floats("mintap")[0]), float(device.get_floats("maxtap")[0])
+        tap_count = int(device.get_integers("numtaps")[0])
+        if not (0 < tap_min <= tap_max and tap_count > 0):
+            raise InputError(f"{name}: invalid tap range mintap={tap_min}, maxtap={tap_max}, numtaps={tap_count}")
+        tap_step = (tap_max - tap_min) / tap_count or 1.0
+        if device.class_name == "transformer":
+            terms = np.tensordot(np.linalg.inv(np.vander(1 / _SAMPLE_TAPS, increasing=True)), samples, 1)
+        else:  # An autotransformer's admittance is not a polynomial in 1 / tap.
+            terms = np.multiply.outer([1, 0, 0], admittance)
+        if device.class_name != "transformer" or device.handles[0] not in adjustable:
+            tap_min = tap_max = setting
+        ports = _read_winding_ports(device, node_map)
+        regulators.append(Regulator(element_index[name], setting, tap_min, tap_max, tap_step, ports, terms))
+    return tuple(regulators), tuple(capacitors)

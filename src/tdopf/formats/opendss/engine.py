@@ -1,0 +1,220 @@
+"""Access to the OpenDSS engine through its C interface, which reads a property of a whole class in one call."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cache
+from itertools import compress
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+from dss_python_backend import ffi, lib
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+
+Handle = Any  # A pointer to an engine object, valid until the engine is closed.
+
+_WHOLE_MATRIX = 2
+_DTYPES = {"double": np.float64, "int32_t": np.int32}
+
+
+class EngineError(Exception):
+    def __init__(self, number: int, description: str) -> None:
+        super().__init__(f"OpenDSS error {number}: {' '.join(description.split())}")
+        self.number = number
+
+
+@dataclass(frozen=True, slots=True)
+class Schema:
+    """The engine's lower-case names, in the order in which it resolves abbreviations and positional values."""
+
+    commands: tuple[str, ...]
+    options: tuple[str, ...]
+    properties: dict[str, tuple[str, ...]]  # By class name.
+    class_index: dict[str, int]
+
+
+def _decode_string(pointer: Any) -> str:
+    return ffi.string(pointer).decode(errors="replace") if pointer else ""
+
+
+def _read_array(item_type: str, function: Callable[..., None], *arguments: Any) -> np.ndarray:
+    pointer, dimensions = ffi.new(f"{item_type}**"), ffi.new("int32_t[4]")
+    function(pointer, dimensions, *arguments)
+    dtype = np.dtype(_DTYPES[item_type])
+    values = np.frombuffer(ffi.buffer(pointer[0], dimensions[0] * dtype.itemsize), dtype).copy()
+    (lib.DSS_Dispose_PDouble if item_type == "double" else lib.DSS_Dispose_PInteger)(pointer)
+    return values
+
+
+@cache
+def get_schema() -> Schema:
+    with Engine() as engine:
+        context = engine.context
+        classes = msgspec.json.decode(ffi.string(lib.DSS_ExtractSchema(context, False)))["classes"]
+
+        def list_names(get_name: Callable[..., Any], count: int) -> tuple[str, ...]:
+            return tuple(_decode_string(get_name(context, index + 1)).lower() for index in range(count))
+
+        return Schema(
+            list_names(lib.ctx_DSS_Executive_Get_Command, lib.ctx_DSS_Executive_Get_NumCommands(context)),
+            list_names(lib.ctx_DSS_Executive_Get_Option, lib.ctx_DSS_Executive_Get_NumOptions(context)),
+            {item["name"].lower(): tuple(entry["name"].lower() for entry in item["properties"]) for item in classes},
+            {item["name"].lower(): item["index"] for item in classes},
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    """Engine objects of one class."""
+
+    class_name: str
+    handles: list[Handle]
+
+    def __len__(self) -> int:
+        return len(self.handles)
+
+    def _get_property_index(self, name: str) -> int:
+        return get_schema().properties[self.class_name].index(name) + 1
+
+    def _concatenate_arrays(self, item_type: str, function: Callable[..., None], *arguments: Any) -> np.ndarray:
+        pointer, dimensions = ffi.new(f"{item_type}**"), ffi.new("int32_t[4]")
+        item_size = ffi.sizeof(item_type)
+        data = bytearray()
+        for handle in self.handles:
+            function(pointer, dimensions, handle, *arguments)
+            data += ffi.buffer(pointer[0], dimensions[0] * item_size)
+        (lib.DSS_Dispose_PDouble if item_type == "double" else lib.DSS_Dispose_PInteger)(pointer)
+        return np.frombuffer(data, _DTYPES[item_type])
+
+    def select_object(self, index: int) -> "Batch":
+        return Batch(self.class_name, [self.handles[index]])
+
+    def select_objects(self, is_selected: BoolArray) -> "Batch":
+        return Batch(self.class_name, list(compress(self.handles, is_selected.tolist())))
+
+    def get_names(self) -> list[str]:
+        """Return names such as ``line.650632``."""
+        return [f"{self.class_name}.{_decode_string(lib.Obj_GetName(handle)).lower()}" for handle in self.handles]
+
+    def get_floats(self, name: str) -> FloatArray:
+        return _read_array("double", lib.Batch_GetFloat64, self.handles, len(self), self._get_property_index(name))
+
+    def get_integers(self, name: str) -> IndexArray:
+        return _read_array("int32_t", lib.Batch_GetInt32, self.handles, len(self), self._get_property_index(name))
+
+    def get_float_arrays(self, name: str) -> FloatArray:
+        """Return the concatenated values of the array property ``name``."""
+        return self._concatenate_arrays("double", lib.Obj_GetFloat64Array, self._get_property_index(name))
+
+    def get_integer_arrays(self, name: str) -> IndexArray:
+        return self._concatenate_arrays("int32_t", lib.Obj_GetInt32Array, self._get_property_index(name))
+
+    def get_references(self, name: str) -> list[Handle]:
+        index = self._get_property_index(name)
+        return [lib.Obj_GetObject(handle, index) for handle in self.handles]
+
+    def get_conductor_counts(self) -> IndexArray:
+        """Return each element's count of conductors over all of its terminals."""
+        counts = [lib.Alt_CE_Get_NumConductors(item) * lib.Alt_CE_Get_NumTerminals(item) for item in self.handles]
+        return np.array(counts, np.int32)
+
+    def get_nodes(self) -> IndexArray:
+        """Return the concatenated node index of every conductor; ground is -1."""
+        return self._concatenate_arrays("int32_t", lib.Alt_CE_Get_NodeRef) - 1
+
+    def get_admittances(self) -> ComplexArray:
+        """Return the concatenated primitive admittance matrices in siemens, each in column-major order."""
+        return self._concatenate_arrays("double", lib.Alt_CE_Get_YPrim).view(np.complex128)
+
+    def get_currents(self) -> ComplexArray:
+        """Return the concatenated current into every conductor, in amperes."""
+        return self._concatenate_arrays("double", lib.Alt_CE_Get_Currents).view(np.complex128)
+
+    def is_first_terminal_open(self, index: int) -> bool:
+        return bool(lib.Alt_CE_IsOpen(self.handles[index], 1, 0))
+
+
+class Engine:
+    """A fresh engine context. Settings such as the base frequency survive ``Clear``, so each model needs its own."""
+
+    def __init__(self) -> None:
+        lib.DSS_Set_AllowChangeDir(False)
+        self.context = lib.ctx_New()
+        lib.ctx_DSS_Set_AllowEditor(self.context, False)
+        lib.ctx_DSS_Set_AllowDOScmd(self.context, False)
+        lib.ctx_DSS_Set_AllowForms(self.context, False)
+        lib.ctx_DSS_Set_COMErrorResults(self.context, False)  # Otherwise an empty array reads as [0].
+        self._error_number = lib.ctx_Error_Get_NumberPtr(self.context)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        lib.ctx_Dispose(self.context)
+
+    def _check_error(self) -> None:
+        if number := self._error_number[0]:
+            self._error_number[0] = 0
+            raise EngineError(number, _decode_string(lib.ctx_Error_Get_Description(self.context)))
+
+    def _read_floats(self, function: Callable[..., None]) -> FloatArray:
+        return _read_array("double", lambda pointer, dimensions: function(self.context, pointer, dimensions))
+
+    def run_command(self, command: str) -> None:
+        lib.ctx_Text_Set_Command(self.context, command.encode())
+        self._check_error()
+
+    def set_data_directory(self, directory: str) -> None:
+        """Resolve relative input and output paths against ``directory``."""
+        lib.ctx_DSS_Set_DataPath(self.context, directory.encode())
+
+    def build_admittances(self) -> None:
+        """Update the primitive admittance matrices after an edit."""
+        lib.ctx_YMatrix_BuildYMatrixD(self.context, _WHOLE_MATRIX, False)
+        self._check_error()
+
+    def has_circuit(self) -> bool:
+        return lib.ctx_DSS_Get_NumCircuits(self.context) > 0
+
+    def has_converged(self) -> bool:
+        return bool(lib.ctx_Solution_Get_Converged(self.context))
+
+    def get_load_multiplier(self) -> float:
+        return lib.ctx_Solution_Get_LoadMult(self.context)
+
+    def get_batch(self, class_name: str) -> Batch:
+        """Return the objects of a class, without the disabled ones."""
+        schema = get_schema()
+        count = lib.Obj_GetCount(self.context, schema.class_index[class_name])
+        if count == 0:
+            return Batch(class_name, [])
+        handles = ffi.unpack(lib.Obj_GetListPointer(self.context, schema.class_index[class_name]), count)
+        batch = Batch(class_name, handles)
+        if "enabled" in schema.properties[class_name]:
+            return batch.select_objects(batch.get_integers("enabled") != 0)
+        return batch
+
+    def get_node_names(self) -> list[str]:
+        pointer, dimensions = ffi.new("char***"), ffi.new("int32_t[4]")
+        lib.ctx_Circuit_Get_YNodeOrder(self.context, pointer, dimensions)
+        names = [_decode_string(name).lower() for name in ffi.unpack(pointer[0], dimensions[0])]
+        lib.DSS_Dispose_PPAnsiChar(pointer, dimensions[1])
+        return names
+
+    def get_node_voltages(self) -> ComplexArray:
+        """Return volts to ground, in the order of ``get_node_names``."""
+        return self._read_floats(lib.ctx_Circuit_Get_YNodeVarray).view(np.complex128)
+
+    def get_bus_bases(self) -> dict[str, float]:
+        """Return each bus's line-to-ground base in kV, which is zero if the model assigns none."""
+        context = self.context
+        buses = ffi.unpack(lib.Alt_Bus_GetListPtr(context), lib.ctx_Circuit_Get_NumBuses(context))
+        return {
+            _decode_string(lib.Alt_Bus_Get_Name(context, bus)).lower(): lib.Alt_Bus_Get_kVBase(context, bus)
+            for bus in buses
+        }
+
+    def get_listed_bases(self) -> FloatArray:
+        """Return the line-to-line kV values of ``Set VoltageBases``."""
+        return self._read_floats(lib.ctx_Settings_Get_VoltageBases)

@@ -1,0 +1,289 @@
+"""Flattening of an OpenDSS model into commands that are safe to run.
+
+A model is a script, so the engine never opens it. This module follows the redirects, expands abbreviations,
+positional values and variables, applies the allow-list, and writes each command again with full names. The only
+files that the resulting commands name are copies of data files under generated names.
+"""
+
+import codecs
+import hashlib
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tdopf.formats.codec import encode_value
+from tdopf.formats.file_tree import FileTree, MissingFileError
+from tdopf.formats.opendss import allow_list
+from tdopf.formats.opendss.engine import get_schema
+from tdopf.formats.opendss.syntax import Parameter, find_name_index, parse_parameters, quote_text
+from tdopf.model.errors import InputError
+
+MAX_REDIRECT_DEPTH = 32
+MAX_MODEL_BYTES = 1 << 30  # A file counts each time that it is referenced.
+MAX_PROBLEM_COUNT = 50
+
+# The bulk of a model needs no rewriting: a passive class can only open a file through a quoted value with an "=".
+_PASSIVE_DEFINITION = re.compile(
+    rf"new (?P<class>{'|'.join(allow_list.PASSIVE_CLASSES)})\.(?P<name>[\w.-]++)"
+    r"[ \t](?:[\w \t.,=%+-]++|\[[\w \t.,|+-]*+\]|\([\w \t.,|+-]*+\))*+",
+    re.IGNORECASE | re.ASCII,
+)
+_NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
+_ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
+_ARRAY_FILE_OPTIONS = ("column", "header")
+
+
+@dataclass(frozen=True, slots=True)
+class ModelLocation:
+    tree: FileTree
+    path: str  # The entry file, within tree.
+
+
+@dataclass(slots=True)
+class Script:
+    commands: list[str] = field(default_factory=list)
+    origins: list[tuple[str, int]] = field(default_factory=list)  # The file and line number of each command.
+    data_files: dict[str, bytes] = field(default_factory=dict)  # By the generated name that the commands use.
+    source_paths: set[str] = field(default_factory=set)  # Every file that was read.
+    missing_shape_files: dict[str, str] = field(default_factory=dict)  # The problem, by shape name.
+
+    def compute_digest(self) -> str:
+        """Return a digest that ignores comments, file names and the location of the model."""
+        return hashlib.sha256(encode_value((self.commands, self.data_files))).hexdigest()
+
+    def list_defined_names(self) -> list[str]:
+        """Return the lower-case target of every ``New`` command, such as ``generator.dg1``."""
+        return [match[1].lower() for match in map(_NEW_TARGET.match, self.commands) if match]
+
+    def write_data_files(self, directory: Path) -> None:
+        for name, data in self.data_files.items():
+            (directory / name).write_bytes(data)
+
+
+class _LimitExceededError(Exception):
+    """Ends the whole read, unlike a problem in one command."""
+
+
+def _expand_names(parameters: list[Parameter], names: tuple[str, ...], owner: str) -> Iterator[Parameter]:
+    """Give each parameter its full name. A positional one takes the name after the previous parameter's."""
+    previous_index = -1
+    for parameter in parameters:
+        index = find_name_index(parameter.name, names) if parameter.name else previous_index + 1
+        if index is None or index >= len(names):
+            raise InputError(f"{owner}: unknown parameter {parameter.name or parameter.value!r}")
+        previous_index = index
+        yield Parameter(names[index], parameter.value, parameter.quote)
+
+
+def _format_parameter(parameter: Parameter) -> str:
+    if "=" in parameter.value or not re.fullmatch(r"[\w%-]*", parameter.name):
+        raise InputError(f"parameter {parameter.name!r} with value {parameter.value!r} is not allowed")
+    return f"{parameter.name}={parameter.format_value()}" if parameter.name else parameter.format_value()
+
+
+class _ScriptReader:
+    def __init__(self, tree: FileTree) -> None:
+        self.script = Script()
+        self.problems: list[str] = []
+        self._tree = tree
+        self._schema = get_schema()
+        self._directory = "/"
+        self._open_paths: list[str] = []
+        self._byte_count = 0
+        self._variables: dict[str, Parameter] = {}
+        self._active_class = self._active_name = ""
+
+    def _read_source(self, path: str) -> bytes:
+        data = self._tree.read_bytes(path)
+        self.script.source_paths.add(path)
+        self._byte_count += len(data)
+        if self._byte_count > MAX_MODEL_BYTES:
+            raise _LimitExceededError(f"{path}: the model exceeds the limit of {MAX_MODEL_BYTES} bytes")
+        return data
+
+    def read_file(self, path: str) -> None:
+        if path in self._open_paths:
+            raise InputError(f"{path} redirects to itself")
+        if len(self._open_paths) >= MAX_REDIRECT_DEPTH:
+            raise _LimitExceededError(f"{path}: redirects are nested more than {MAX_REDIRECT_DEPTH} deep")
+        data = self._read_source(path)
+        if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            raise InputError(f"{path} is encoded as UTF-16; save it as UTF-8")
+        text = data.decode("utf-8-sig", errors="backslashreplace").replace("\0", " ")
+        self._directory = str(Path(path).parent)
+        self._open_paths.append(path)
+        is_in_block_comment = False
+        for line_number, line in enumerate(text.replace("\r\n", "\n").replace("\r", "\n").split("\n"), 1):
+            line = line.strip(" \t\f\x1a")
+            if is_in_block_comment or line.startswith("/*"):
+                is_in_block_comment = "*/" not in line
+                continue
+            try:
+                if command := self._translate_line(line):
+                    self.script.commands.append(command)
+                    self.script.origins.append((path, line_number))
+            except ValueError as error:
+                self.problems.append(f"{path}, line {line_number}: {error}")
+                if len(self.problems) >= MAX_PROBLEM_COUNT:
+                    raise _LimitExceededError(f"{path}: stopped after {MAX_PROBLEM_COUNT} problems") from error
+        self._open_paths.pop()
+
+    def _translate_line(self, line: str) -> str | None:
+        """Return the command that the engine runs for ``line``, if any."""
+        if match := _PASSIVE_DEFINITION.fullmatch(line):
+            self._active_class, self._active_name = match["class"].lower(), match["name"]
+            return line
+        parameters = parse_parameters(line)
+        if not parameters:
+            return None
+        first, *rest = map(self._substitute_variable, parameters) if self._variables else parameters
+        if first.name:  # [[class.]name.]property=value
+            target, _, name = first.name.rpartition(".")
+            if target:
+                self._select_object(target)
+            return self._translate_edit("edit", [first._replace(name=name), *rest])
+        index = find_name_index(first.value.lower(), self._schema.commands)
+        if index is None:
+            raise InputError(f"unknown command {first.value[:80]!r}")
+        return self._translate_command(self._schema.commands[index], rest)
+
+    def _translate_command(self, command: str, parameters: list[Parameter]) -> str | None:
+        if command in ("new", "edit", "batchedit", "select", "redirect", "compile", "cd") and not parameters:
+            raise InputError(f"command {command!r} needs a parameter")
+        match command:
+            case "new" | "edit" | "batchedit":
+                self._select_object(parameters[0].value)
+                return self._translate_edit(command, parameters[1:])
+            case "more" | "m" | "~":
+                return self._translate_edit("edit", parameters)
+            case "select":
+                self._select_object(parameters[0].value)
+            case "redirect" | "compile":
+                self._follow_redirect(parameters[0].value, keeps_directory=command == "redirect")
+            case "cd":
+                self._change_directory(parameters[0].value)
+            case "var":
+                self._variables.update((parameter.name, parameter) for parameter in parameters)
+            case "set" | "solve":
+                options = list(self._translate_options(parameters))
+                return " ".join([command, *options]) if options or command == "solve" else None
+            case "clearall":
+                return "clear"
+            case _ if command in allow_list.FORWARDED_COMMANDS:
+                return " ".join([command, *map(_format_parameter, parameters)])
+            case _ if command not in allow_list.IGNORED_COMMANDS:
+                raise InputError(f"command {command!r} is not allowed in a feeder model")
+        return None
+
+    def _substitute_variable(self, parameter: Parameter) -> Parameter:
+        name, separator, suffix = parameter.value.partition(".")
+        variable = self._variables.get(name.lower()) if name.startswith("@") else None
+        if variable is None:
+            return parameter
+        token = quote_text(f"{variable.value}.{suffix}") if separator else variable.format_value()
+        return parse_parameters(token)[0]._replace(name=parameter.name)
+
+    def _follow_redirect(self, reference: str, keeps_directory: bool) -> None:
+        directory = self._directory
+        try:
+            path = self._tree.resolve_reference(directory, reference)
+        except MissingFileError:
+            if Path(reference).suffix:
+                raise
+            path = self._tree.resolve_reference(directory, f"{reference}.dss")
+        self.read_file(path)
+        self._directory = directory if keeps_directory else str(Path(path).parent)
+
+    def _change_directory(self, reference: str) -> None:
+        # A missing directory is usually the model's location or output directory on its author's machine.
+        with suppress(MissingFileError):
+            self._directory = self._tree.resolve_reference(self._directory, reference)
+
+    def _translate_options(self, parameters: list[Parameter]) -> Iterator[str]:
+        for option in _expand_names(parameters, self._schema.options, "set"):
+            if option.name in allow_list.FORWARDED_OPTIONS:
+                yield _format_parameter(option)
+            elif option.name == "datapath":
+                self._change_directory(option.value)
+            elif option.name in ("object", "element"):
+                self._select_object(option.value)
+            elif option.name in ("class", "type"):
+                self._select_object(f"{option.value}.")
+
+    def _select_object(self, target: str) -> None:
+        class_name, name = target.split(".", 1) if "." in target else (self._active_class, target)
+        if class_name.lower() not in self._schema.properties and class_name.lower() != "circuit":
+            raise InputError(f"{target}: unknown class {class_name!r}")
+        self._active_class, self._active_name = class_name.lower(), name
+
+    def _translate_edit(self, command: str, parameters: list[Parameter]) -> str:
+        """Name the object in every command, so that the engine applies the properties to the class screened here."""
+        if not self._active_name:
+            raise InputError("the command names no element, and none is active")
+        target = f"{self._active_class}.{self._active_name}"
+        if self._active_class == "circuit":
+            self._select_object("vsource.source")
+            target = target if command == "new" else "vsource.source"
+        properties = _expand_names(parameters, self._schema.properties[self._active_class], target)
+        texts = [self._translate_property(target.lower(), parameter) for parameter in properties]
+        return " ".join([command, quote_text(target), *filter(None, texts)])
+
+    def _translate_property(self, target: str, parameter: Parameter) -> str | None:
+        name, value, _ = parameter
+        if name in allow_list.LIBRARY_PROPERTIES:
+            raise InputError(f"{target}: {name}={value} would load a library, which is not allowed")
+        if name in allow_list.IGNORED_PROPERTIES:
+            return None
+        if name == "action" and self._active_class not in allow_list.SWITCH_CLASSES:
+            is_normalize = self._active_class == "loadshape" and value.lower().startswith("n")
+            return "action=normalize" if is_normalize and target not in self.script.missing_shape_files else None
+        try:
+            if name in allow_list.FILE_PROPERTIES:
+                return f"{name}={self._add_data_file(value)}"
+            if "=" in value:
+                return f"{name}=({self._translate_array_file(target, value)})"
+        except MissingFileError as error:
+            if self._active_class not in allow_list.SHAPE_CLASSES:
+                raise
+            self.script.missing_shape_files[target] = f"{target}: {error}"
+            return None
+        return f"{name}={parameter.format_value()}"
+
+    def _translate_array_file(self, target: str, value: str) -> str:
+        """Translate an array value of the form ``file=NAME [column=N] [header=yes]``."""
+        parameters = parse_parameters(value)
+        if not parameters or not parameters[0].name or not all(item.value.isalnum() for item in parameters[1:]):
+            raise InputError(f"{target}: value {value!r} is neither an array nor a file reference")
+        (source,) = _expand_names(parameters[:1], _ARRAY_FILE_KINDS, target)
+        options = [f"{item.name}={item.value}" for item in _expand_names(parameters[1:], _ARRAY_FILE_OPTIONS, target)]
+        return " ".join([f"{source.name}={self._add_data_file(source.value)}", *options])
+
+    def _add_data_file(self, reference: str) -> str:
+        name = f"data_{len(self.script.data_files)}.dat"
+        self.script.data_files[name] = self._read_source(self._tree.resolve_reference(self._directory, reference))
+        return name
+
+
+def locate_model(path: Path | str) -> ModelLocation:
+    """Return the location of an entry file on this machine."""
+    tree = FileTree()
+    return ModelLocation(tree, tree.resolve_reference(str(Path.cwd()), str(path)))
+
+
+def read_script(location: ModelLocation) -> Script:
+    """Flatten the model at ``location``. The ``InputError`` lists every refused line."""
+    reader = _ScriptReader(location.tree)
+    try:
+        reader.read_file(location.path)
+    except _LimitExceededError as error:
+        reader.problems.append(str(error))
+    if reader.problems:
+        raise InputError(*reader.problems)
+    return reader.script
+
+
+def list_source_paths(location: ModelLocation) -> frozenset[str]:
+    """Return every file that the import of the model at ``location`` reads."""
+    return frozenset(read_script(location).source_paths)

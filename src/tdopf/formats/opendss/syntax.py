@@ -1,0 +1,61 @@
+"""The syntax of one OpenDSS command line."""
+
+import re
+from functools import lru_cache
+from typing import NamedTuple
+
+_CLOSING_QUOTES = {"(": ")", "[": "]", "{": "}", '"': '"', "'": "'", "": ""}
+# Quotes do not nest, and the end of the line closes an open one.
+_TOKEN = re.compile(
+    r"""(?P<token> \([^)]*+\)? | \[[^\]]*+\]? | \{[^}]*+\}? | "[^"]*+"? | '[^']*+'? | (?:[^ \t,=!/]++|/(?!/))*+ )
+    [ \t]*+ (?P<delimiter>[,=]?) [ \t]*+""",
+    re.VERBOSE,
+)
+
+
+class Parameter(NamedTuple):
+    name: str  # Lower case; empty for a positional parameter.
+    value: str
+    quote: str = ""  # The opening quote. The engine evaluates a quoted number as a postfix expression.
+
+    def format_value(self) -> str:
+        return f"{self.quote}{self.value}{_CLOSING_QUOTES[self.quote]}"
+
+
+def _split_quote(token: str) -> tuple[str, str]:
+    quote = token[:1] if token[:1] in _CLOSING_QUOTES else ""
+    return token[len(quote) :].removesuffix(_CLOSING_QUOTES[quote]), quote
+
+
+def parse_parameters(line: str) -> list[Parameter]:
+    """Split ``line`` into parameters. As in the engine, a comment or an empty value ends the command."""
+    parameters = []
+    tokens = _TOKEN.finditer(line.strip(" \t"))
+    for token in tokens:
+        name = ""
+        if token["delimiter"] == "=":
+            name = _split_quote(token["token"])[0].lower()
+            token = next(tokens)
+        value, quote = _split_quote(token["token"])
+        if not value:
+            break
+        parameters.append(Parameter(name, value, quote))
+    return parameters
+
+
+@lru_cache(maxsize=4096)
+def find_name_index(abbreviation: str, names: tuple[str, ...]) -> int | None:
+    """Return the index of the exact match in ``names``, else of the first name that starts with ``abbreviation``."""
+    if abbreviation in names:
+        return names.index(abbreviation)
+    return next((index for index, name in enumerate(names) if name.startswith(abbreviation)), None)
+
+
+def quote_text(text: str) -> str:
+    """Return ``text`` as a single token."""
+    if parse_parameters(text) == [Parameter("", text)]:
+        return text
+    for opening, closing in _CLOSING_QUOTES.items():
+        if closing not in text:
+            return f"{opening}{text}{closing}"
+    raise ValueError(f"{text!r} contains every kind of closing quote")
