@@ -39,7 +39,7 @@ class DerFleet:
 
     def add_storage(self, rng: np.random.Generator, connection: Properties, kw: float) -> None:
         # Empty, limited by energy, unconstrained or full.
-        stored_percent = rng.choice([20, 21, rng.integers(30, 90), 100], p=[0.1, 0.1, 0.7, 0.1])
+        stored_percent = rng.choice([20, 21, int(rng.integers(30, 90)), 100], p=[0.1, 0.1, 0.7, 0.1])
         ratings: Properties = {"kwrated": kw, "kva": 1.05 * kw, "kvarmax": 0.6 * kw, "kvarmaxabs": 0.6 * kw}
         energy: Properties = {"kwhrated": kw * rng.uniform(1, 4), "%stored": stored_percent, "%reserve": 20}
         element = self._add_element(f"storage.es{len(self.elements)}", connection | ratings | energy | {"%idlingkw": 0})

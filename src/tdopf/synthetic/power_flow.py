@@ -11,11 +11,13 @@ from tdopf.model.transmission import TransmissionNetwork
 
 _ITERATION_LIMIT = 30
 _TOLERANCE_PU = 1e-6
-_VOLTAGE_STEP_MAX_PU = 0.1
+_COLLAPSE_VOLTAGE_PU = 0.8
 
 
-class PowerFlowDivergedError(RuntimeError):
-    pass
+class VoltageCollapseError(Exception):
+    def __init__(self, voltage_pu: FloatArray) -> None:
+        super().__init__(f"the voltage at bus index {voltage_pu.argmin()} fell to {voltage_pu.min():.3f} pu")
+        self.voltage_pu = voltage_pu
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +63,8 @@ class PowerFlow:
         fraction = demand_mva.real.sum() / capacity_mw.sum()
         for _ in range(_ITERATION_LIMIT):
             angle, magnitude = np.split(state, 2)
+            if magnitude.min() < _COLLAPSE_VOLTAGE_PU:
+                raise VoltageCollapseError(magnitude)
             voltage = magnitude * np.exp(1j * angle)
             generation = voltage * (self._admittance @ voltage).conj() + demand_mva / self._base_mva
             mismatch = np.concatenate([generation.real, generation.imag * ~is_regulated]) - fraction * capacity_pu
@@ -75,11 +79,9 @@ class PowerFlow:
             step, step_per_fraction = factor.solve(-mismatch[is_free]), factor.solve(capacity_pu[is_free])
             row = jacobian[[reference]].toarray()[0]
             fraction_step = (mismatch[reference] + row @ step) / (capacity_pu[reference] - row @ step_per_fraction)
-            step += fraction_step * step_per_fraction
-            length = _VOLTAGE_STEP_MAX_PU / np.abs(step[bus_count - 1 :]).max(initial=_VOLTAGE_STEP_MAX_PU)
-            state[is_free] += length * step
-            fraction += length * fraction_step
-        raise PowerFlowDivergedError(f"the witness power flow did not converge in {_ITERATION_LIMIT} iterations")
+            state[is_free] += step + fraction_step * step_per_fraction
+            fraction += fraction_step
+        raise RuntimeError(f"the witness power flow did not converge in {_ITERATION_LIMIT} iterations")
 
     def _compute_jacobian(self, voltage: ComplexArray) -> sparse.csr_array:
         own = sparse.diags_array(voltage * (self._admittance @ voltage).conj())

@@ -73,7 +73,7 @@ def _create_generators(topology: Topology, demand_mw: float, rng: np.random.Gene
     size = _RELATIVE_CAPACITY[topology.level_index[bus_index]] * rng.lognormal(0, 0.8, count)
     p_max_mw = np.round(size * _FIRM_RESERVE * demand_mw / (size.sum() - size.max()), 2)
     _, price_min, price_max = _FUELS[rng.choice(len(_FUELS), count, p=_FUELS[:, 0])].T
-    price = rng.uniform(price_min, price_max).round(2)
+    price = rng.uniform(price_min, price_max, count).round(2)
     quadratic = (price * rng.uniform(0.02, 0.2, count) / p_max_mw * (rng.random(count) < 0.7)).round(6)
     return Generators(
         bus_index=bus_index,

@@ -12,7 +12,7 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.model.transmission import Generators, TransmissionNetwork
 from tdopf.synthetic.envelope import BUS_NOISE, HOST_WINDOW, LEVEL_MAX, LEVEL_MIN
 from tdopf.synthetic.hosting import FeederDemand
-from tdopf.synthetic.power_flow import OperatingPoint, PowerFlow
+from tdopf.synthetic.power_flow import OperatingPoint, PowerFlow, VoltageCollapseError
 
 _SETPOINT_PU = 1.02
 _LEVELS = np.linspace(LEVEL_MIN, LEVEL_MAX, 3)
@@ -34,10 +34,13 @@ def size_network(
     is_regulated = np.isin(indices, network.generators.bus_index)
     is_regulated |= buses.load_mw + feeders.sum_draw_mva(1.0, len(indices)).real > _LARGE_DEMAND_MW
     while True:
-        witness = _Witness(network, feeders, is_regulated, rng)
-        low, high = witness.compute_range(lambda point: point.voltage_pu)
+        try:
+            witness = _Witness(network, feeders, is_regulated, rng)
+            low, high = witness.compute_range(lambda point: point.voltage_pu)
+        except VoltageCollapseError as error:
+            low = high = error.voltage_pu
         excess = np.maximum(buses.voltage_min_pu - low, high - buses.voltage_max_pu)
-        excess = np.maximum(excess, is_host * ((high - low) / (high + low) - HOST_WINDOW))
+        excess = np.maximum(excess, is_host * (high - low - HOST_WINDOW * (high + low)))
         if excess.max() <= 0:
             break
         # A compensator goes to each violated bus that has no worse neighbour.
