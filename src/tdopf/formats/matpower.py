@@ -160,7 +160,7 @@ def _build_generators(gen: _Matrix, gencost: FloatArray, buses: Buses, problems:
     gen.report_rows(
         is_sloped & (gen["Pc1"] != gen["Pc2"]), "PQ capability curves (Pc1 {Pc1}, Pc2 {Pc2}) are not supported"
     )
-    costs = parse_costs(gencost, gen.checked_rows, problems)
+    costs = parse_costs(gencost, len(bus_index), problems)
     return Generators(bus_index, gen.checked_rows, gen["Pmin"], gen["Pmax"], gen["Qmin"], gen["Qmax"], *costs)
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.formats.problems import ProblemList
-from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.transmission import Generators
 
 _PIECEWISE_LINEAR, _POLYNOMIAL = 1, 2
@@ -13,10 +13,9 @@ _CONVEXITY_TOLERANCE = 1e-6
 
 
 def parse_costs(
-    gencost: FloatArray, in_service: BoolArray, problems: ProblemList
+    gencost: FloatArray, generator_count: int, problems: ProblemList
 ) -> tuple[FloatArray, IndexArray, FloatArray, FloatArray]:
     """Return ``cost_polynomial``, ``segment_generator``, ``segment_slope`` and ``segment_intercept``."""
-    generator_count = len(in_service)
     if len(gencost) not in (generator_count, 2 * generator_count) or gencost.shape[1] < _HEADER_WIDTH:
         problems.add(f"mpc.gencost has shape {gencost.shape}; expected {generator_count} rows of 4 or more columns")
         gencost = np.empty((0, _HEADER_WIDTH))
@@ -33,8 +32,7 @@ def parse_costs(
             else:
                 segments.extend((index, *line) for line in _compute_segments(values[0::2], values[1::2]))
         except ValueError as error:
-            if in_service[index]:
-                problems.add(f"gencost {index + 1}: {error}")
+            problems.add(f"gencost {index + 1}: {error}")
     width = 3 + len(np.trim_zeros(polynomial[:, 3:].any(axis=0), "b"))
     generator, slope, intercept = np.array(segments, float).reshape(-1, 3).T
     return polynomial[:, :width].copy(), generator.astype(np.int32), slope.copy(), intercept.copy()

@@ -17,8 +17,8 @@ _compile = njit(cache=True, nogil=True, error_model="numpy")
 
 
 @_compile
-def _multiply_blocks(offset: IndexArray, matrices: np.ndarray, vector: np.ndarray) -> np.ndarray:
-    product = np.zeros(len(vector), vector.dtype)
+def _multiply_blocks(offset: IndexArray, matrices: ComplexArray, vector: ComplexArray) -> ComplexArray:
+    product = np.zeros(len(vector), np.complex128)
     entry = 0
     for block in range(len(offset) - 1):
         for i in range(offset[block], offset[block + 1]):
@@ -69,6 +69,12 @@ def _write_entries(
                 row[entry], column[entry] = row_node[i], column_node[j]
                 coefficients[entry, 0], coefficients[entry, 1] = value, complex(-value.imag, value.real)
                 entry += 1
+
+
+def _sum_magnitudes(offset: IndexArray, matrices: ComplexArray) -> FloatArray:
+    """Return the sum of ``|real| + |imaginary|`` over each matrix row."""
+    sums = _multiply_blocks(offset, np.abs(matrices.view(float)).view(complex), np.ones(offset[-1], complex))
+    return sums.real + sums.imag
 
 
 def _compute_element_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:

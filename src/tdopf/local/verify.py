@@ -1,0 +1,70 @@
+"""The release check of stored result files, as `tdopf verify` runs it."""
+
+import hashlib
+from collections.abc import Mapping
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from tdopf.formats.forecast import read_forecast
+from tdopf.formats.initial_state import apply_initial_state
+from tdopf.formats.model_blobs import compute_grid_digest
+from tdopf.formats.result import INITIAL_STATE_FILE, read_result_directory
+from tdopf.formats.result_decoding import decode_feeder_tables, decode_summary, decode_transmission_tables
+from tdopf.formats.result_encoding import compute_result_digest, compute_tables_digest
+from tdopf.model.element_index import index_grid
+from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
+from tdopf.model.grid import Grid
+from tdopf.model.result import FEEDER_SCHEMAS
+from tdopf.verification.feeder import verify_feeder
+from tdopf.verification.findings import Violation
+from tdopf.verification.grid import VerificationReport, verify_grid
+
+
+def verify_result(grid: Grid, forecast: Forecast | None, files: Mapping[str, bytes]) -> VerificationReport:
+    """Check ``files`` against ``grid`` and ``forecast``. Raises ``InputError`` for a missing or unreadable file."""
+    header = grid.header
+    summary = decode_summary(files)
+    forecast = forecast or create_empty_forecast(header)
+    if INITIAL_STATE_FILE in files:
+        forecast = apply_initial_state(forecast, index_grid(grid), files[INITIAL_STATE_FILE])
+    network, transmission = forecast.transmission, decode_transmission_tables(files)
+    bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
+    tables_by_feeder = decode_feeder_tables(files, header.feeder_names)
+
+    checks, feeder_digests = [], []
+    for feeder, overrides in zip(grid.feeders, forecast.feeders, strict=True):
+        tables = tables_by_feeder.pop(feeder.name)
+        conditions = apply_overrides(feeder, overrides, header.settings)
+        bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
+        checks.append(verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva)[0])
+        feeder_digests.append(compute_tables_digest(tables, FEEDER_SCHEMAS))
+    report, _ = verify_grid(
+        header, network, transmission, checks, objective=summary["objective"], kkt_residual=summary["kkt_residual"]
+    )
+
+    violations = [
+        Violation(name, "all rows", "unknown_row", None, detail="no such feeder") for name in tables_by_feeder
+    ]
+    if (digest := compute_result_digest(summary, transmission, feeder_digests)) != summary.get("digest"):
+        detail = f"stated {summary.get('digest')}, recomputed {digest}: the files changed after publication"
+        violations.append(Violation(None, "summary", "digest", None, detail=detail))
+    return replace(report, violations=(*report.violations, *violations))
+
+
+def verify_result_directory(
+    grid: Grid, result_directory: Path, forecast_path: Path | None = None
+) -> VerificationReport:
+    """Check the result in ``result_directory``. A failed report warns if the inputs are not those of the result."""
+    files = read_result_directory(result_directory)
+    report = verify_result(grid, read_forecast(forecast_path, grid) if forecast_path else None, files)
+    if report.passed:
+        return report
+    summary, warnings = decode_summary(files), []
+    if summary.get("model_digest") != compute_grid_digest(grid):
+        warnings.append("the result's model_digest is not this grid's: it was solved for another model version")
+    forecast_digest = hashlib.sha256(forecast_path.read_bytes() if forecast_path else b"").hexdigest()
+    if summary.get("forecast_digest") != forecast_digest and (forecast_path or summary.get("forecast_digest")):
+        warnings.append(f"the result's forecast_digest is not that of {forecast_path or 'a case without a forecast'}")
+    return replace(report, warnings=tuple(warnings))

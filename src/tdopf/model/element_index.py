@@ -1,0 +1,142 @@
+"""What validating and resolving a forecast needs to know about a grid, without its circuits.
+
+A *target* is anything that a forecast row can name: an element, a class such as ``load.*``, or a feeder's ``limits``.
+Targets are numbered by *owner*: each feeder in order, then the transmission network.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
+from tdopf.model.conditions import get_device_names
+from tdopf.model.errors import InputError
+from tdopf.model.grid import Feeder, Grid, GridHeader
+from tdopf.model.name_hashing import HashArray, NameTable, build_name_table, hash_names
+from tdopf.model.result import encode_names
+from tdopf.model.transmission import TransmissionNetwork
+
+
+class ElementClass(IntEnum):
+    """The lower-case name is the prefix of the class's element names. The first three equal ``DerKind``."""
+
+    PVSYSTEM = 0
+    GENERATOR = 1
+    STORAGE = 2
+    LOAD = 3
+    TRANSFORMER = 4
+    CAPACITOR = 5
+    LIMITS = 6
+    BUS = 7
+    GEN = 8
+    BRANCH = 9
+
+
+_FEEDER_CLASSES, _TRANSMISSION_CLASSES = list(ElementClass)[: ElementClass.BUS], list(ElementClass)[ElementClass.BUS :]
+
+
+@dataclass(frozen=True, slots=True)
+class FeederIndex:
+    """A feeder's targets: its loads, its DERs, its devices, its limits, then one target per class."""
+
+    name_hashes: HashArray
+    element_class: NDArray[np.uint8]
+    load_count: int
+    capacity_kwh: FloatArray  # Per DER.
+    device_range: FloatArray  # [device, 3]: the lowest setting, the highest and the step.
+    voltage_limits_pu: tuple[float, float]
+
+
+@dataclass(frozen=True, slots=True)
+class GridIndex:
+    header: GridHeader
+    owners: NameTable  # The feeder names, then "" for the transmission network, then "*".
+    targets: NameTable  # One group per owner.
+    element_class: NDArray[np.uint8]  # Per target.
+    class_target: IndexArray  # Per target: its owner's target for the whole class.
+    sections: IntegerArray  # [feeder, 5]: the first target of the loads, DERs, devices, limits and classes.
+    transmission_start: int  # The first of the buses, which the generators and the branches follow.
+    capacity_kwh: FloatArray  # These three concatenate the fields of every FeederIndex.
+    device_range: FloatArray
+    voltage_limits_pu: FloatArray
+
+    def list_targets(self, section: int) -> IntegerArray:
+        """Return every feeder's targets in the given column of ``sections``."""
+        start, end = self.sections[:, section], self.sections[:, section + 1]
+        return np.repeat(end - np.cumsum(end - start), end - start) + np.arange((end - start).sum())
+
+
+LOAD_SECTION, DER_SECTION, DEVICE_SECTION, LIMITS_SECTION = range(4)
+
+
+def _list_targets(
+    names: Sequence[np.ndarray], element_classes: Sequence[np.ndarray | int], classes: list[ElementClass]
+) -> tuple[HashArray, NDArray[np.uint8]]:
+    class_names = encode_names([f"{item.name}.*" for item in classes])
+    codes = [np.broadcast_to(code, len(part)) for part, code in zip(names, element_classes, strict=True)]
+    return hash_names(np.concatenate([*names, class_names])), np.concatenate([*codes, classes]).astype(np.uint8)
+
+
+def build_feeder_index(feeder: Feeder) -> FeederIndex:
+    circuit, conditions = feeder.circuit, feeder.conditions
+    device_counts = (len(circuit.regulators), len(circuit.capacitors))
+    device_class = np.repeat((ElementClass.TRANSFORMER, ElementClass.CAPACITOR), device_counts)
+    hashes, element_class = _list_targets(
+        (circuit.loads.name, circuit.ders.name, get_device_names(circuit), np.array([b"limits"])),
+        (ElementClass.LOAD, circuit.ders.kind, device_class, ElementClass.LIMITS),
+        _FEEDER_CLASSES,
+    )
+    if not np.diff(np.sort(hashes)).all():
+        raise InputError(f"feeder {feeder.name}: two element names are equal when letter case is ignored")
+    ranges = [(item.tap_min, item.tap_max, item.tap_step) for item in circuit.regulators]
+    ranges += [(0, len(item.admittance_by_setting) - 1, 1) for item in circuit.capacitors]
+    return FeederIndex(
+        name_hashes=hashes,
+        element_class=element_class,
+        load_count=len(circuit.loads.name),
+        capacity_kwh=circuit.ders.capacity_kwh,
+        device_range=np.array(ranges, float).reshape(-1, 3),
+        voltage_limits_pu=(conditions.voltage_min_pu, conditions.voltage_max_pu),
+    )
+
+
+def _list_transmission_targets(network: TransmissionNetwork) -> tuple[HashArray, NDArray[np.uint8]]:
+    numbers = (
+        network.buses.number.tolist(),
+        range(1, len(network.generators.bus_index) + 1),
+        range(1, len(network.branches.from_index) + 1),
+    )
+    names = [
+        encode_names([f"{prefix}.{number}" for number in part])
+        for prefix, part in zip([item.name for item in _TRANSMISSION_CLASSES], numbers, strict=True)
+    ]
+    return _list_targets(names, _TRANSMISSION_CLASSES, _TRANSMISSION_CLASSES)
+
+
+def build_grid_index(header: GridHeader, feeder_indexes: Sequence[FeederIndex]) -> GridIndex:
+    """Combine ``feeder_indexes``, which are in the order of ``header.feeder_names``."""
+    owners = [(item.name_hashes, item.element_class) for item in feeder_indexes]
+    owners.append(_list_transmission_targets(header.transmission))
+    hashes, element_class = (np.concatenate(parts) for parts in zip(*owners, strict=True))
+    offsets = np.cumsum([0, *(len(owner_hashes) for owner_hashes, _ in owners)])
+    class_base = offsets[1:] - ([len(_FEEDER_CLASSES)] * len(feeder_indexes) + [len(ElementClass)])
+    counts = [(0, item.load_count, len(item.capacity_kwh), len(item.device_range), 1) for item in feeder_indexes]
+    return GridIndex(
+        header=header,
+        owners=build_name_table(hash_names(encode_names([*header.feeder_names, "", "*"]))),
+        targets=build_name_table(hashes, offsets),
+        element_class=element_class,
+        class_target=np.repeat(class_base.astype(np.int32), np.diff(offsets)) + element_class,
+        sections=offsets[:-2, None] + np.array(counts, np.int64).reshape(-1, 5).cumsum(axis=1),
+        transmission_start=int(offsets[-2]),
+        capacity_kwh=np.concatenate([np.empty(0), *(item.capacity_kwh for item in feeder_indexes)]),
+        device_range=np.concatenate([np.empty((0, 3)), *(item.device_range for item in feeder_indexes)]),
+        voltage_limits_pu=np.array([item.voltage_limits_pu for item in feeder_indexes], float).reshape(-1, 2),
+    )
+
+
+def index_grid(grid: Grid) -> GridIndex:
+    return build_grid_index(grid.header, [build_feeder_index(feeder) for feeder in grid.feeders])

@@ -1,0 +1,139 @@
+"""A forecast resolved against a grid, and its effect on a feeder's conditions and on the transmission network."""
+
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.conditions import compute_der_bounds, compute_device_bounds
+from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
+from tdopf.model.transmission import Generators, TransmissionNetwork
+
+
+@dataclass(frozen=True, slots=True)
+class FeederOverrides:
+    """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
+
+    ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
+    DERs; ``setting`` and ``hold`` the devices. Each limit has one value.
+    """
+
+    columns: dict[str, FloatArray] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Forecast:
+    transmission: TransmissionNetwork
+    feeders: tuple[FeederOverrides, ...]  # In the order of GridHeader.feeder_names.
+
+
+def create_empty_forecast(header: GridHeader) -> Forecast:
+    """Return the forecast that keeps all of the grid's own values."""
+    return Forecast(header.transmission, (FeederOverrides(),) * len(header.feeder_names))
+
+
+def override_values(own: np.ndarray | float, values: FloatArray | None, factor: float = 1.0) -> FloatArray:
+    """Return ``factor * values`` where they are given, and ``own`` elsewhere."""
+    return np.asarray(own, float) if values is None else np.where(np.isnan(values), own, factor * values)
+
+
+def _slice_columns(columns: dict[str, FloatArray], start: int, count: int) -> dict[str, FloatArray]:
+    return {name: values[start : start + count] for name, values in columns.items()}
+
+
+def _override_power(own: FloatArray, columns: dict[str, FloatArray], name: str, factor: float = 1.0) -> FloatArray:
+    scale = override_values(1.0, columns.get("scale"))
+    return override_values(np.where(scale == 0, 0.0, own) * scale, columns.get(name), factor)  # own can be infinite.
+
+
+def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> FeederConditions:
+    """Return the feeder's conditions under a forecast."""
+    own, circuit, columns = feeder.conditions, feeder.circuit, overrides.columns
+    if not columns:
+        return own
+    ders, load_count = circuit.ders, len(own.load_kw)
+    load_columns = _slice_columns(columns, 0, load_count)
+    nominal_kw = _override_power(ders.nominal_kw, _slice_columns(columns, load_count, len(ders.name)), "p_mw", 1e3)
+    stored_kwh = override_values(ders.stored_kwh, columns.get("stored_kwh"))
+    p_min_kw, p_max_kw = compute_der_bounds(ders, nominal_kw, stored_kwh)
+    conditions = replace(
+        own,
+        load_kw=_override_power(own.load_kw, load_columns, "p_mw", 1e3),
+        load_kvar=_override_power(own.load_kvar, load_columns, "q_mvar", 1e3),
+        der_p_min_kw=p_min_kw,
+        der_p_max_kw=p_max_kw,
+        der_cost_per_mwh=override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")),
+        der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),
+        voltage_min_pu=override_values(own.voltage_min_pu, columns.get("voltage_min_pu")).item(),
+        voltage_max_pu=override_values(own.voltage_max_pu, columns.get("voltage_max_pu")).item(),
+        ampacity_scale=override_values(own.ampacity_scale, columns.get("ampacity_scale")).item(),
+    )
+    if "setting" not in columns and "hold" not in columns:
+        return conditions
+    setting = override_values(own.device_setting, columns.get("setting"))
+    is_optimized = (own.device_setting_min < own.device_setting_max) & (override_values(0, columns.get("hold")) == 0)
+    lowest, highest = compute_device_bounds(circuit, setting, is_optimized, settings)
+    return replace(conditions, device_setting=setting, device_setting_min=lowest, device_setting_max=highest)
+
+
+def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str, FloatArray]) -> TransmissionNetwork:
+    """Apply ``columns``, which list the buses, the generators, then the branches. Islands are left to the caller."""
+    buses, branches = network.buses, network.branches
+    bus_count, generator_count = len(buses.number), len(network.generators.bus_index)
+    bus_columns = _slice_columns(columns, 0, bus_count)
+    branch_columns = _slice_columns(columns, bus_count + generator_count, len(branches.from_index))
+    generators = _override_generators(network.generators, _slice_columns(columns, bus_count, generator_count))
+    is_closed = override_values(branches.in_service, branch_columns.get("in_service")) > 0
+    in_service = buses.in_service.copy()  # An element that returns to service energises its buses.
+    in_service[generators.bus_index[generators.in_service]] = True
+    in_service[branches.from_index[is_closed]] = in_service[branches.to_index[is_closed]] = True
+    buses = replace(
+        buses,
+        in_service=in_service,
+        load_mw=_override_power(buses.load_mw, bus_columns, "p_mw"),
+        load_mvar=_override_power(buses.load_mvar, bus_columns, "q_mvar"),
+    )
+    return replace(network, buses=buses, generators=generators, branches=replace(branches, in_service=is_closed))
+
+
+def _override_generators(generators: Generators, columns: dict[str, FloatArray]) -> Generators:
+    p_max_mw = _override_power(generators.p_max_mw, columns, "p_mw")
+    generators = replace(
+        generators,
+        in_service=override_values(generators.in_service, columns.get("in_service")) > 0,
+        p_min_mw=np.minimum(generators.p_min_mw, p_max_mw),
+        p_max_mw=p_max_mw,
+    )
+    if "cost_per_mwh" not in columns:
+        return generators
+    # An offer replaces the whole cost curve except the polynomial's constant term.
+    has_offer = ~np.isnan(columns["cost_per_mwh"])
+    polynomial = generators.cost_polynomial.copy()
+    polynomial[has_offer, 3:] = 0
+    polynomial[has_offer, 1] = columns["cost_per_mwh"][has_offer]
+    polynomial[has_offer, 2] = columns["cost_per_mw2h"][has_offer]
+    is_kept = ~has_offer[generators.segment_generator]
+    return replace(
+        generators,
+        cost_polynomial=polynomial,
+        segment_generator=generators.segment_generator[is_kept],
+        segment_slope=generators.segment_slope[is_kept],
+        segment_intercept=generators.segment_intercept[is_kept],
+    )
+
+
+def apply_ramp_limits(
+    network: TransmissionNetwork, previous_mw: FloatArray, ramp_mw: FloatArray
+) -> TransmissionNetwork:
+    """Narrow each generator's range to ``ramp_mw`` around ``previous_mw``, which is NaN if unknown.
+
+    The range takes precedence: a generator that cannot reach it in one interval is fixed at its nearer end.
+    """
+    generators = network.generators
+    lowest, highest = generators.p_min_mw, generators.p_max_mw
+    generators = replace(
+        generators,
+        p_min_mw=override_values(lowest, np.clip(previous_mw - ramp_mw, lowest, highest)),
+        p_max_mw=override_values(highest, np.clip(previous_mw + ramp_mw, lowest, highest)),
+    )
+    return replace(network, generators=generators)

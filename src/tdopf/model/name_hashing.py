@@ -1,0 +1,102 @@
+"""Hash tables of names, for resolving millions of table cells without creating a Python string for any.
+
+A name is represented by its 64-bit hash alone. An unknown name is mistaken for one of a feeder's 3,000 with
+probability 2e-16.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from tdopf.model.arrays import IndexArray, IntegerArray, NameArray
+
+HashArray = NDArray[np.uint64]
+
+NOT_FOUND = -1
+
+_FNV_OFFSET_BASIS = np.uint64(0xCBF29CE484222325)
+_FNV_PRIME = np.uint64(0x100000001B3)
+_FIBONACCI_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_SPACE = ord(" ")
+_LOWER_CASE = np.frombuffer(bytes(range(256)).lower(), np.uint8).astype(np.uint64)
+
+
+@njit(cache=True, nogil=True)
+def hash_strings(offsets: IndexArray, data: np.ndarray) -> HashArray:
+    """Hash each ``data[offsets[k] : offsets[k + 1]]``, ignoring ASCII case and surrounding spaces or control bytes."""
+    hashes = np.empty(len(offsets) - 1, np.uint64)
+    for k in range(len(hashes)):
+        start, end = offsets[k], offsets[k + 1]
+        while start < end and data[start] <= _SPACE:
+            start += 1
+        while start < end and data[end - 1] <= _SPACE:
+            end -= 1
+        value = _FNV_OFFSET_BASIS
+        for position in range(start, end):
+            value = (value ^ _LOWER_CASE[data[position]]) * _FNV_PRIME
+        hashes[k] = value
+    return hashes
+
+
+def hash_names(names: NameArray) -> HashArray:
+    """Hash ``names`` after folding the case of every alphabet."""
+    if not names.tobytes().isascii():
+        names = np.array([name.decode(errors="replace").strip().lower().encode() for name in names.tolist()], np.bytes_)
+    offsets = np.arange(len(names) + 1, dtype=np.int32) * names.itemsize
+    offsets.flags.writeable = False  # As in an Arrow array, so that the kernel is compiled once.
+    return hash_strings(offsets, np.frombuffer(names.tobytes(), np.uint8))
+
+
+@njit(inline="always")
+def _probe_buckets(buckets: IndexArray, start: int, end: int, hashes: HashArray, value: np.uint64) -> int:
+    """Return the bucket from ``start`` to ``end`` that holds ``value``, or the empty one where it belongs."""
+    fraction = (value * _FIBONACCI_MULTIPLIER) >> np.uint64(32)
+    bucket = start + (np.int64(fraction) * (end - start) >> 32)
+    while buckets[bucket] != NOT_FOUND and hashes[buckets[bucket]] != value:
+        bucket = bucket + 1 if bucket + 1 < end else np.int64(start)
+    return int(bucket)
+
+
+@njit(cache=True, nogil=True)
+def _fill_buckets(hashes: HashArray, offsets: IntegerArray, bucket_offsets: IntegerArray, buckets: IndexArray) -> None:
+    for group in range(len(offsets) - 1):
+        for entry in range(offsets[group + 1] - 1, offsets[group] - 1, -1):  # The first of equal hashes remains.
+            bucket = _probe_buckets(buckets, bucket_offsets[group], bucket_offsets[group + 1], hashes, hashes[entry])
+            buckets[bucket] = entry
+
+
+@njit(cache=True, nogil=True)
+def _find_entries(
+    hashes: HashArray, bucket_offsets: IntegerArray, buckets: IndexArray, values: HashArray, groups: IndexArray
+) -> IndexArray:
+    entries = np.full(len(values), NOT_FOUND, np.int32)
+    for k in range(len(values)):
+        if 0 <= groups[k] < len(bucket_offsets) - 1:
+            start, end = bucket_offsets[groups[k]], bucket_offsets[groups[k] + 1]
+            entries[k] = buckets[_probe_buckets(buckets, start, end, hashes, values[k])]
+    return entries
+
+
+@dataclass(frozen=True, slots=True)
+class NameTable:
+    """One open-addressing table per group of names, so that consecutive look-ups in one group stay in cache."""
+
+    hashes: HashArray
+    bucket_offsets: IntegerArray
+    buckets: IndexArray
+
+    def find_entries(self, values: HashArray, groups: IndexArray | None = None) -> IndexArray:
+        """Return the first index in ``hashes`` of each value within its group (default 0), or ``NOT_FOUND``."""
+        groups = np.zeros(len(values), np.int32) if groups is None else groups
+        return _find_entries(self.hashes, self.bucket_offsets, self.buckets, values, groups)
+
+
+def build_name_table(hashes: HashArray, offsets: IntegerArray | None = None) -> NameTable:
+    """Index ``hashes``, of which group ``k`` is ``offsets[k]:offsets[k + 1]``; by default they are one group."""
+    offsets = np.array([0, len(hashes)]) if offsets is None else offsets
+    bucket_offsets = 3 * offsets + np.arange(len(offsets))
+    buckets = np.full(bucket_offsets[-1], NOT_FOUND, np.int32)
+    _fill_buckets(hashes, offsets, bucket_offsets, buckets)
+    return NameTable(hashes, bucket_offsets, buckets)
