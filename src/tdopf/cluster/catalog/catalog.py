@@ -28,7 +28,7 @@ from tdopf.cluster.catalog.records import (
 )
 from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import EtcdError, Get, get_prefix_end
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
@@ -184,10 +184,8 @@ class Catalog(ManifestReader):
     ) -> list[CaseRecord]:
         """Return up to ``limit`` cases, newest first, that are older than the case ``before``."""
         record = await self.get_grid(grid)
-        prefix = keys.format_list_prefix(grid, studies=studies)
-        start = max(prefix, keys.format_list_key(await self.get_case(grid, before)) + "\0") if before else prefix
-        items = (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items
-        cases = (json.decode(item.value, type=CaseRecord) for item in items)
+        boundary = await self.get_case(grid, before) if before else None
+        cases = await self.store.read_cases(grid, studies=studies, before=boundary, limit=limit)
         return [transitions.apply_retention(record, case, time.time()) for case in cases]
 
     async def get_latest(self, grid: str) -> Latest:

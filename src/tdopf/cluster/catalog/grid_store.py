@@ -16,7 +16,7 @@ from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindErro
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, format_time
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, KeyValue, Put
+from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, Put, get_prefix_end
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import merge_marks
 
@@ -79,6 +79,12 @@ class GridStore:
     async def read_case(self, grid: str, case_id: str) -> CaseRecord | None:
         item = await self._etcd.get(keys.format_case_key(grid, case_id))
         return json.decode(item.value, type=CaseRecord) if item else None
+
+    async def read_cases(self, grid: str, *, studies: bool, before: CaseRecord | None, limit: int) -> list[CaseRecord]:
+        prefix = keys.format_list_prefix(grid, studies=studies)
+        start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
+        items = (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items
+        return [json.decode(item.value, type=CaseRecord) for item in items]
 
     async def commit_change(self, revision: int, change: Change, leadership: Leadership | None = None) -> bool:
         """Write ``change`` if the grid record is still at ``revision`` (0: absent).

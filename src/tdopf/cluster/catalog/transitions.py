@@ -26,6 +26,7 @@ from tdopf.cluster.catalog.records import (
 from tdopf.cluster.storage.digest import BlobRef
 
 MAX_PENDING_STUDIES = 32
+_MAX_REASON_LENGTH = 4000
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,7 +95,9 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | 
 
 def fail_case(grid: GridRecord, case_id: str, reason: str, now: float) -> Change:
     case = get_pending_case(grid, case_id)
-    return _write_cases(grid, [replace(case, status=CaseStatus.FAILED, reason=reason, finished_at=now)])
+    return _write_cases(
+        grid, [replace(case, status=CaseStatus.FAILED, reason=reason[:_MAX_REASON_LENGTH], finished_at=now)]
+    )
 
 
 def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) -> Change:

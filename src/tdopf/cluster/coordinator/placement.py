@@ -13,11 +13,29 @@ _NO_WORKER = -1
 _PRIMARY_IMBALANCE_TRIGGER = 0.15
 _PRIMARY_IMBALANCE_TARGET = 0.05
 _STANDBY_IMBALANCE_TARGET = 0.5
+_NEWEST_COST_WEIGHT = 0.3
 
 
 class Replicas(NamedTuple):
     primary: str | None
     standby: str | None
+
+
+def update_costs(
+    costs: Mapping[str, float], cpu_seconds: Mapping[str, float], node_counts: Mapping[str, int]
+) -> dict[str, float]:
+    """Return the moving averages ``costs`` after a solve that took ``cpu_seconds`` per feeder.
+
+    Costs are scaled to sum to the node count, so that a feeder not yet measured can be given its own node count.
+    """
+    total_seconds = sum(cpu_seconds.values())
+    if total_seconds == 0:
+        return dict(costs)
+    scale = sum(node_counts.values()) / total_seconds
+    return {
+        key: _NEWEST_COST_WEIGHT * scale * seconds + (1 - _NEWEST_COST_WEIGHT) * costs.get(key, scale * seconds)
+        for key, seconds in cpu_seconds.items()
+    }
 
 
 def plan_placement(

@@ -1,0 +1,54 @@
+"""The audit log: the tags of the replies that each round used, as JSON lines. docs/guarantees.md has the format."""
+
+import logging
+from collections import Counter
+from dataclasses import dataclass, field
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+from typing import Any
+
+from msgspec import json
+from msgspec.structs import asdict
+
+from tdopf.cluster.protocol.tags import RoundTag
+
+AUDIT_FILE = "audit.jsonl"
+_MAX_FILE_BYTES = 64 << 20
+_ROTATED_FILE_COUNT = 4
+
+
+@dataclass(slots=True)
+class RoundAudit:
+    tag: RoundTag
+    operation: str
+    feeder_count: int  # Requested.
+    used_counts: Counter[RoundTag] = field(default_factory=Counter)  # Feeders, by the tag of the reply used for them.
+    hedged_request_count: int = 0
+    discarded_counts: Counter[str] = field(default_factory=Counter)  # Replies, by reason.
+    seconds: float | None = None  # None if the round was abandoned, so that nothing of it reached the master.
+
+
+class AuditLog:
+    def __init__(self, directory: Path) -> None:
+        self._handler = RotatingFileHandler(directory / AUDIT_FILE, "a", _MAX_FILE_BYTES, _ROTATED_FILE_COUNT, "utf-8")
+
+    def append_rounds(self, rounds: list[RoundAudit]) -> None:
+        lines = [
+            {
+                "tag": _format_tag(audit.tag),
+                "operation": audit.operation,
+                "feeder_count": audit.feeder_count,
+                "used": [{"tag": _format_tag(tag), "feeder_count": count} for tag, count in audit.used_counts.items()],
+                "hedged_request_count": audit.hedged_request_count,
+                "discarded": audit.discarded_counts,
+                "seconds": audit.seconds,
+            }
+            for audit in rounds
+        ]
+        if lines:
+            self._handler.handle(logging.makeLogRecord({"msg": b"\n".join(map(json.encode, lines)).decode()}))
+
+
+def _format_tag(tag: RoundTag) -> dict[str, Any]:
+    fields = asdict(tag)
+    return asdict(fields.pop("case")) | fields

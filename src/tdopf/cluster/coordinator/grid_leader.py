@@ -1,0 +1,147 @@
+"""One term as a grid's leader: runs its cases one at a time, and keeps its feeders replicated."""
+
+import asyncio
+import itertools
+import logging
+import time
+from collections.abc import Coroutine
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from tdopf.cluster.catalog import transitions
+from tdopf.cluster.catalog.errors import CaseEndedError, LeadershipLostError, MetadataBehindError
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.monitoring import put_health
+from tdopf.cluster.catalog.records import CaseRecord, CaseStatus, GridRecord
+from tdopf.cluster.coordinator.case_inputs import CaseInputs
+from tdopf.cluster.coordinator.case_runner import CaseRunner
+from tdopf.cluster.coordinator.feeder_pool import WorkersUnavailableError
+from tdopf.cluster.coordinator.replicator import ReplicationTarget, Replicator
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.protocol.tags import COLD_START
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
+from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.model.errors import InputError
+from tdopf.solver.interface import FeederStateLostError, SolveError
+
+logger = logging.getLogger(__name__)
+
+# The watch on the grid's record normally wakes the leader; these bound the delay of a deadline or of a broken watch.
+_BUSY_POLL_SECONDS = 0.5
+_IDLE_POLL_SECONDS = 1.0
+_HEALTH_INTERVAL_SECONDS = 0.25
+_RETRY_SECONDS = 0.2
+# A leader that reaches etcd but not the workers or the storage nodes resigns, in case another coordinator does.
+_FAILURES_BEFORE_RESIGNATION = 2
+
+_TRANSIENT_ERRORS = (EtcdError, StorageUnavailableError, FeederStateLostError)
+
+
+async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInputs) -> None:
+    """Run until cancelled, or raise the reason for which this coordinator should stop leading."""
+    grid = await services.catalog.get_grid(leadership.grid)
+    replicator = Replicator(leadership, services.membership, await _load_target(inputs, grid))
+    leader = _GridLeader(services, leadership, inputs, replicator)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(replicator.replicate_forever())
+        tasks.create_task(leader.report_health())
+        tasks.create_task(leader.run_cases())
+
+
+class _GridLeader:
+    def __init__(self, services: Services, leadership: Leadership, inputs: CaseInputs, replicator: Replicator) -> None:
+        self._services = services
+        self._catalog = services.catalog
+        self._leadership = leadership
+        self._inputs = inputs
+        self._replicator = replicator
+        self._create_runner = partial(CaseRunner, services, leadership, inputs, replicator, itertools.count(1))
+
+    async def run_cases(self) -> None:
+        failure_count = 0
+        while True:
+            try:
+                await self._run_next_case()
+                failure_count = 0
+            except _TRANSIENT_ERRORS as error:
+                failure_count += 1
+                if failure_count >= _FAILURES_BEFORE_RESIGNATION:
+                    raise
+                logger.warning("retrying", extra={"grid": self._leadership.grid, "error": repr(error)})
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def report_health(self) -> None:
+        reported_revision = reported_health = None
+        while True:
+            if (revision := self._replicator.get_revision()) != reported_revision:
+                health = self._replicator.get_health(self._services.node_name)
+                with suppress(EtcdError):
+                    if health != reported_health:
+                        await put_health(self._services.etcd, self._leadership, health)
+                    reported_revision, reported_health = revision, health
+            await asyncio.sleep(_HEALTH_INTERVAL_SECONDS)
+
+    async def _run_next_case(self) -> None:
+        name = self._leadership.grid
+        change_count = self._catalog.get_change_count(name)
+        grid = await self._catalog.get_grid(name)
+        self._replicator.set_target(await _load_target(self._inputs, grid))
+        case = transitions.select_next_case(grid)
+        if case is None:
+            await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
+            return
+        await run_until_first_completes(self._finish_case(grid, case), self._wait_until_displaced(case, change_count))
+        self._services.background.start(self._advance_mark())
+
+    async def _finish_case(self, grid: GridRecord, case: CaseRecord) -> None:
+        """Publish or fail ``case``. An exception leaves it pending."""
+        try:
+            await self._create_runner(grid, case).publish_case()
+            return
+        except CaseEndedError:
+            return
+        except (*_TRANSIENT_ERRORS, WorkersUnavailableError, LeadershipLostError, MetadataBehindError):
+            raise
+        except (SolveError, InputError, BlobNotFoundError) as error:
+            reason = str(error)
+        except Exception as error:
+            logger.exception("unexpected error in a case", extra={"grid": grid.name, "case": case.case_id})
+            reason = f"internal error: {type(error).__name__}: {error}"
+        logger.warning("case failed", extra={"grid": grid.name, "case": case.case_id, "reason": reason})
+        fail_case = partial(transitions.fail_case, case_id=case.case_id, reason=reason, now=time.time())
+        with suppress(CaseEndedError):
+            await self._catalog.store.update_grid(grid.name, fail_case, self._leadership)
+
+    async def _wait_until_displaced(self, case: CaseRecord, change_count: int) -> None:
+        """Return when ``case`` has missed its deadline or, being a study, must make way for a forecast."""
+        while True:
+            await self._catalog.wait_for_change(case.grid, change_count, _BUSY_POLL_SECONDS)
+            change_count = self._catalog.get_change_count(case.grid)
+            with suppress(EtcdError):
+                next_case = transitions.select_next_case(await self._catalog.get_grid(case.grid))
+                if next_case and next_case.case_id == case.case_id:
+                    continue
+                if (await self._catalog.get_case(case.grid, case.case_id)).status is not CaseStatus.PUBLISHED:
+                    return
+
+    async def _advance_mark(self) -> None:
+        # The catalog's periodic refresh repeats this after a failure.
+        with suppress(EtcdError, StorageError):
+            await self._catalog.store.advance_marks([await self._catalog.get_grid(self._leadership.grid)])
+
+
+async def run_until_first_completes(*coroutines: Coroutine[Any, Any, None]) -> None:
+    """Run ``coroutines`` concurrently; when one returns or raises, cancel the others and do the same."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        await cancel_tasks(tasks)
+    finished.pop().result()
+
+
+async def _load_target(inputs: CaseInputs, grid: GridRecord) -> ReplicationTarget:
+    model, warm_state = await asyncio.gather(inputs.load_model(grid.model), inputs.load_warm_state(grid.latest))
+    return ReplicationTarget(model, grid.latest.solve_id if grid.latest else COLD_START, warm_state.feeder_costs)

@@ -1,0 +1,149 @@
+"""Which workers and relays are reachable, by heartbeat, and the calls to them."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from contextlib import suppress
+from typing import Any
+
+from tdopf.cluster.config.schema import Address, NodeConfig, Role
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.status import GET_STATUS
+from tdopf.cluster.transport.method import Method, Reply, Request, RpcError, UnavailableError
+from tdopf.cluster.transport.tasks import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+_HEARTBEAT_INTERVAL_SECONDS = 1.0
+_MAX_HEARTBEATS_PER_SECOND = 250
+_HEARTBEAT_TIMEOUT_SECONDS = 3.0
+_CONFIG_POLL_SECONDS = 1.0
+_SLOW_SOLVES_BEFORE_DEMOTION = 2
+# If more workers than this seem slow, the cause is not in the workers.
+_MAX_DEMOTED_FRACTION = 0.25
+
+
+class _Member:
+    def __init__(self, node: NodeConfig) -> None:
+        self.node = node
+        self.incarnation: str | None = None
+        self.calls: set[asyncio.Future[Any]] = set()
+        self.is_suspected = asyncio.Event()
+
+    def finish_call(self, call: asyncio.Future[Any]) -> None:
+        self.calls.discard(call)
+        if not call.cancelled() and isinstance(call.exception(), UnavailableError):
+            self.is_suspected.set()
+
+
+class Membership:
+    """Every coordinator runs this, leader or not, so that a new leader finds its connections open."""
+
+    def __init__(self, context: ClusterContext) -> None:
+        self._context = context
+        self._members: dict[str, _Member] = {}
+        self._slow_solve_counts: Counter[str] = Counter()
+        self._demoted_until: dict[str, float] = {}
+        self.workers: dict[str, NodeConfig] = {}  # As configured.
+        self.reachable_workers: set[str] = set()
+        self.reachable_relays: dict[str, str] = {}  # By failure domain.
+        self.changed_at = time.monotonic()
+
+    async def monitor_nodes(self) -> None:
+        """Run until cancelled: follow the configuration, and probe each worker and relay in it."""
+        probes: dict[str, asyncio.Task[None]] = {}
+        config = None
+        try:
+            while True:
+                if config is not self._context.config:
+                    config = self._context.config
+                    nodes = {node.name: node for node in config.nodes if node.role in (Role.WORKER, Role.RELAY)}
+                    for name in probes.keys() - nodes.keys():
+                        probes.pop(name).cancel()
+                        self._mark_unreachable(self._members[name], "removed from the configuration")
+                    for name, node in nodes.items():
+                        self._members.setdefault(name, _Member(node)).node = node
+                        if name not in probes:
+                            probes[name] = asyncio.create_task(self._probe_member(self._members[name]))
+                    self.workers = {node.name: node for node in config.get_nodes(Role.WORKER)}
+                    self.changed_at = time.monotonic()
+                await asyncio.sleep(_CONFIG_POLL_SECONDS)
+        finally:
+            await cancel_tasks(probes.values())
+
+    def call_node(
+        self, name: str, method: Method[Request, Reply], request: Request, timeout: float
+    ) -> asyncio.Future[Reply]:
+        """Like ``RpcClient.call``, but the call also fails as soon as the node misses a heartbeat."""
+        member = self._members[name]
+        if self._is_reachable(member.node):
+            call = self._context.rpc.call(member.node.address, method, request, timeout=timeout)
+            member.calls.add(call)
+        else:
+            call = asyncio.get_running_loop().create_future()
+            call.set_exception(UnavailableError(f"{name} is unreachable"))
+        call.add_done_callback(member.finish_call)
+        return call
+
+    def get_address(self, name: str) -> Address:
+        return self._members[name].node.address
+
+    def get_relay(self, worker: str) -> str | None:
+        return self.reachable_relays.get(self._members[worker].node.failure_domain)
+
+    def get_incarnation(self, worker: str) -> str | None:
+        """Return a value that changes when ``worker`` restarts, and so loses its state."""
+        return self._members[worker].incarnation
+
+    def get_demoted_workers(self) -> set[str]:
+        return {name for name, until in self._demoted_until.items() if until > time.monotonic()}
+
+    def record_slow_workers(self, slow_workers: set[str], demotion_seconds: float) -> None:
+        """Record the workers that fell behind in one solve, and demote those that have done so repeatedly."""
+        self._slow_solve_counts = Counter({name: self._slow_solve_counts[name] + 1 for name in slow_workers})
+        for name, count in self._slow_solve_counts.items():
+            has_room = len(self.get_demoted_workers()) + 1 <= _MAX_DEMOTED_FRACTION * len(self.workers)
+            if count >= _SLOW_SOLVES_BEFORE_DEMOTION and has_room:
+                logger.warning("demoting a slow worker", extra={"worker": name, "seconds": demotion_seconds})
+                self._demoted_until[name] = time.monotonic() + demotion_seconds
+
+    def _is_reachable(self, node: NodeConfig) -> bool:
+        return node.name in self.reachable_workers or self.reachable_relays.get(node.failure_domain) == node.name
+
+    async def _probe_member(self, member: _Member) -> None:
+        while True:
+            member.is_suspected.clear()
+            try:
+                call = self._context.rpc.call(member.node.address, GET_STATUS, None, timeout=_HEARTBEAT_TIMEOUT_SECONDS)
+                self._mark_reachable(member, (await call).details.get("incarnation"))
+            except RpcError as error:
+                self._mark_unreachable(member, str(error))
+                member.is_suspected.set()
+            interval = max(_HEARTBEAT_INTERVAL_SECONDS, len(self.workers) / _MAX_HEARTBEATS_PER_SECOND)
+            await asyncio.sleep(interval / 4)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(interval * 3 / 4):
+                    await member.is_suspected.wait()
+
+    def _mark_reachable(self, member: _Member, incarnation: str | None) -> None:
+        node = member.node
+        if node.role is Role.RELAY:
+            self.reachable_relays.setdefault(node.failure_domain, node.name)
+        elif node.name not in self.reachable_workers or incarnation != member.incarnation:
+            self.reachable_workers.add(node.name)
+            member.incarnation = incarnation
+            self.changed_at = time.monotonic()
+
+    def _mark_unreachable(self, member: _Member, reason: str) -> None:
+        node = member.node
+        if not self._is_reachable(node):
+            return
+        logger.warning("node is unreachable", extra={"peer": node.name, "reason": reason})
+        if node.role is Role.RELAY:
+            del self.reachable_relays[node.failure_domain]
+        self.reachable_workers.discard(node.name)
+        self.changed_at = time.monotonic()
+        for call in member.calls:
+            if not call.done():
+                call.set_exception(UnavailableError(f"{node.name} is unreachable: {reason}"))

@@ -1,0 +1,148 @@
+"""The coordinator's entry point: campaigns for each grid, and leads the grids that it wins."""
+
+import asyncio
+import logging
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from msgspec import json
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.errors import CatalogError
+from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.coordinator.case_inputs import CaseInputs
+from tdopf.cluster.coordinator.grid_leader import lead_grid, run_until_first_completes
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import StorageError
+from tdopf.formats.forecast import load_forecast_kernels
+from tdopf.local.release import load_release_kernels
+from tdopf.model.errors import InputError
+from tdopf.solver.warmup import load_kernels
+
+logger = logging.getLogger(__name__)
+
+_LEASE_SECONDS = 2
+_ELECTION_POLL_SECONDS = 0.1
+# After losing a grid, a coordinator lets the others campaign first.
+_RESIGNATION_SECONDS = 1.0
+# Each grid that is being solved blocks one thread.
+_THREAD_COUNT = 64
+# The event loop and the solver threads hand the GIL to each other in every round; the default wait is 5 ms.
+_GIL_SWITCH_SECONDS = 0.0005
+
+
+async def acquire_leadership(etcd: EtcdClient, grid: str, node_name: str, lease: int) -> Leadership | None:
+    """Create the leader key of ``grid`` under ``lease``; return None if another lease holds it."""
+    key = keys.LEADERS + grid
+    result = await etcd.transact(
+        [Compare.create_revision(key, 0)], [Put(key, node_name.encode(), lease), Get(key)], [Get(key)]
+    )
+    holder = result.reads[0][0]
+    return Leadership(grid, holder.create_revision, lease) if holder.lease == lease else None
+
+
+class _Coordinator:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._inputs: dict[str, CaseInputs] = {}
+        self._grids_with_leader: set[str] = set()
+        self.led_grids: set[str] = set()
+
+    async def watch_leaders(self) -> None:
+        async for snapshot in self._services.etcd.watch_prefix(keys.LEADERS):
+            self._grids_with_leader = {key.removeprefix(keys.LEADERS) for key in snapshot}
+
+    async def campaign_for_grids(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for grid in self._services.catalog.watched_grids.keys() - self._inputs.keys():
+                    self._inputs[grid] = CaseInputs(self._services.catalog, self._services.blobs)
+                    tasks.create_task(self._campaign_for_grid(grid))
+                await asyncio.sleep(_ELECTION_POLL_SECONDS)
+
+    async def prefetch_forecasts(self) -> None:
+        """Fetch and parse each announced forecast while its gateway is still validating it."""
+        revisions: dict[str, int] = {}
+        async for snapshot in self._services.etcd.watch_prefix(keys.ANNOUNCEMENTS):
+            for key, item in snapshot.items():
+                grid = key.removeprefix(keys.ANNOUNCEMENTS)
+                if grid in self.led_grids and revisions.get(grid) != item.mod_revision:
+                    self._services.background.start(
+                        self._prefetch_forecast(grid, json.decode(item.value, type=BlobRef))
+                    )
+                revisions[grid] = item.mod_revision
+
+    async def collect_garbage_periodically(self) -> None:
+        services = self._services
+        while True:
+            await asyncio.sleep(services.get_settings().garbage_collection_interval_seconds)
+            # Concurrent collections are safe; this only spares the other coordinators the work.
+            if min(services.catalog.watched_grids, default=None) in self.led_grids:
+                try:
+                    grace_seconds = services.get_settings().garbage_grace_seconds
+                    blob_count = await collect_garbage(services.catalog, services.blobs, grace_seconds)
+                    logger.info("garbage collected", extra={"blob_count": blob_count})
+                except (CatalogError, EtcdError, StorageError) as error:
+                    logger.warning("garbage collection failed", extra={"error": repr(error)})
+
+    async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
+        with suppress(InputError, StorageError):
+            await self._inputs[grid].load_forecast(self._services.catalog.watched_grids[grid].model, forecast)
+
+    async def _campaign_for_grid(self, grid: str) -> None:
+        while True:
+            while grid in self._grids_with_leader:
+                await asyncio.sleep(_ELECTION_POLL_SECONDS)
+            # The coordinator that leads the fewest grids campaigns first.
+            await asyncio.sleep(2 * _ELECTION_POLL_SECONDS * min(len(self.led_grids), 4))
+            try:
+                await self._serve_term(grid)
+            except Exception:
+                logger.warning("leadership ended", extra={"grid": grid}, exc_info=True)
+            await asyncio.sleep(_RESIGNATION_SECONDS)
+
+    async def _serve_term(self, grid: str) -> None:
+        etcd = self._services.etcd
+        lease = await etcd.grant_lease(_LEASE_SECONDS)
+        try:
+            if leadership := await acquire_leadership(etcd, grid, self._services.node_name, lease):
+                logger.info("leading a grid", extra={"grid": grid, "epoch": leadership.epoch})
+                self.led_grids.add(grid)
+                term = lead_grid(self._services, leadership, self._inputs[grid])
+                await run_until_first_completes(term, etcd.hold_lease(lease, _LEASE_SECONDS))
+                logger.warning("leader lease expired", extra={"grid": grid, "epoch": leadership.epoch})
+        finally:
+            self.led_grids.discard(grid)
+            with suppress(EtcdError):
+                await etcd.revoke_lease(lease, timeout=1.0)
+
+
+def preload() -> None:
+    load_kernels()
+    load_forecast_kernels()
+    load_release_kernels()
+
+
+async def run_coordinator(context: NodeContext) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    sys.setswitchinterval(_GIL_SWITCH_SECONDS)
+    services = Services(context)
+    coordinator = _Coordinator(services)
+    try:
+        await run_until_first_completes(
+            context.serve({}, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
+            services.catalog.follow_grids(),
+            services.membership.monitor_nodes(),
+            coordinator.watch_leaders(),
+            coordinator.campaign_for_grids(),
+            coordinator.prefetch_forecasts(),
+            coordinator.collect_garbage_periodically(),
+        )
+    finally:
+        await services.background.cancel_all()

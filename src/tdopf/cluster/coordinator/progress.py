@@ -1,0 +1,61 @@
+"""Times a case's phases, and reports its convergence to etcd off the iteration path."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.monitoring import put_progress
+from tdopf.cluster.catalog.records import IterationRecord, Progress
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.solver.interface import IterationReport
+
+_REPORT_INTERVAL_SECONDS = 0.25
+_MAX_REPORTED_ITERATIONS = 500
+_MEASURED_FIELDS = ("objective", "primal_residual", "dual_residual", "boundary_mismatch_pu", "step_length")
+
+
+class ProgressTracker:
+    def __init__(self, etcd: EtcdClient, leadership: Leadership, case_id: str) -> None:
+        self._etcd = etcd
+        self._leadership = leadership
+        self._case_id = case_id
+        self._started = self._phase_started = time.monotonic()
+        self._phase = "load"
+        self._is_finished = asyncio.Event()
+        self.phase_seconds: dict[str, float] = {}
+        self.iterations: list[IterationRecord] = []
+
+    def get_elapsed_seconds(self) -> float:
+        return time.monotonic() - self._started
+
+    def start_phase(self, phase: str) -> None:
+        now = time.monotonic()
+        self.phase_seconds[self._phase] = now - self._phase_started
+        self._phase, self._phase_started = phase, now
+
+    def record_iteration(self, report: IterationReport) -> None:
+        """Append ``report``; the solver thread calls this."""
+        values = {name: float(getattr(report, name)) for name in _MEASURED_FIELDS}
+        finite = {name: value if math.isfinite(value) else None for name, value in values.items()}
+        elapsed_seconds = self.get_elapsed_seconds()
+        self.iterations.append(
+            IterationRecord(report.iteration, float(report.barrier), **finite, elapsed_seconds=elapsed_seconds)
+        )
+
+    def mark_finished(self) -> None:
+        self._phase = "finished"
+        self._is_finished.set()
+
+    async def report_until_finished(self) -> None:
+        while True:
+            is_final_report = self._is_finished.is_set()
+            progress = Progress(self._case_id, self._phase, tuple(self.iterations[-_MAX_REPORTED_ITERATIONS:]))
+            with suppress(EtcdError):
+                await put_progress(self._etcd, self._leadership, progress)
+            if is_final_report:
+                return
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._is_finished.wait(), _REPORT_INTERVAL_SECONDS)

@@ -1,0 +1,24 @@
+"""What the grids led by one coordinator process share."""
+
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.coordinator.audit import AuditLog
+from tdopf.cluster.coordinator.membership import Membership
+from tdopf.cluster.coordinator.settings import CoordinatorSettings
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.transport.tasks import BackgroundTasks
+
+
+class Services:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self.node_name = context.node.name
+        self.etcd = context.etcd
+        self.blobs = context.blobs
+        self.catalog = Catalog(context.etcd, context.blobs)
+        self.membership = Membership(context)
+        self.audit_log = AuditLog(context.data_directory)
+        self.background = BackgroundTasks()
+
+    def get_settings(self) -> CoordinatorSettings:
+        """Return the current settings: an edit of cluster.toml applies from the next case."""
+        return self._context.config.get_settings("coordinator", CoordinatorSettings)

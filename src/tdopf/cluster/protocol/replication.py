@@ -1,0 +1,54 @@
+"""The calls that tell a worker which feeders to hold, and that copy warm starts between workers."""
+
+from msgspec import Struct
+
+from tdopf.cluster.catalog.manifests import FeederEntry
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.transport.method import Method
+from tdopf.model.arrays import FloatArray
+
+
+def format_feeder_key(feeder: FeederEntry) -> str:
+    """Return the identity that a feeder's placement and warm start keep across model versions."""
+    return f"{feeder.name}@{feeder.circuit_digest[:16]}"
+
+
+class Replica(Struct, frozen=True, array_like=True, gc=False):
+    """What one worker holds, or should hold, of one feeder."""
+
+    model: BlobRef | None  # None until the model is loaded.
+    is_primary: bool
+    warm_id: int  # The solve that produced the warm start, or COLD_START.
+
+
+Inventory = dict[str, Replica]  # By feeder key.
+
+
+class GridVersion(Struct, frozen=True):
+    grid: str
+    epoch: int
+    published_id: int  # The solve ID of the latest result. Its warm starts replace the earlier ones.
+
+
+class Assignment(Struct, frozen=True):
+    """The complete inventory that a worker should have. It replaces an assignment that is still being loaded."""
+
+    version: GridVersion
+    replicas: Inventory
+    warm_sources: dict[str, Address]  # By feeder key: a worker that has the warm start that this one lacks.
+
+
+class WarmStart(Struct, frozen=True, array_like=True):
+    solve_id: int
+    values: FloatArray
+
+
+class WarmStartRequest(Struct, frozen=True):
+    version: GridVersion
+    feeder_keys: list[str]
+
+
+GET_INVENTORY = Method("worker.get_inventory", GridVersion, Inventory)
+ASSIGN_FEEDERS = Method("worker.assign_feeders", Assignment, Inventory)
+FETCH_WARM_STARTS = Method("worker.fetch_warm_starts", WarmStartRequest, dict[str, WarmStart])

@@ -1,0 +1,128 @@
+"""The calls that a coordinator makes to workers during a solve."""
+
+from types import NoneType
+
+from msgspec import Raw, Struct
+
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.protocol.tags import CaseTag, RoundTag
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.transport.method import Method
+from tdopf.local.release import FeederResult
+from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.forecast import FeederOverrides
+from tdopf.model.grid import GridSettings
+from tdopf.solver.interface import FeederCommand, Operation
+
+# Hedging and heartbeats bound the wait for a worker; this only releases a call that nothing else has ended.
+WORK_TIMEOUT_SECONDS = 600.0
+
+
+def changes_state(command: FeederCommand) -> bool:
+    return command.operation is not Operation.PROBE
+
+
+class FencedError(Exception):
+    """The request belongs to a leader or an attempt that has been replaced."""
+
+
+class MissingStateError(Exception):
+    """The worker's feeder is not in the state that the request builds on."""
+
+
+class FeederComputationError(Exception):
+    """A feeder's computation raised an exception, as it would on any other worker."""
+
+
+class Prepare(Struct, frozen=True, tag=True):
+    """Apply the request's setup only."""
+
+
+class Exchange(Struct, frozen=True, tag=True):
+    """Execute ``command`` on each feeder with its row."""
+
+    command: FeederCommand
+
+
+class DescribeViolations(Struct, frozen=True, tag=True):
+    """Return each feeder's description of its worst limit violation."""
+
+
+class Release(Struct, frozen=True, tag=True):
+    """Encode, verify and store each feeder's result.
+
+    A row is the final voltage of the feeder's bus, followed by the reply that the master accepted last. The worker
+    refuses unless its own state gave that reply, bit for bit.
+    """
+
+    base_mva: float
+    keeps_warm_start: bool
+
+
+Task = Prepare | Exchange | DescribeViolations | Release
+
+
+class FeederSetup(Struct, frozen=True, array_like=True):
+    key: str
+    model: BlobRef
+    warm_id: int  # Every replica must start from this very warm start, or their iterates would differ.
+    overrides: FeederOverrides
+
+
+class Step(Struct, frozen=True, array_like=True):
+    """A past request that changed the feeders' state."""
+
+    round_number: int
+    command: FeederCommand
+    rows: FloatArray
+
+
+class History(Struct, frozen=True):
+    """What a worker needs to bring feeders to the present state from any earlier one."""
+
+    settings: GridSettings
+    setups: list[FeederSetup]
+    steps: list[Step]  # From the last START on.
+
+
+class WorkRequest(Struct, frozen=True, array_like=True):
+    tag: RoundTag
+    task: Task
+    feeder_indices: IndexArray
+    rows: FloatArray
+    state_round: int | None  # The last round that changed the feeders' state. None for a START, which needs no state.
+    is_priority: bool
+    is_hedge: bool
+    history: History | None = None  # None if this worker has been sent every earlier step of these feeders.
+    checkpoint_targets: list[Address | None] | None = None  # Per feeder: where to copy its state after this step.
+
+
+class ReleasedFeeders(Struct, frozen=True):
+    node_parts: BlobRef  # The feeders' node parts, concatenated.
+    results: list[FeederResult]
+    cpu_seconds: list[float]  # Of the whole solve.
+
+
+class WorkReply(Struct, frozen=True, array_like=True):
+    """The field that matches the task has one entry per requested feeder."""
+
+    tag: RoundTag
+    rows: FloatArray
+    descriptions: tuple[str, ...] = ()
+    released: ReleasedFeeders | None = None
+
+
+class Checkpoint(Struct, frozen=True):
+    tag: RoundTag
+    states: dict[int, FloatArray]  # By feeder index.
+
+
+class RelayedReply(Struct, frozen=True, array_like=True):
+    reply: Raw  # An encoded WorkReply, unless there is an error.
+    error: tuple[str, str] | None = None  # The type and the message.
+
+
+EXECUTE_WORK = Method("worker.execute_work", WorkRequest, WorkReply)
+STORE_CHECKPOINT = Method("worker.store_checkpoint", Checkpoint, NoneType)
+END_ATTEMPT = Method("worker.end_attempt", CaseTag, NoneType)
+RELAY_WORK = Method("relay.relay_work", list[tuple[Address, bytes]], list[RelayedReply])

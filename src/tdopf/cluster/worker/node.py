@@ -1,0 +1,107 @@
+"""The worker's entry point and RPC handlers, which fence off replaced leaders and attempts."""
+
+import asyncio
+import uuid
+from typing import Any
+
+from tdopf.cluster.protocol.replication import (
+    ASSIGN_FEEDERS,
+    FETCH_WARM_STARTS,
+    GET_INVENTORY,
+    Assignment,
+    GridVersion,
+    Inventory,
+    WarmStart,
+    WarmStartRequest,
+)
+from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, STORE_CHECKPOINT, FencedError
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.server import Handlers
+from tdopf.cluster.worker.replicas import ReplicaStore
+from tdopf.cluster.worker.scheduler import Scheduler
+from tdopf.cluster.worker.session import Session
+from tdopf.local.release import load_release_kernels
+from tdopf.solver.warmup import load_kernels
+
+
+class _GridState:
+    def __init__(self, replicas: ReplicaStore) -> None:
+        self.replicas = replicas
+        self.epoch = 0  # The highest that any request has carried.
+        self.session: Session | None = None  # Of the newest attempt, also after it has ended.
+        self.assignment_task: asyncio.Task[None] | None = None
+
+
+class Worker:
+    def __init__(self, rpc: RpcClient, blobs: BlobClient) -> None:
+        self._rpc = rpc
+        self._blobs = blobs
+        self._scheduler = Scheduler()
+        self._grids: dict[str, _GridState] = {}
+        self._incarnation = uuid.uuid4().hex
+
+    def get_handlers(self) -> Handlers:
+        return {
+            GET_INVENTORY: lambda version: self._enter_version(version).replicas.get_inventory(),
+            ASSIGN_FEEDERS: self._assign_feeders,
+            FETCH_WARM_STARTS: self._export_warm_starts,
+            EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
+            STORE_CHECKPOINT: lambda checkpoint: self._enter_session(checkpoint.tag.case).store_checkpoint(checkpoint),
+            END_ATTEMPT: lambda tag: self._enter_session(tag).close(),
+        }
+
+    def get_details(self) -> dict[str, Any]:
+        feeder_count = sum(len(grid.replicas.assigned) for grid in self._grids.values())
+        return {"incarnation": self._incarnation, "feeder_count": feeder_count}
+
+    def _enter_epoch(self, grid_name: str, epoch: int) -> _GridState:
+        if grid_name not in self._grids:
+            self._grids[grid_name] = _GridState(ReplicaStore(self._rpc, self._blobs, self._scheduler))
+        grid = self._grids[grid_name]
+        if epoch < grid.epoch:
+            raise FencedError(f"epoch {epoch} of grid {grid_name!r} has been replaced by epoch {grid.epoch}")
+        if epoch > grid.epoch and grid.session:
+            grid.session.close()
+        grid.epoch = epoch
+        return grid
+
+    def _enter_version(self, version: GridVersion) -> _GridState:
+        grid = self._enter_epoch(version.grid, version.epoch)
+        grid.replicas.adopt_warm_starts(version.published_id)
+        return grid
+
+    def _enter_session(self, tag: CaseTag) -> Session:
+        grid = self._enter_epoch(tag.grid, tag.epoch)
+        if grid.session is None or tag.solve_id > grid.session.tag.solve_id:
+            if grid.session:
+                grid.session.close()
+            grid.session = Session(tag, grid.replicas, self._scheduler, self._rpc, self._blobs)
+        if tag != grid.session.tag:
+            raise FencedError(f"attempt {tag} has been replaced by {grid.session.tag}")
+        return grid.session
+
+    async def _assign_feeders(self, assignment: Assignment) -> Inventory:
+        grid = self._enter_version(assignment.version)
+        if grid.assignment_task:
+            grid.assignment_task.cancel()
+        task = grid.assignment_task = asyncio.create_task(grid.replicas.apply_assignment(assignment))
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+        return grid.replicas.get_inventory()
+
+    def _export_warm_starts(self, request: WarmStartRequest) -> dict[str, WarmStart]:
+        return self._enter_version(request.version).replicas.export_warm_starts(request.feeder_keys)
+
+
+def preload() -> None:
+    load_kernels()
+    load_release_kernels()
+
+
+async def run_worker(context: NodeContext) -> None:
+    worker = Worker(context.rpc, context.blobs)
+    await context.serve(worker.get_handlers(), get_details=worker.get_details)

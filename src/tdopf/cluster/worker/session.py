@@ -1,0 +1,208 @@
+"""A worker's part in one attempt to solve a case."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.protocol.replication import WarmStart
+from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.protocol.work import (
+    STORE_CHECKPOINT,
+    Checkpoint,
+    DescribeViolations,
+    Exchange,
+    FeederComputationError,
+    FencedError,
+    History,
+    MissingStateError,
+    Release,
+    ReleasedFeeders,
+    WorkReply,
+    WorkRequest,
+    changes_state,
+)
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import BULK_CHANNEL
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.worker.replicas import LoadedFeeder, ReplicaStore
+from tdopf.cluster.worker.scheduler import Priority, Scheduler
+from tdopf.local.release import FeederResult, release_feeder
+from tdopf.model.arrays import FloatArray
+from tdopf.model.forecast import apply_overrides
+from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.interface import FeederCommand
+
+T = TypeVar("T")
+
+_NO_ROWS = np.empty((0, 0))
+_CHECKPOINT_TIMEOUT_SECONDS = 2.0
+
+
+@dataclass(slots=True)
+class _FeederState:
+    key: str
+    feeder: Feeder
+    solver: FeederSolver
+    conditions: FeederConditions
+    reply: FloatArray  # Of state_round.
+    state_round: int = 0  # The last round that changed the solver's state.
+    cpu_seconds: float = 0.0
+
+    def execute_command(self, round_number: int, command: FeederCommand, row: FloatArray) -> FloatArray:
+        start = time.thread_time()
+        reply = self.solver.execute_command(command, row)
+        self.cpu_seconds += time.thread_time() - start
+        if changes_state(command):
+            self.state_round, self.reply = round_number, reply.copy()
+        return reply
+
+
+class Session:
+    def __init__(
+        self, tag: CaseTag, replicas: ReplicaStore, scheduler: Scheduler, rpc: RpcClient, blobs: BlobClient
+    ) -> None:
+        self.tag = tag
+        self._replicas = replicas
+        self._scheduler = scheduler
+        self._rpc = rpc
+        self._blobs = blobs
+        self._is_closed = False
+        self._feeders: dict[int, _FeederState] = {}
+        self._checkpoints: dict[int, tuple[int, FloatArray]] = {}  # By feeder index: the round and its state.
+        # Each request builds on the one before it, which may still be waiting for a model. Hedged requests concern
+        # other feeders than this worker's own, so they queue separately.
+        self._queues: dict[Priority, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def execute_work(self, request: WorkRequest) -> WorkReply:
+        priority = Priority((Priority.FORECAST if request.is_priority else Priority.STUDY) + request.is_hedge)
+        async with self._queues[priority]:
+            if request.history:
+                await self._set_up_feeders(request, request.history, priority)
+            match request.task:
+                case Exchange(command):
+                    execute = partial(_execute_exchange, request.tag.round_number, command)
+                    rows = await self._map_feeders(request, priority, execute)
+                    if request.checkpoint_targets:
+                        self._send_checkpoints(request, request.checkpoint_targets)
+                    return WorkReply(request.tag, np.array(rows))
+                case DescribeViolations():
+                    texts = await self._map_feeders(request, priority, _describe_violation)
+                    return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(texts))
+                case Release() as task:
+                    outputs = await self._map_feeders(request, priority, partial(self._release_feeder, task))
+                case _:
+                    return WorkReply(request.tag, _NO_ROWS)
+        results, node_parts, cpu_seconds = zip(*outputs, strict=True)
+        stored = await self._blobs.put(b"".join(node_parts))
+        return WorkReply(request.tag, _NO_ROWS, released=ReleasedFeeders(stored, list(results), list(cpu_seconds)))
+
+    def store_checkpoint(self, checkpoint: Checkpoint) -> None:
+        if not self._is_closed:
+            self._checkpoints |= {index: (checkpoint.tag.round_number, x) for index, x in checkpoint.states.items()}
+
+    def close(self) -> None:
+        """Release the solvers to the next session. Queued and later requests fail with ``FencedError``."""
+        self._is_closed = True
+        for state in self._feeders.values():
+            state.solver.end_case()
+        self._feeders.clear()
+        self._checkpoints.clear()
+        self._replicas.drop_unassigned_models()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise FencedError(f"attempt {self.tag} has ended")
+
+    async def _set_up_feeders(self, request: WorkRequest, history: History, priority: Priority) -> None:
+        setups = dict(zip(request.feeder_indices.tolist(), history.setups, strict=True))
+        new_indices = [index for index in setups if index not in self._feeders]
+
+        def begin_case(index: int, model: LoadedFeeder) -> None:
+            self._check_open()
+            if index not in self._feeders:
+                setup = setups[index]
+                conditions = apply_overrides(model.feeder, setup.overrides, history.settings)
+                model.solver.begin_case(conditions, self._replicas.get_warm_start(setup.key, setup.warm_id))
+                self._feeders[index] = _FeederState(setup.key, model.feeder, model.solver, conditions, np.empty(0))
+
+        self._check_open()
+        models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)
+        await self._scheduler.map_items(priority, begin_case, new_indices, models)
+
+    def _map_feeders(
+        self, request: WorkRequest, priority: Priority, function: Callable[[_FeederState, FloatArray], T]
+    ) -> asyncio.Future[list[T]]:
+        """Bring each feeder to ``request.state_round``, then apply ``function`` to it and its row."""
+
+        def process_feeder(row_index: int, feeder_index: int) -> T:
+            self._check_open()
+            state = self._feeders.get(feeder_index)
+            if state is None:
+                raise MissingStateError(f"feeder {feeder_index} has not been set up for attempt {self.tag}")
+            try:
+                if request.history:
+                    self._replay_steps(state, request.history, row_index, feeder_index)
+                if _can_answer(state.state_round, request):
+                    return function(state, request.rows[row_index])
+            except MissingStateError:
+                raise
+            except Exception as error:
+                raise FeederComputationError(f"feeder {state.feeder.name}: {error!r}") from error
+            raise MissingStateError(f"feeder {state.key} is at round {state.state_round}, not {request.state_round}")
+
+        indices = request.feeder_indices.tolist()
+        return self._scheduler.map_items(priority, process_feeder, range(len(indices)), indices)
+
+    def _replay_steps(self, state: _FeederState, history: History, row_index: int, feeder_index: int) -> None:
+        checkpoint_round, checkpoint = self._checkpoints.pop(feeder_index, (0, None))
+        # The last step is always executed here, because a release compares its reply.
+        earlier_rounds = [step.round_number for step in history.steps[:-1]]
+        if checkpoint is not None and checkpoint_round > state.state_round and checkpoint_round in earlier_rounds:
+            state.solver.import_state(checkpoint)
+            state.state_round = checkpoint_round
+        for step in history.steps:
+            if step.round_number > state.state_round:
+                state.execute_command(step.round_number, step.command, step.rows[row_index])
+
+    def _release_feeder(self, task: Release, state: _FeederState, row: FloatArray) -> tuple[FeederResult, bytes, float]:
+        if state.reply.tobytes() != row[1:].tobytes():
+            raise MissingStateError(f"the state of feeder {state.key} did not give the reply that the master accepted")
+        solution = state.solver.get_solution()
+        result, node_part = release_feeder(state.feeder, state.conditions, solution, float(row[0]), task.base_mva)
+        if task.keeps_warm_start:
+            self._replicas.propose_warm_start(state.key, WarmStart(self.tag.solve_id, state.solver.get_warm_start()))
+        return result, node_part, state.cpu_seconds
+
+    def _send_checkpoints(self, request: WorkRequest, targets: list[Address | None]) -> None:
+        states: dict[Address, dict[int, FloatArray]] = defaultdict(dict)
+        for index, target in zip(request.feeder_indices.tolist(), targets, strict=True):
+            if target and index in self._feeders:
+                states[target][index] = self._feeders[index].solver.export_state()
+        for target, batch in states.items():
+            checkpoint = Checkpoint(request.tag, batch)
+            self._rpc.call(
+                target, STORE_CHECKPOINT, checkpoint, timeout=_CHECKPOINT_TIMEOUT_SECONDS, channel=BULK_CHANNEL
+            )
+
+
+def _can_answer(state_round: int, request: WorkRequest) -> bool:
+    if request.state_round is None:
+        return state_round <= request.tag.round_number
+    return state_round in (request.state_round, request.tag.round_number)
+
+
+def _execute_exchange(round_number: int, command: FeederCommand, state: _FeederState, row: FloatArray) -> FloatArray:
+    is_repeated = state.state_round == round_number
+    return state.reply if is_repeated else state.execute_command(round_number, command, row)
+
+
+def _describe_violation(state: _FeederState, _row: FloatArray) -> str:
+    return state.solver.describe_violation()
