@@ -14,8 +14,6 @@ from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
 
-RELOAD_INTERVAL_SECONDS = 1.0
-
 
 class Tokens(msgspec.Struct, frozen=True):
     """Bearer tokens of the HTTP API. Each one also grants the permissions of those before it."""
@@ -35,8 +33,7 @@ class ClusterDirectory:
         self.config_path = self.path / "cluster.toml"
         self.host_name_path = self.path / "host-name"
         self.lock_path = self.path / "supervisor.lock"
-        # Exists from initialisation until this host's etcd members first serve; permits an empty etcd cluster.
-        self.bootstrap_path = self.path / "bootstrap-allowed"
+        self.nodes_directory = self.path / "nodes"
         self.log_directory = self.path / "logs"
         self.secrets_directory = self.path / "secrets"
         self.authority_certificate_path = self.secrets_directory / "ca.pem"
@@ -48,15 +45,21 @@ class ClusterDirectory:
         self.tokens_path = self.secrets_directory / "tokens.json"
         self._config: ClusterConfig | None = None
         self._config_version: tuple[int, int] | None = None
-        self._next_check_time = 0.0
+        self._last_check_time = 0.0
 
     def get_node_directory(self, node_name: str) -> Path:
-        return self.path / "nodes" / node_name
+        return self.nodes_directory / node_name
+
+    def get_bootstrap_marker_path(self, member_name: str) -> Path:
+        """Return the file that permits an empty etcd cluster; it exists until the member first serves."""
+        return self.get_node_directory(member_name) / "bootstrap-allowed"
 
     def get_log_path(self, process_name: str) -> Path:
         return self.log_directory / f"{process_name}.log"
 
     def read_host_name(self) -> str:
+        if not self.host_name_path.exists():
+            raise InputError(f"{self.path} is not the directory of a cluster host: it has no file named host-name")
         return self.host_name_path.read_text().strip()
 
     def read_tokens(self) -> Tokens:
@@ -78,12 +81,12 @@ class ClusterDirectory:
         self._config, self._config_version = config, version
         return config
 
-    def get_config(self) -> ClusterConfig:
-        """Return the last valid configuration, checking the file at most once per ``RELOAD_INTERVAL_SECONDS``."""
+    def get_config(self, max_age_seconds: float = 1.0) -> ClusterConfig:
+        """Return the last valid configuration, checking the file at most once per ``max_age_seconds``."""
         if self._config is None:
             return self.read_config()
-        if time.monotonic() >= self._next_check_time:
-            self._next_check_time = time.monotonic() + RELOAD_INTERVAL_SECONDS
+        if time.monotonic() >= self._last_check_time + max_age_seconds:
+            self._last_check_time = time.monotonic()
             try:
                 return self.read_config()
             except InputError as error:

@@ -24,6 +24,11 @@ def create_directory(directory: Path) -> None:
     sync_directory(directory.parent)
 
 
+def remove_durably(path: Path) -> None:
+    path.unlink(missing_ok=True)
+    sync_directory(path.parent)
+
+
 def write_durably(path: Path, *parts: bytes | memoryview) -> None:
     """Replace ``path`` by the concatenated ``parts``, with mode 0600. A power loss leaves the old or the new file."""
     descriptor, name = tempfile.mkstemp(suffix=TEMPORARY_SUFFIX, dir=path.parent)

@@ -12,6 +12,7 @@ from tdopf.model.errors import InputError
 T = TypeVar("T")
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
+Hostname = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._:-]+\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 
@@ -36,9 +37,9 @@ class HostConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     """One machine. Its supervisor listens on ``port``."""
 
     name: Name
-    hostname: str
+    hostname: Hostname
     port: Port
-    listen_host: str | None = None  # The interface to bind; by default, each node's own hostname.
+    listen_host: Hostname | None = None  # The interface to bind; by default, each node's own hostname.
 
     @property
     def address(self) -> Address:
@@ -52,7 +53,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     role: Role
     host: Name
     failure_domain: str
-    hostname: str
+    hostname: Hostname
     port: Port
     peer_port: Port | None = None  # etcd members only.
     draining: bool = False  # A draining worker is assigned no feeders.
@@ -64,12 +65,16 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
 
 class ClusterConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     cluster_id: str
+    revision: int  # Supervisors adopt the highest revision that any of them holds.
     hosts: tuple[HostConfig, ...]
     nodes: tuple[NodeConfig, ...]
     settings: dict[str, dict[str, Any]] = {}
 
     def get_nodes(self, role: Role) -> list[NodeConfig]:
         return [node for node in self.nodes if node.role is role]
+
+    def get_host_nodes(self, host_name: str) -> list[NodeConfig]:
+        return [node for node in self.nodes if node.host == host_name]
 
     def get_node(self, name: str) -> NodeConfig:
         for node in self.nodes:

@@ -1,4 +1,4 @@
-"""Locating the etcd executable: a setting, else ``PATH``, else a pinned conda-forge build cached per user."""
+"""Locating the etcd executable: ``TDOPF_ETCD``, else ``PATH``, else a pinned conda-forge build cached per user."""
 
 import asyncio
 import fcntl
@@ -17,11 +17,11 @@ _CONDA_SHA256 = "0ecaf7feef2caa0eb0d9f7fb5054c40a54d269167020ec870f8697617361e8a
 _INSTALL_ADVICE = "install etcd 3.4 or later on PATH, or set TDOPF_ETCD to its executable"
 
 
-def find_etcd(configured_path: str | None = None) -> Path:
+def find_etcd() -> Path:
     """Return the etcd executable, downloading it on first use if the machine has none."""
-    if setting := configured_path or os.environ.get("TDOPF_ETCD"):
+    if setting := os.environ.get("TDOPF_ETCD"):
         if not (executable := shutil.which(setting)):
-            raise InputError(f"the configured etcd binary {setting!r} is not an executable file")
+            raise InputError(f"TDOPF_ETCD={setting!r} is not an executable file")
         return Path(executable).absolute()
     if executable := shutil.which("etcd"):
         return Path(executable).absolute()

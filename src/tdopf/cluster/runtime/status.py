@@ -12,5 +12,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
     pid: int | None = None  # Unknown for etcd members and gateways, which have no RPC port.
     details: dict[str, Any] = {}
 
+    @property
+    def is_ready(self) -> bool:
+        return not self.details.get("is_catching_up", False)
+
 
 GET_STATUS = Method("node.get_status", NoneType, NodeStatus)

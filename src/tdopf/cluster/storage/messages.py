@@ -63,13 +63,6 @@ class ReadReply(msgspec.Struct, frozen=True):
     data: memoryview
 
 
-class Inventory(msgspec.Struct, frozen=True):
-    """Per bucket, a checksum of the set of digests that the node holds; and the node's high-water marks."""
-
-    bucket_checksums: list[int]
-    marks: Marks
-
-
 class NodeTime(msgspec.Struct, frozen=True):
     """A reading of one storage process's monotonic clock."""
 
@@ -89,9 +82,10 @@ WRITE_BLOB = Method("storage.write_blob", WriteRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
-GET_INVENTORY = Method("storage.get_inventory", NoneType, Inventory)
+GET_BUCKET_CHECKSUMS = Method("storage.get_bucket_checksums", NoneType, list[int])
 LIST_BUCKET = Method("storage.list_bucket", int, list[BlobRef])
 ADVANCE_MARKS = Method("storage.advance_marks", Marks, NoneType)
+GET_LOCAL_MARKS = Method("storage.get_local_marks", NoneType, Marks)  # Answered while catching up, too.
 READ_MARKS = Method("storage.read_marks", NoneType, Marks)
 READ_CLOCK = Method("storage.read_clock", NoneType, NodeTime)
 SWEEP_BUCKET = Method("storage.sweep_bucket", SweepRequest, list[str])

@@ -17,6 +17,10 @@ class UnavailableError(RpcError):
     """The peer was unreachable or did not reply within the timeout. It may still execute the request."""
 
 
+class RefusedError(Exception):
+    """Raised by a handler for an expected refusal: the caller gets ``RemoteError``, and the server logs nothing."""
+
+
 class RemoteError(RpcError):
     """The peer's handler raised an exception of the class named ``error_type``."""
 

@@ -11,7 +11,7 @@ from typing import Any
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
-from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.method import Method, RefusedError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.formats.codec import decode_value, encode_value
 
@@ -94,7 +94,7 @@ def _send_reply(connection: Connection, kind: FrameKind, call_id: int, reply: ob
 
 
 def _send_error(connection: Connection, call_id: int, method_name: bytes, error: BaseException) -> None:
-    if not isinstance(error, asyncio.CancelledError):
+    if not isinstance(error, asyncio.CancelledError | RefusedError | RpcError):
         logger.warning("request failed", extra={"method": method_name.decode(errors="replace")}, exc_info=error)
     try:
         _send_reply(connection, FrameKind.ERROR, call_id, (type(error).__name__, str(error)))

@@ -52,17 +52,19 @@ async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
 
 async def map_concurrently(function: Callable[[Item], Awaitable[T]], items: Iterable[Item], limit: int) -> list[T]:
     """Apply ``function`` to ``items`` in order, at most ``limit`` at a time. The first failure cancels the rest."""
-    semaphore = asyncio.Semaphore(limit)
+    remaining = enumerate(items)
+    results: dict[int, T] = {}
 
-    async def apply_function(item: Item) -> T:
-        async with semaphore:
-            return await function(item)
+    async def process_items() -> None:
+        for index, item in remaining:
+            results[index] = await function(item)
 
-    tasks = [asyncio.create_task(apply_function(item)) for item in items]
+    tasks = [asyncio.create_task(process_items()) for _ in range(limit)]
     try:
-        return await asyncio.gather(*tasks)
+        await asyncio.gather(*tasks)
     finally:
         await cancel_tasks(tasks)
+    return [results[index] for index in range(len(results))]
 
 
 async def run_hedged(

@@ -1,0 +1,153 @@
+"""``tdopf cluster``: starting, inspecting, scaling and stopping a cluster."""
+
+import shlex
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from tdopf.cli.cluster_options import (
+    MAX_WORKER_COUNT,
+    data_directory_option,
+    relays_option,
+    replicas_option,
+    report_cluster_errors,
+    settings_option,
+)
+from tdopf.cli.deployment import DEPLOYMENT_COMMANDS
+from tdopf.cli.output import json_option, print_json
+
+if TYPE_CHECKING:
+    from tdopf.cluster.supervisor.status import ClusterStatus
+
+_MAX_LISTED_WORKERS = 8
+
+
+@click.group("cluster", commands=DEPLOYMENT_COMMANDS)
+def command() -> None:
+    """Run a cluster on this machine (up, status, down), or deploy one on several hosts (init)."""
+
+
+@command.command("up")
+@data_directory_option
+@click.option(
+    "--workers",
+    "worker_count",
+    type=click.IntRange(1, MAX_WORKER_COUNT),
+    help="Number of worker processes.  [default: one per core]",
+)
+@click.option("--port", type=click.IntRange(1, 65535), help="Port of the first gateway.  [default: any free port]")
+@click.option(
+    "--failure-domains",
+    "failure_domain_count",
+    type=click.IntRange(1, MAX_WORKER_COUNT),
+    help="Number of simulated machines.  [default: one per worker, from 3 to 8]",
+)
+@replicas_option
+@relays_option
+@settings_option
+@json_option
+def start_cluster(data_directory: Path, as_json: bool, **options: Any) -> None:
+    """Start a cluster on this machine, and return when it is ready.
+
+    On an existing data directory, the cluster restarts with its data, and omitted options keep their values.
+    """
+    from tdopf.cli.terminal import show_progress
+    from tdopf.cluster.supervisor.local_cluster import start_local_cluster
+
+    with report_cluster_errors(), show_progress("Starting the cluster (the first start compiles the solver)"):
+        status = start_local_cluster(data_directory, **options)
+    _print_status(status, as_json)
+
+
+@command.command("status")
+@data_directory_option
+@json_option
+def show_status(data_directory: Path, as_json: bool) -> None:
+    """Show every node, and how clients connect."""
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status
+
+    _print_status(read_cluster_status(data_directory), as_json)
+
+
+@command.command("down")
+@data_directory_option
+@json_option
+def stop_cluster(data_directory: Path, as_json: bool) -> None:
+    """Stop this machine's nodes, keeping their data."""
+    from tdopf.cluster.supervisor import local_cluster
+
+    was_running = local_cluster.stop_cluster(data_directory)
+    if as_json:
+        print_json({"stopped": was_running})
+    else:
+        click.echo("The cluster has stopped." if was_running else "The cluster is not running.")
+
+
+@command.command("scale")
+@data_directory_option
+@click.option(
+    "--workers", "worker_count", type=click.IntRange(0, MAX_WORKER_COUNT), required=True, help="Workers per host."
+)
+@click.option("--host", "host_names", multiple=True, help="Host to scale; may be repeated.  [default: every host]")
+@json_option
+def scale_cluster(data_directory: Path, worker_count: int, host_names: tuple[str, ...], as_json: bool) -> None:
+    """Add workers, or drain and remove them, while serving."""
+    from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
+
+    with report_cluster_errors():
+        run_with_context(data_directory, lambda context: operations.scale_hosts(context, worker_count, host_names))
+    _print_status(read_cluster_status(data_directory), as_json)
+
+
+@command.command("stop-node")
+@click.argument("node_name", metavar="NODE")
+@data_directory_option
+@json_option
+def stop_node(node_name: str, data_directory: Path, as_json: bool) -> None:
+    """Stop one node until start-node, or until its host restarts."""
+    from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
+
+    with report_cluster_errors():
+        run_with_context(data_directory, lambda context: operations.stop_node(context, node_name))
+    _print_status(read_cluster_status(data_directory), as_json)
+
+
+@command.command("start-node")
+@click.argument("node_name", metavar="NODE")
+@data_directory_option
+@json_option
+def start_node(node_name: str, data_directory: Path, as_json: bool) -> None:
+    """Start a node that stop-node stopped."""
+    from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
+
+    with report_cluster_errors():
+        run_with_context(data_directory, lambda context: operations.start_node(context, node_name))
+    _print_status(read_cluster_status(data_directory), as_json)
+
+
+def _print_status(status: "ClusterStatus", as_json: bool) -> None:
+    from tdopf.cli.terminal import print_table
+
+    if as_json:
+        print_json(status)
+        return
+    ready_workers = [node.name for node in status.nodes if (node.role, node.state) == ("worker", "ready")]
+    omitted = set(ready_workers[_MAX_LISTED_WORKERS:])
+    rows = [
+        (node.name, node.state, node.failure_domain, node.address, str(node.pid or ""), str(node.restart_count))
+        for node in status.nodes
+        if node.name not in omitted
+    ]
+    print_table(["Node", "State", "Failure domain", "Address", "PID", "Restarts"], rows)
+    if omitted:
+        click.echo(f"{len(omitted)} more workers are ready.")
+    for problem in dict.fromkeys(node.problem for node in status.nodes if node.problem):
+        first_name, *other_names = (node.name for node in status.nodes if node.problem == problem)
+        click.echo(f"{first_name}{f' and {len(other_names)} more' if other_names else ''}: {problem}")
+    click.echo(f"\nexport TDOPF_URL={','.join(status.urls)}\nexport TDOPF_TOKEN={status.token}")
+    if any(url.startswith("https") for url in status.urls):
+        click.echo(f"export TDOPF_CA_FILE={shlex.quote(status.ca_file)}")

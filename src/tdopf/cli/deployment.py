@@ -1,0 +1,136 @@
+"""The ``tdopf cluster`` commands that create and change a cluster of several hosts."""
+
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+
+from tdopf.cli.cluster_options import (
+    MAX_WORKER_COUNT,
+    Settings,
+    data_directory_option,
+    relays_option,
+    replicas_option,
+    settings_option,
+)
+from tdopf.cli.output import json_option, print_json
+
+_HOST_SYNTAX = "[NAME=]ADDRESS[:PORT]"
+
+_workers_option = click.option(
+    "--workers", "worker_count", type=click.IntRange(0, MAX_WORKER_COUNT), required=True, help="Workers per host."
+)
+_listen_option = click.option(
+    "--listen", "listen_host", metavar="IP", help="Interface to bind, such as 0.0.0.0.  [default: the host's address]"
+)
+
+
+@click.command("init")
+@click.argument("hosts", nargs=-1, required=True, metavar=f"{_HOST_SYNTAX}...")
+@data_directory_option
+@_workers_option
+@_listen_option
+@click.option("--port", "gateway_port", type=click.IntRange(1, 65535), default=7380, help="Port of the gateways.")
+@replicas_option
+@relays_option
+@settings_option
+@json_option
+def initialize_cluster(
+    hosts: tuple[str, ...],
+    data_directory: Path,
+    worker_count: int,
+    listen_host: str | None,
+    settings: Settings,
+    as_json: bool,
+    **options: Any,
+) -> None:
+    """Write the configuration and certificates of several hosts.
+
+    Each host uses consecutive ports from its PORT (default 7400), one per node.
+    """
+    from tdopf.cluster.config import layout
+    from tdopf.cluster.config.directory import ClusterDirectory
+    from tdopf.cluster.config.provisioning import initialize_deployment
+
+    config = layout.plan_deployment([layout.parse_host(host, listen_host) for host in hosts], worker_count, **options)
+    paths = initialize_deployment(ClusterDirectory(data_directory), layout.merge_settings(config, settings))
+    _print_host_directories(paths, as_json)
+
+
+@click.command("add-host")
+@click.argument("host", metavar=_HOST_SYNTAX)
+@data_directory_option
+@_workers_option
+@_listen_option
+@json_option
+def add_host(host: str, data_directory: Path, worker_count: int, listen_host: str | None, as_json: bool) -> None:
+    """Add a host to a running cluster, and write its directory."""
+    from tdopf.cluster.config.layout import parse_host
+    from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import run_with_context
+
+    host_config = parse_host(host, listen_host)
+    path = run_with_context(data_directory, lambda context: operations.add_host(context, host_config, worker_count))
+    _print_host_directories([path], as_json)
+
+
+@click.command("remove-host")
+@click.argument("host_name", metavar="HOST")
+@data_directory_option
+@json_option
+def remove_host(host_name: str, data_directory: Path, as_json: bool) -> None:
+    """Remove a host that runs only workers and a relay."""
+    from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import run_with_context
+
+    _print_distribution(run_with_context(data_directory, partial(operations.remove_host, host_name=host_name)), as_json)
+
+
+@click.command("move-node")
+@click.argument("node_name", metavar="NODE")
+@click.argument("host_name", metavar="HOST")
+@data_directory_option
+@json_option
+def move_node(node_name: str, host_name: str, data_directory: Path, as_json: bool) -> None:
+    """Replace a node by one on another host, while serving.
+
+    An etcd member or storage node starts there with an empty directory, and copies its data from the other replicas.
+    """
+    from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import run_with_context
+
+    operation = partial(operations.move_node, node_name=node_name, host_name=host_name)
+    _print_distribution(run_with_context(data_directory, operation), as_json)
+
+
+@click.command("apply")
+@data_directory_option
+@json_option
+def apply_config(data_directory: Path, as_json: bool) -> None:
+    """Send an edited cluster.toml to every host."""
+    from tdopf.cluster.supervisor.config_exchange import apply_edited_config
+    from tdopf.cluster.supervisor.local_cluster import run_with_context
+
+    _print_distribution(run_with_context(data_directory, apply_edited_config), as_json)
+
+
+def _print_host_directories(paths: list[Path], as_json: bool) -> None:
+    if as_json:
+        print_json({"host_directories": {path.name: str(path) for path in paths}})
+        return
+    click.echo("Move each directory to its host, and run `tdopf node --data-dir DIRECTORY` there:")
+    for path in paths:
+        click.echo(f"  {path}")
+
+
+def _print_distribution(unreached_hosts: list[str], as_json: bool) -> None:
+    if as_json:
+        print_json({"unreached_hosts": unreached_hosts})
+    elif unreached_hosts:
+        click.echo(f"Not reached: {', '.join(unreached_hosts)}. They will fetch the change from any host that has it.")
+    else:
+        click.echo("Every host has the new configuration.")
+
+
+DEPLOYMENT_COMMANDS = [initialize_cluster, add_host, remove_host, move_node, apply_config]

@@ -1,0 +1,185 @@
+"""Assignment of nodes to hosts, failure domains and ports. Each function returns a new configuration."""
+
+import itertools
+import secrets
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec.structs import replace
+
+from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role
+from tdopf.model.errors import InputError
+
+DEFAULT_SUPERVISOR_PORT = 7400
+# Above this worker count, a fan-out through one relay per failure domain is faster than a flat one.
+RELAY_WORKER_THRESHOLD = 64
+
+PortFilter = Callable[[Address], bool]
+
+
+def accept_any_port(_: Address) -> bool:
+    return True
+
+
+def parse_host(text: str, listen_host: str | None = None) -> HostConfig:
+    """Parse ``[NAME=]ADDRESS[:PORT]``; the name defaults to the address."""
+    name, _, location = text.rpartition("=")
+    try:
+        url = urlsplit(f"//{location}")
+        fields = {"name": name or url.hostname, "hostname": url.hostname, "port": url.port or DEFAULT_SUPERVISOR_PORT}
+        if url.netloc != location or url.username:
+            raise ValueError("the address is not a host name or an IP address")
+        return msgspec.convert(fields | {"listen_host": listen_host}, HostConfig)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InputError(f"host {text!r} is not of the form [NAME=]ADDRESS[:PORT]: {error}") from error
+
+
+def create_config(hosts: Sequence[HostConfig]) -> ClusterConfig:
+    return ClusterConfig(cluster_id=secrets.token_hex(8), revision=1, hosts=tuple(hosts), nodes=())
+
+
+def merge_settings(config: ClusterConfig, settings: dict[str, dict[str, Any]]) -> ClusterConfig:
+    merged = {section: config.settings.get(section, {}) | values for section, values in settings.items()}
+    return replace(config, settings=config.settings | merged)
+
+
+def add_nodes(
+    config: ClusterConfig,
+    role: Role,
+    host_name: str,
+    failure_domains: Sequence[str],
+    is_port_free: PortFilter = accept_any_port,
+) -> ClusterConfig:
+    """Add one node per entry of ``failure_domains``, with the lowest unused names and ports."""
+    host = config.get_host(host_name)
+    used_names = {node.name for node in config.nodes}
+    names = (name for index in itertools.count() if (name := f"{role}-{index}") not in used_names)
+    ports = iterate_unused_ports(config, host, is_port_free)
+    nodes = [_create_node(next(names), role, host, domain, ports) for domain in failure_domains]
+    return replace(config, nodes=(*config.nodes, *nodes))
+
+
+def add_service_nodes(
+    config: ClusterConfig,
+    domain_hosts: dict[str, str],
+    replica_count: int = 3,
+    is_port_free: PortFilter = accept_any_port,
+) -> ClusterConfig:
+    """Add the replicas to the first failure domains, and two coordinators and two gateways to the last ones.
+
+    ``domain_hosts`` maps each failure domain to the name of its host.
+    """
+    counts = {Role.ETCD: replica_count, Role.STORAGE: replica_count, Role.COORDINATOR: 2, Role.GATEWAY: 2}
+    for role, count in counts.items():
+        for domain in itertools.islice(_cycle_domains(role, list(domain_hosts)), count):
+            config = add_nodes(config, role, domain_hosts[domain], [domain], is_port_free)
+    return config
+
+
+def assign_failure_domains(config: ClusterConfig, domains: Sequence[str]) -> ClusterConfig:
+    """Spread the nodes of a one-machine cluster over ``domains``, role by role."""
+    cycles = {role: _cycle_domains(role, domains) for role in Role}
+    return replace_nodes(config, [replace(node, failure_domain=next(cycles[node.role])) for node in config.nodes])
+
+
+def scale_workers(
+    config: ClusterConfig,
+    host_name: str,
+    worker_count: int,
+    failure_domains: Sequence[str] = (),
+    is_port_free: PortFilter = accept_any_port,
+) -> ClusterConfig:
+    """Give the host ``worker_count`` active workers: mark the surplus as draining, or fill its smallest domains."""
+    nodes = config.get_host_nodes(host_name)
+    workers = [node for node in nodes if node.role is Role.WORKER]
+    marked = [replace(worker, draining=index >= worker_count) for index, worker in enumerate(workers)]
+    candidates = failure_domains or sorted({node.failure_domain for node in nodes}) or [host_name]
+    domain_sizes = Counter(worker.failure_domain for worker in workers)
+    new_domains = []
+    for _ in range(worker_count - len(workers)):
+        new_domains.append(min(candidates, key=lambda domain: domain_sizes[domain]))
+        domain_sizes[new_domains[-1]] += 1
+    return add_nodes(replace_nodes(config, marked), Role.WORKER, host_name, new_domains, is_port_free)
+
+
+def assign_relays(
+    config: ClusterConfig, use_relays: bool | None = None, is_port_free: PortFilter = accept_any_port
+) -> ClusterConfig:
+    """Give every failure domain that has workers one relay, or none. By default, a large cluster has relays."""
+    workers, relays = config.get_nodes(Role.WORKER), config.get_nodes(Role.RELAY)
+    if use_relays is None:
+        use_relays = bool(relays) or len(workers) > RELAY_WORKER_THRESHOLD
+    domain_hosts = {worker.failure_domain: worker.host for worker in workers if use_relays}
+    config = remove_nodes(config, {relay.name for relay in relays if relay.failure_domain not in domain_hosts})
+    for domain, host_name in domain_hosts.items():
+        if all(relay.failure_domain != domain for relay in relays):
+            config = add_nodes(config, Role.RELAY, host_name, [domain], is_port_free)
+    return config
+
+
+def plan_deployment(
+    hosts: Sequence[HostConfig],
+    workers_per_host: int,
+    *,
+    replica_count: int = 3,
+    gateway_port: int,
+    use_relays: bool | None = None,
+) -> ClusterConfig:
+    """Return a new cluster in which each host is a failure domain."""
+    if len(hosts) < replica_count:
+        raise InputError(f"{replica_count} replicas require at least {replica_count} hosts, got {len(hosts)}")
+    config = add_service_nodes(create_config(hosts), {host.name: host.name for host in hosts}, replica_count)
+    config = replace_nodes(config, [replace(node, port=gateway_port) for node in config.get_nodes(Role.GATEWAY)])
+    for host in hosts:
+        config = scale_workers(config, host.name, workers_per_host)
+    return assign_relays(config, use_relays)
+
+
+def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> ClusterConfig:
+    return assign_relays(scale_workers(replace(config, hosts=(*config.hosts, host)), host.name, worker_count))
+
+
+def remove_host(config: ClusterConfig, host_name: str) -> ClusterConfig:
+    host, nodes = config.get_host(host_name), config.get_host_nodes(host_name)
+    if names := [node.name for node in nodes if node.role not in (Role.WORKER, Role.RELAY)]:
+        raise InputError(f"host {host_name} still runs {', '.join(names)}: move each with `cluster move-node` first")
+    config = remove_nodes(config, {node.name for node in nodes})
+    return replace(config, hosts=tuple(other for other in config.hosts if other != host))
+
+
+def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterConfig:
+    node, host = config.get_node(node_name), config.get_host(host_name)
+    if node.host == host_name:
+        return config
+    ports = iter([node.port]) if node.role is Role.GATEWAY else iterate_unused_ports(config, host, accept_any_port)
+    domain = next((other.failure_domain for other in config.get_host_nodes(host_name)), host_name)
+    return replace_nodes(config, [_create_node(node.name, node.role, host, domain, ports)])
+
+
+def replace_nodes(config: ClusterConfig, nodes: Sequence[NodeConfig]) -> ClusterConfig:
+    replacements = {node.name: node for node in nodes}
+    return replace(config, nodes=tuple(replacements.get(node.name, node) for node in config.nodes))
+
+
+def remove_nodes(config: ClusterConfig, names: Collection[str]) -> ClusterConfig:
+    return replace(config, nodes=tuple(node for node in config.nodes if node.name not in names))
+
+
+def _cycle_domains(role: Role, domains: Sequence[str]) -> Iterator[str]:
+    return itertools.cycle(reversed(domains) if role in (Role.COORDINATOR, Role.GATEWAY) else domains)
+
+
+def _create_node(name: str, role: Role, host: HostConfig, failure_domain: str, ports: Iterator[int]) -> NodeConfig:
+    port, peer_port = next(ports), next(ports) if role is Role.ETCD else None
+    return NodeConfig(name, role, host.name, failure_domain, host.hostname, port, peer_port)
+
+
+def iterate_unused_ports(config: ClusterConfig, host: HostConfig, is_port_free: PortFilter) -> Iterator[int]:
+    used_ports = {port for node in config.get_host_nodes(host.name) for port in (node.port, node.peer_port)}
+    for port in range(host.port + 1, 65536):
+        if port not in used_ports and is_port_free(Address(host.hostname, port)):
+            yield port
+    raise InputError(f"host {host.name} has no free port above {host.port} on {host.hostname}")

@@ -1,0 +1,66 @@
+"""Writing new cluster directories: configuration, tokens and certificates."""
+
+from pathlib import Path
+
+import msgspec
+
+from tdopf.cluster.config.certificates import create_authority, issue_certificate
+from tdopf.cluster.config.directory import ClusterDirectory, generate_tokens
+from tdopf.cluster.config.files import create_directory, write_durably
+from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.model.errors import InputError
+
+
+def initialize_single_host(directory: ClusterDirectory, config: ClusterConfig) -> None:
+    """Make ``directory`` both the authority and the only host of a new cluster."""
+    _create_secrets(directory, config)
+    _write_host_files(directory, directory, config, config.hosts[0].name, is_new_cluster=True)
+
+
+def initialize_deployment(authority: ClusterDirectory, config: ClusterConfig) -> list[Path]:
+    """Write the administrator's directory, and return the directory to copy to each host."""
+    _create_secrets(authority, config)
+    issue_certificate(authority, authority, "administrator", [])
+    paths = [provision_host(authority, config, host.name, is_new_cluster=True) for host in config.hosts]
+    authority.write_config(config)
+    return paths
+
+
+def provision_host(
+    authority: ClusterDirectory, config: ClusterConfig, host_name: str, *, is_new_cluster: bool = False
+) -> Path:
+    """Write the directory of one host. It does not receive the authority's key."""
+    target = ClusterDirectory(authority.path / "hosts" / host_name)
+    _write_host_files(authority, target, config, host_name, is_new_cluster=is_new_cluster)
+    return target.path
+
+
+def _create_secrets(directory: ClusterDirectory, config: ClusterConfig) -> None:
+    if directory.config_path.exists() or directory.nodes_directory.exists():
+        raise InputError(f"{directory.path} already holds a cluster's configuration or data")
+    if problems := config.find_problems():
+        raise InputError(*problems)
+    create_directory(directory.secrets_directory)
+    create_authority(directory, config.cluster_id)
+    write_durably(directory.tokens_path, msgspec.json.encode(generate_tokens()))
+
+
+def _write_host_files(
+    authority: ClusterDirectory,
+    target: ClusterDirectory,
+    config: ClusterConfig,
+    host_name: str,
+    *,
+    is_new_cluster: bool,
+) -> None:
+    nodes = config.get_host_nodes(host_name)
+    hostnames = [config.get_host(host_name).hostname, *(node.hostname for node in nodes)]
+    create_directory(target.secrets_directory)
+    issue_certificate(authority, target, host_name, hostnames)
+    write_durably(target.tokens_path, authority.tokens_path.read_bytes())
+    write_durably(target.host_name_path, f"{host_name}\n".encode())
+    for node in nodes:
+        if is_new_cluster and node.role is Role.ETCD:
+            create_directory(target.get_node_directory(node.name))
+            write_durably(target.get_bootstrap_marker_path(node.name))
+    target.write_config(config)

@@ -1,0 +1,97 @@
+"""The command line and the lifetime of one etcd process."""
+
+import asyncio
+import os
+import socket
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import Address, NodeConfig
+from tdopf.cluster.etcd.membership import get_peer_url
+from tdopf.cluster.runtime.process import exit_with_parent
+
+
+class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    heartbeat_interval_ms: int = 100
+    election_timeout_ms: int = 500
+    history_retention: str = "10m"
+    snapshot_count: int = 10_000
+
+
+def get_data_directory(directory: ClusterDirectory, member_name: str) -> Path:
+    return directory.get_node_directory(member_name) / "data"
+
+
+def build_arguments(
+    directory: ClusterDirectory, member: NodeConfig, listen_ip: str, peer_urls: Mapping[str, str], bootstrap: bool
+) -> list[str]:
+    config = directory.get_config()
+    settings = config.get_settings("etcd", EtcdSettings)
+    tls_options = {
+        "cert-file": directory.certificate_path,
+        "key-file": directory.key_path,
+        "trusted-ca-file": directory.authority_certificate_path,
+        "client-cert-auth": "true",
+    }
+    options = {
+        "name": member.name,
+        "data-dir": get_data_directory(directory, member.name),
+        "listen-client-urls": f"https://{Address(listen_ip, member.port)}",
+        "advertise-client-urls": f"https://{member.address}",
+        "listen-peer-urls": get_peer_url(member, listen_ip),
+        "initial-advertise-peer-urls": get_peer_url(member),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster-state": "new" if bootstrap else "existing",
+        "initial-cluster-token": config.cluster_id,
+        **tls_options,
+        **{f"peer-{name}": value for name, value in tls_options.items()},
+        # A peer is authenticated by its certificate; its source address differs from its own behind NAT.
+        "experimental-peer-skip-client-san-verification": "true",
+        "heartbeat-interval": settings.heartbeat_interval_ms,
+        "election-timeout": settings.election_timeout_ms,
+        "pre-vote": "true",
+        # This check refuses changes for 5 s after any connection is made. The gate's changes cannot lose the quorum:
+        # it removes only a stopped member and adds only a learner.
+        "strict-reconfig-check": "false",
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": settings.history_retention,
+        "snapshot-count": settings.snapshot_count,
+        "quota-backend-bytes": 8 << 30,
+        "max-request-bytes": 8 << 20,
+        "max-txn-ops": 4096,
+        "logger": "zap",
+        "log-level": "warn",
+    }
+    return [f"--{name}={value}" for name, value in options.items()]
+
+
+@asynccontextmanager
+async def run_etcd(
+    binary: Path, directory: ClusterDirectory, member: NodeConfig, peer_urls: Mapping[str, str], bootstrap: bool
+) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Run etcd for the duration of the block. SIGKILL stops it, which is safe and ends a paused process too."""
+    listen_host = directory.get_config().get_listen_host(member)
+    # etcd binds IP addresses only.
+    listen_ip = listen_host if ":" in listen_host else await asyncio.to_thread(socket.gethostbyname, listen_host)
+    with directory.get_log_path(member.name).open("ab") as log_file:
+        process = await asyncio.create_subprocess_exec(
+            binary,
+            *build_arguments(directory, member, listen_ip, peer_urls, bootstrap),
+            stdin=asyncio.subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+            env={"GOMAXPROCS": "2"},
+            process_group=0,
+            preexec_fn=partial(exit_with_parent, os.getpid()),
+        )
+    try:
+        yield process
+    finally:
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()

@@ -1,0 +1,78 @@
+"""Reading the position of the last Raft entry from a stopped etcd member's write-ahead log."""
+
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+_FRAME_HEADER = struct.Struct("<Q")
+_LENGTH_BITS = 56
+_ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
+_VARINT, _LENGTH_DELIMITED = 0, 2
+
+
+class LogPosition(NamedTuple):
+    """Tuple order is Raft's "at least as up to date" relation."""
+
+    term: int
+    log_index: int
+
+
+def read_log_position(data_directory: Path) -> LogPosition | None:
+    """Return the position of the last entry or snapshot, or None if the member has no log."""
+    positions = []
+    for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+        # A later record overwrites entries from its index on, so the last entry in file order ends the log.
+        last_entry = None
+        for record_type, position in _iterate_positions(memoryview(path.read_bytes())):
+            if record_type == _ENTRY_RECORD:
+                last_entry = position
+            elif position.log_index > 0:
+                positions.append(position)
+        if last_entry is not None:
+            positions.append(last_entry)
+            break
+    return max(positions, default=None)
+
+
+def _iterate_positions(segment: memoryview) -> Iterator[tuple[int, LogPosition]]:
+    """Yield entry and snapshot records up to the preallocated zeros or a record torn by a power loss."""
+    offset = 0
+    try:
+        while header := _FRAME_HEADER.unpack_from(segment, offset)[0]:
+            start = offset + _FRAME_HEADER.size
+            end = start + header % (1 << _LENGTH_BITS)
+            offset = end + (header >> _LENGTH_BITS & 7)
+            record, payload = _parse_message(segment[start:end])
+            if record[1] == _ENTRY_RECORD:
+                entry, _ = _parse_message(payload)
+                yield _ENTRY_RECORD, LogPosition(term=entry[2], log_index=entry[3])
+            elif record[1] == _SNAPSHOT_RECORD:
+                snapshot, _ = _parse_message(payload)
+                yield _SNAPSHOT_RECORD, LogPosition(term=snapshot[2], log_index=snapshot[1])
+    except (struct.error, LookupError, ValueError):
+        return
+
+
+def _parse_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
+    """Return a Protocol Buffers message's integer fields by number, and its only bytes field."""
+    integers, payload, offset = {}, message[:0], 0
+    while offset < len(message):
+        tag, offset = _parse_varint(message, offset)
+        value, offset = _parse_varint(message, offset)
+        field_number, wire_type = divmod(tag, 8)
+        if field_number > 0 and wire_type == _VARINT:
+            integers[field_number] = value
+        elif wire_type == _LENGTH_DELIMITED and offset + value <= len(message):
+            payload, offset = message[offset : offset + value], offset + value
+        else:
+            raise ValueError(f"invalid field with tag {tag} before offset {offset}")
+    return integers, payload
+
+
+def _parse_varint(message: memoryview, offset: int) -> tuple[int, int]:
+    value = shift = 0
+    while (byte := message[offset]) & 0x80:
+        value |= (byte & 0x7F) << shift
+        offset, shift = offset + 1, shift + 7
+    return value | byte << shift, offset + 1

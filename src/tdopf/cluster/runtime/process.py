@@ -1,0 +1,85 @@
+"""Process lifetime: restart state, termination signals, and exiting with the parent."""
+
+import asyncio
+import ctypes
+import logging
+import os
+import signal
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+import msgspec
+
+logger = logging.getLogger(__name__)
+
+_PR_SET_PDEATHSIG = 1
+_LIBC = ctypes.CDLL(None)
+_MIN_RESTART_DELAY_SECONDS = 0.1
+_MAX_RESTART_DELAY_SECONDS = 5.0
+_STABLE_RUN_SECONDS = 5.0
+
+
+class ProcessState(msgspec.Struct):
+    """What a supervisor knows about one of its nodes."""
+
+    name: str
+    data_directory: str | None = None
+    pid: int | None = None
+    restart_count: int = 0
+    failure_count: int = 0  # The restarts that no signal caused.
+    problem: str = ""  # Why the node is not running.
+
+    def record_start(self, pid: int) -> None:
+        self.pid, self.problem = pid, ""
+
+    def record_problem(self, problem: str) -> None:
+        if problem != self.problem:
+            logger.warning("node is not running", extra={"node": self.name, "problem": problem})
+        self.pid, self.problem = None, problem
+
+    def record_failure(self, problem: str) -> None:
+        self.restart_count += 1
+        self.failure_count += 1
+        self.record_problem(problem)
+
+    def record_exit(self, exit_status: int) -> None:
+        if exit_status > 0:
+            self.record_failure(f"exited with status {exit_status}")
+        else:
+            self.restart_count += 1
+            self.record_problem(f"ended by signal {-exit_status or signal.SIGTERM}")
+
+
+class RestartBackoff:
+    """Doubles the delay before each restart, until a process has run for ``_STABLE_RUN_SECONDS``."""
+
+    def __init__(self) -> None:
+        self._delay = 0.0
+        self._start_time = time.monotonic()
+
+    def compute_delay(self, run_seconds: float) -> float:
+        doubled = 0.0 if run_seconds >= _STABLE_RUN_SECONDS else 2 * self._delay
+        self._delay = min(max(doubled, _MIN_RESTART_DELAY_SECONDS), _MAX_RESTART_DELAY_SECONDS)
+        return self._delay
+
+    async def wait(self) -> None:
+        await asyncio.sleep(self.compute_delay(time.monotonic() - self._start_time))
+        self._start_time = time.monotonic()
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process when ``parent_pid`` exits, so that no orphan keeps a port or a directory."""
+    _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+async def run_until_terminated(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run ``coroutine``, and cancel it on the first SIGTERM or SIGINT."""
+    task = asyncio.create_task(coroutine)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
+    await asyncio.wait([task])
+    if not task.cancelled():
+        task.result()

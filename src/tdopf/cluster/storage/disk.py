@@ -1,0 +1,131 @@
+"""One replica's blobs on disk. Every method blocks and may be called from any thread.
+
+A blob is the file ``<first byte of digest>/<digest>-<size>``, which holds the data and then its hash list. The file
+system is the only index, so memory does not grow with the blob count and a deleted file is noticed.
+"""
+
+import errno
+import os
+import re
+import shutil
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Set
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from tdopf.cluster.config.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
+from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, compute_digest, compute_hash_list, verify_chunks
+from tdopf.cluster.storage.messages import BUCKET_COUNT, get_bucket
+
+_FILE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)")
+_MAX_USE_TIMES = 100_000
+
+
+class BucketSummary(NamedTuple):
+    checksum: int = 0
+    blob_count: int = 0
+    stored_bytes: int = 0
+
+
+class BlobStore:
+    def __init__(self, directory: Path, min_free_bytes: int = 0) -> None:
+        self._bucket_directories = [directory / f"{bucket:02x}" for bucket in range(BUCKET_COUNT)]
+        self._min_free_bytes = min_free_bytes
+        self._lock = threading.Lock()
+        # When each blob was last written or retained, oldest first. Any other blob was last used no later than
+        # _default_use_time.
+        self._use_times: OrderedDict[str, float] = OrderedDict()
+        self._default_use_time = time.monotonic()
+        # A summary is valid while the directory's modification time and the count of our own changes stay the same.
+        self._change_counts = [0] * BUCKET_COUNT
+        self._summaries: dict[int, tuple[tuple[int, int], BucketSummary]] = {}
+        for path in directory.glob(f"*/*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+
+    def get_path(self, ref: BlobRef) -> Path:
+        return self._bucket_directories[get_bucket(ref.digest)] / f"{ref.digest}-{ref.size}"
+
+    def write_blob(self, ref: BlobRef, data: bytes | memoryview) -> None:
+        """Verify ``data`` and store it durably, replacing any existing copy."""
+        hash_list = compute_hash_list(data)
+        if BlobRef(compute_digest(len(data), hash_list), len(data)) != ref:
+            raise CorruptBlobError(f"the {len(data)} bytes received do not match blob {ref.digest}")
+        path = self.get_path(ref)
+        with self._lock:
+            if not path.parent.is_dir():
+                create_directory(path.parent)
+        free_bytes = shutil.disk_usage(path.parent).free
+        if free_bytes - ref.size < self._min_free_bytes:
+            raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {self._min_free_bytes} reserved")
+        write_durably(path, data, hash_list)
+        with self._lock:
+            self._change_counts[get_bucket(ref.digest)] += 1
+
+    def read_range(self, ref: BlobRef, start: int, end: int) -> tuple[bytes, bytes]:
+        """Return the hash list and the bytes [``start``, ``end``), both unverified."""
+        with self.get_path(ref).open("rb") as file:
+            file.seek(start)
+            data = file.read(end - start)
+            file.seek(ref.size)
+            return file.read(), data
+
+    def is_intact(self, ref: BlobRef) -> bool:
+        try:
+            hash_list, data = self.read_range(ref, 0, ref.size)
+            verify_chunks(ref, hash_list, 0, ref.size, data)
+        except (OSError, CorruptBlobError):
+            return False
+        return True
+
+    def record_use(self, ref: BlobRef) -> None:
+        """Protect ``ref`` from every sweep whose cutoff is before now."""
+        with self._lock:
+            self._use_times[ref.digest] = time.monotonic()
+            self._use_times.move_to_end(ref.digest)
+            if len(self._use_times) > _MAX_USE_TIMES:
+                _, self._default_use_time = self._use_times.popitem(last=False)
+
+    def retain_blob(self, ref: BlobRef) -> bool:
+        """Record a use of ``ref``, and return whether an intact copy is durably stored."""
+        self.record_use(ref)
+        if not self.is_intact(ref):
+            return False
+        sync_directory(self.get_path(ref).parent)
+        return True
+
+    def list_bucket(self, bucket: int) -> list[BlobRef]:
+        try:
+            with os.scandir(self._bucket_directories[bucket]) as entries:
+                matches = [_FILE_NAME.fullmatch(entry.name) for entry in entries]
+        except FileNotFoundError:
+            return []
+        return [BlobRef(match[1], int(match[2])) for match in matches if match]
+
+    def summarize_buckets(self) -> list[BucketSummary]:
+        return [self._summarize_bucket(bucket) for bucket in range(BUCKET_COUNT)]
+
+    def sweep_bucket(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> list[str]:
+        """Delete the blobs that are not live and were last used before ``cutoff_time``; return their digests."""
+        deleted = []
+        for ref in self.list_bucket(bucket):
+            if ref.digest not in live_digests:
+                with self._lock, suppress(FileNotFoundError):
+                    if self._use_times.get(ref.digest, self._default_use_time) < cutoff_time:
+                        self.get_path(ref).unlink()
+                        self._change_counts[bucket] += 1
+                        deleted.append(ref.digest)
+        return deleted
+
+    def _summarize_bucket(self, bucket: int) -> BucketSummary:
+        try:
+            version = (self._bucket_directories[bucket].stat().st_mtime_ns, self._change_counts[bucket])
+        except FileNotFoundError:
+            return BucketSummary()
+        if bucket not in self._summaries or self._summaries[bucket][0] != version:
+            refs = self.list_bucket(bucket)
+            checksum = sum(int(ref.digest, 16) for ref in refs) % (1 << 63)
+            self._summaries[bucket] = (version, BucketSummary(checksum, len(refs), sum(ref.size for ref in refs)))
+        return self._summaries[bucket][1]

@@ -1,0 +1,120 @@
+"""The storage node: the event loop moves bytes, and threads hash, read, write and fsync them."""
+
+import asyncio
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, Any
+
+import msgspec
+
+from tdopf.cluster.config.schema import Address, Role
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage import messages
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.disk import BlobStore
+from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.repair import Repairer
+from tdopf.cluster.transport.method import RefusedError
+from tdopf.cluster.transport.server import Handlers
+
+_THREAD_COUNT = 48
+# Bounds the memory of a node whose disk is slower than its network.
+_MAX_PENDING_WRITE_BYTES = 1 << 30
+
+Positive = Annotated[float, msgspec.Meta(gt=0)]
+
+
+class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    repair_interval_seconds: Positive = 10.0
+    scrub_interval_seconds: Positive = 3600.0
+    scrub_bytes_per_second: Positive = 8e6
+    min_free_bytes: int = 256 << 20  # Left for etcd, the marks and the logs.
+
+
+class StorageNode:
+    def __init__(self, store: BlobStore, marks: MarkStore, repairer: Repairer) -> None:
+        self._store = store
+        self._marks = marks
+        self._repairer = repairer
+        self._process_id = uuid.uuid4().hex
+        self._pending_write_bytes = 0
+
+    def get_handlers(self) -> Handlers:
+        return {
+            messages.WRITE_BLOB: self._write_blob,
+            messages.READ_BLOB: self._read_blob,
+            messages.REPAIR_BLOB: self._repairer.request_repair,
+            messages.RETAIN_BLOBS: self._retain_blobs,
+            messages.GET_BUCKET_CHECKSUMS: self._get_bucket_checksums,
+            messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.list_bucket, bucket),
+            messages.ADVANCE_MARKS: self._marks.advance_marks,
+            messages.GET_LOCAL_MARKS: lambda _: self._marks.marks,
+            messages.READ_MARKS: self._read_marks,
+            messages.READ_CLOCK: lambda _: messages.NodeTime(self._process_id, time.monotonic()),
+            messages.SWEEP_BUCKET: self._sweep_bucket,
+        }
+
+    def get_details(self) -> dict[str, Any]:
+        """Return counts as of the last repair pass."""
+        return {
+            "blob_count": sum(summary.blob_count for summary in self._repairer.summaries),
+            "stored_bytes": sum(summary.stored_bytes for summary in self._repairer.summaries),
+            "missing_count": len(self._repairer.suspect_blobs),
+            "repaired_count": self._repairer.repaired_count,
+            "is_catching_up": not self._repairer.has_current_marks,
+        }
+
+    async def _write_blob(self, request: messages.WriteRequest) -> None:
+        def write_blob() -> None:
+            self._store.record_use(request.ref)
+            self._store.write_blob(request.ref, request.data)
+
+        if self._pending_write_bytes > _MAX_PENDING_WRITE_BYTES:
+            raise RefusedError(f"{self._pending_write_bytes} bytes are already waiting for the disk")
+        self._pending_write_bytes += len(request.data)
+        try:
+            await asyncio.to_thread(write_blob)
+        finally:
+            self._pending_write_bytes -= len(request.data)
+
+    async def _read_blob(self, request: messages.ReadRequest) -> messages.ReadReply:
+        try:
+            hash_list, data = await asyncio.to_thread(self._store.read_range, request.ref, request.start, request.end)
+        except FileNotFoundError:
+            return messages.ReadReply(None, memoryview(b""))
+        return messages.ReadReply(hash_list, memoryview(data))
+
+    async def _retain_blobs(self, refs: list[BlobRef]) -> list[bool]:
+        return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])
+
+    async def _get_bucket_checksums(self, _: None) -> list[int]:
+        return [summary.checksum for summary in await asyncio.to_thread(self._store.summarize_buckets)]
+
+    def _read_marks(self, _: None) -> messages.Marks:
+        if not self._repairer.has_current_marks:
+            raise RefusedError("this replica has not yet merged the marks of its peers")
+        return self._marks.marks
+
+    async def _sweep_bucket(self, request: messages.SweepRequest) -> list[str]:
+        if request.cutoff.process_id != self._process_id:
+            raise RefusedError("the sweep's cutoff was read before this process started")
+        cutoff_time = request.cutoff.seconds
+        return await asyncio.to_thread(self._store.sweep_bucket, request.bucket, request.live_digests, cutoff_time)
+
+
+async def run_storage(context: NodeContext) -> None:
+    def get_peers() -> list[Address]:
+        return [node.address for node in context.config.get_nodes(Role.STORAGE) if node.name != context.node.name]
+
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    settings = context.config.get_settings("storage", StorageSettings)
+    store = BlobStore(context.data_directory / "blobs-v1", settings.min_free_bytes)
+    marks = MarkStore(context.data_directory / "marks-v1")
+    repairer = Repairer(store, marks, context.rpc, get_peers)
+    node = StorageNode(store, marks, repairer)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(context.serve(node.get_handlers(), get_details=node.get_details))
+        tasks.create_task(repairer.run_mark_exchange(settings.repair_interval_seconds))
+        tasks.create_task(repairer.run_anti_entropy(settings.repair_interval_seconds))
+        tasks.create_task(repairer.run_scrub(settings.scrub_interval_seconds, settings.scrub_bytes_per_second))

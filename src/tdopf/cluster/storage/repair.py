@@ -1,0 +1,131 @@
+"""Anti-entropy and scrubbing: a replica copies from its peers whatever it lacks or holds corrupted."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable
+from contextlib import suppress
+
+from tdopf.cluster.config.schema import Address, compute_majority
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.disk import BlobStore, BucketSummary
+from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.messages import (
+    BUCKET_COUNT,
+    GET_BUCKET_CHECKSUMS,
+    GET_LOCAL_MARKS,
+    LIST_BUCKET,
+    REQUEST_TIMEOUT_SECONDS,
+    BlobNotFoundError,
+    StorageError,
+    merge_marks,
+)
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.tasks import map_concurrently
+
+logger = logging.getLogger(__name__)
+
+_CONCURRENT_COPIES = 4
+_MARKS_TIMEOUT_SECONDS = 1.0
+_CATCH_UP_RETRY_SECONDS = 0.1
+# A blob that only a peer holds is usually still in transit from its writer.
+_IN_TRANSIT_SECONDS = 0.5
+
+
+def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
+    """Return how many peers' marks a starting replica merges before it answers reads of the marks.
+
+    A replica that lost its marks must hear from a peer in every majority that it may have belonged to.
+    """
+    majority = compute_majority(replica_count)
+    return majority - 1 if has_own_marks else min(replica_count - 1, replica_count - majority + 1)
+
+
+class Repairer:
+    def __init__(
+        self, store: BlobStore, marks: MarkStore, rpc: RpcClient, get_peers: Callable[[], list[Address]]
+    ) -> None:
+        self._store = store
+        self._marks = marks
+        self._rpc = rpc
+        self._get_peers = get_peers
+        self._peer_blobs = BlobClient(get_peers, rpc)
+        self._is_requested = asyncio.Event()
+        self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
+        self.summaries: list[BucketSummary] = []
+        self.repaired_count = 0
+        self.has_current_marks = False
+
+    def request_repair(self, ref: BlobRef) -> None:
+        if ref not in self.suspect_blobs:
+            self.suspect_blobs.add(ref)
+            self._is_requested.set()
+
+    async def run_mark_exchange(self, interval_seconds: float) -> None:
+        while True:
+            peers = self._get_peers()
+            calls = [self._rpc.call(peer, GET_LOCAL_MARKS, None, timeout=_MARKS_TIMEOUT_SECONDS) for peer in peers]
+            replies = [
+                reply for reply in await asyncio.gather(*calls, return_exceptions=True) if isinstance(reply, dict)
+            ]
+            if len(replies) >= count_required_peers(len(peers) + 1, self._marks.is_persisted):
+                try:
+                    await self._marks.advance_marks(merge_marks(*replies))
+                    self.has_current_marks = True
+                except OSError as error:
+                    logger.error("cannot store the high-water marks", extra={"error": str(error)})
+            await asyncio.sleep(interval_seconds if self.has_current_marks else _CATCH_UP_RETRY_SECONDS)
+
+    async def run_anti_entropy(self, interval_seconds: float) -> None:
+        while True:
+            self._is_requested.clear()
+            try:
+                self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
+                await asyncio.gather(*map(self._find_missing_blobs, self._get_peers()))
+                if self.suspect_blobs:
+                    await asyncio.sleep(_IN_TRANSIT_SECONDS)
+                    await map_concurrently(self._repair_blob, list(self.suspect_blobs), _CONCURRENT_COPIES)
+                    self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
+                    counts = {"repaired_count": self.repaired_count, "missing_count": len(self.suspect_blobs)}
+                    logger.info("repair pass finished", extra=counts)
+            except OSError as error:
+                logger.error("repair pass failed", extra={"error": str(error)})
+            with suppress(TimeoutError):
+                async with asyncio.timeout(interval_seconds):
+                    await self._is_requested.wait()
+
+    async def run_scrub(self, interval_seconds: float, bytes_per_second: float) -> None:
+        """Verify every stored blob, in random bucket order so that frequent restarts still cover all of them."""
+        while True:
+            for bucket in random.sample(range(BUCKET_COUNT), BUCKET_COUNT):
+                for ref in await asyncio.to_thread(self._store.list_bucket, bucket):
+                    if not await asyncio.to_thread(self._store.is_intact, ref) and self._store.get_path(ref).exists():
+                        logger.warning("scrub found a corrupt blob", extra={"digest": ref.digest})
+                        self.request_repair(ref)
+                    await asyncio.sleep(ref.size / bytes_per_second)
+            await asyncio.sleep(interval_seconds)
+
+    async def _find_missing_blobs(self, peer: Address) -> None:
+        with suppress(RpcError):
+            checksums = await self._rpc.call(peer, GET_BUCKET_CHECKSUMS, None, timeout=REQUEST_TIMEOUT_SECONDS)
+            for bucket, (checksum, summary) in enumerate(zip(checksums, self.summaries, strict=True)):
+                if checksum not in (0, summary.checksum):
+                    refs = await self._rpc.call(peer, LIST_BUCKET, bucket, timeout=REQUEST_TIMEOUT_SECONDS)
+                    own_refs = await asyncio.to_thread(self._store.list_bucket, bucket)
+                    self.suspect_blobs.update(set(refs).difference(own_refs))
+
+    async def _repair_blob(self, ref: BlobRef) -> None:
+        if not await asyncio.to_thread(self._store.is_intact, ref):
+            try:
+                await asyncio.to_thread(self._store.write_blob, ref, await self._peer_blobs.get(ref))
+                self.repaired_count += 1
+            except BlobNotFoundError:
+                # With no local file either, the blob has been garbage collected.
+                if self._store.get_path(ref).exists():
+                    logger.error("no replica has an intact copy of a blob", extra={"digest": ref.digest})
+                    return
+            except StorageError:
+                return
+        self.suspect_blobs.discard(ref)

@@ -1,0 +1,151 @@
+"""The supervisor: keeps the processes of one host equal to the nodes that the configuration assigns to it."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
+from tdopf.cluster.etcd import recovery
+from tdopf.cluster.etcd.binary import find_etcd
+from tdopf.cluster.etcd.gate import EtcdGate
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.logs import rotate_logs
+from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
+from tdopf.cluster.supervisor import messages
+from tdopf.cluster.supervisor.config_exchange import adopt_config, pull_config
+from tdopf.cluster.supervisor.fork_client import ForkClient
+from tdopf.cluster.transport.method import RefusedError
+from tdopf.cluster.transport.server import Handlers, RpcServer
+from tdopf.cluster.transport.tasks import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+_RECONCILE_INTERVAL_SECONDS = 1.0
+_CONFIG_PULL_INTERVAL_SECONDS = 15.0
+_LOG_ROTATION_INTERVAL_SECONDS = 60.0
+
+
+class Supervisor:
+    def __init__(self, context: ClusterContext) -> None:
+        self._context = context
+        self._directory = context.directory
+        self._host_name = context.directory.read_host_name()
+        self._fork_client = ForkClient(context.directory)
+        self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
+        self._states: dict[str, ProcessState] = {}
+        self._gates: dict[str, EtcdGate] = {}
+        self._stopped_names: frozenset[str] = frozenset()
+        self._reconciled: tuple[ClusterConfig, frozenset[str]] | None = None
+        self._reconcile_lock = asyncio.Lock()
+        self._recovery: asyncio.Task[None] | None = None
+
+    async def run(self) -> None:
+        """Supervise until cancelled, then stop every node."""
+        host = self._context.config.get_host(self._host_name)
+        address = Address(host.listen_host or host.hostname, host.port)
+        # A host that was replaced while it was down must not start the nodes that have moved.
+        await pull_config(self._context)
+        server = RpcServer(address, self._directory.create_tls_context(server_side=True), self._get_handlers())
+        logger.info("supervisor started", extra={"host": host.name, "address": str(address)})
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(_run_periodically(self._reconcile_nodes, _RECONCILE_INTERVAL_SECONDS))
+                tasks.create_task(_run_periodically(lambda: pull_config(self._context), _CONFIG_PULL_INTERVAL_SECONDS))
+                tasks.create_task(_run_periodically(self._rotate_logs, _LOG_ROTATION_INTERVAL_SECONDS))
+                tasks.create_task(server.serve())
+        finally:
+            # etcd stops last, so that the other nodes can release their leases.
+            await cancel_tasks(task for node, task in self._tasks.items() if node.role is not Role.ETCD)
+            await cancel_tasks(self._tasks.values())
+            await self._fork_client.close()
+            logger.info("supervisor stopped")
+
+    def _get_handlers(self) -> Handlers:
+        return {
+            messages.GET_PROCESSES: lambda _: list(self._states.values()),
+            messages.STOP_NODE: lambda name: self._set_stopped_names(self._stopped_names | {name}),
+            messages.START_NODE: lambda name: self._set_stopped_names(self._stopped_names - {name}),
+            messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
+            messages.GET_CONFIG: lambda _: self._context.config,
+            messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
+            recovery.REQUEST_RECOVERY: self._recover_etcd,
+            recovery.PROBE_MEMBER: lambda request: self._get_gate(request).probe_member(),
+            recovery.STOP_MEMBER: lambda request: self._get_gate(request).stop_member(request),
+            recovery.START_MEMBER: lambda request: self._get_gate(request).start_member(request),
+        }
+
+    def _set_stopped_names(self, names: frozenset[str]) -> Awaitable[None]:
+        self._stopped_names = names
+        return self._reconcile_nodes()
+
+    def _get_state(self, node_name: str) -> ProcessState:
+        return self._states.get(node_name) or ProcessState(
+            node_name, str(self._directory.get_node_directory(node_name))
+        )
+
+    def _get_gate(self, request: recovery.GateRequest) -> EtcdGate:
+        if request.member_name not in self._gates:
+            raise RefusedError(f"etcd member {request.member_name} is not enabled on host {self._host_name}")
+        return self._gates[request.member_name]
+
+    def _recover_etcd(self, is_election_overdue: bool) -> asyncio.Task[None]:
+        """Return the running recovery, or start one: two must never overlap."""
+        config = self._context.config
+        if config.get_nodes(Role.ETCD)[0].host != self._host_name:
+            raise RefusedError(f"host {self._host_name} does not coordinate recovery in revision {config.revision}")
+        if self._recovery is None or self._recovery.done():
+            self._recovery = asyncio.create_task(
+                recovery.recover_cluster(config, self._context.rpc, is_election_overdue)
+            )
+        return self._recovery
+
+    async def _reconcile_nodes(self) -> None:
+        async with self._reconcile_lock:
+            config, stopped_names = self._context.config, self._stopped_names
+            if self._reconciled == (config, stopped_names):
+                return
+            # Any change to a node other than draining restarts it.
+            assigned = [replace(node, draining=False) for node in config.get_host_nodes(self._host_name)]
+            enabled = [node for node in assigned if node.name not in stopped_names]
+            await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
+            self._states = {node.name: self._get_state(node.name) for node in assigned}
+            for name in stopped_names & self._states.keys():
+                self._states[name].record_problem("stopped by the operator")
+            for node in enabled:
+                if node not in self._tasks:
+                    self._tasks[node] = asyncio.create_task(self._keep_running(node, self._states[node.name]))
+            self._reconciled = (config, stopped_names)
+
+    async def _keep_running(self, node: NodeConfig, state: ProcessState) -> None:
+        backoff = RestartBackoff()
+        state.problem = ""
+        while True:
+            try:
+                if node.role is Role.ETCD:
+                    await self._run_gate(node, state)
+                else:
+                    state.record_exit(await self._fork_client.run_node(state))
+            except Exception as error:
+                state.record_failure(f"cannot start: {error}")
+            await backoff.wait()
+
+    async def _run_gate(self, member: NodeConfig, state: ProcessState) -> None:
+        gate = self._gates[member.name] = EtcdGate(self._context, member, await asyncio.to_thread(find_etcd), state)
+        try:
+            await gate.run()
+        finally:
+            del self._gates[member.name]
+
+    async def _rotate_logs(self) -> None:
+        await asyncio.to_thread(rotate_logs, self._directory.log_directory)
+
+
+async def _run_periodically(function: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+    while True:
+        try:
+            await function()
+        except Exception:
+            logger.exception("periodic task failed")
+        await asyncio.sleep(interval_seconds)

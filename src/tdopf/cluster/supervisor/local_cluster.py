@@ -1,0 +1,145 @@
+"""Starting, inspecting and stopping a whole cluster on one machine. These functions block."""
+
+import asyncio
+import fcntl
+import os
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from tdopf.cluster.config import layout
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.files import create_directory
+from tdopf.cluster.config.provisioning import initialize_single_host
+from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
+from tdopf.cluster.etcd.binary import find_etcd
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.supervisor import ports
+from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
+from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
+from tdopf.model.errors import InputError
+
+T = TypeVar("T")
+
+LOCAL_HOST_NAME = "local"
+
+_MAX_DEFAULT_DOMAIN_COUNT = 8
+
+
+def run_with_context(path: Path, operation: Callable[[ClusterContext], Awaitable[T]]) -> T:
+    """Run ``operation`` with the clients of the cluster directory at ``path``, on a new event loop."""
+
+    async def run_operation() -> T:
+        async with ClusterContext(ClusterDirectory(path)) as context:
+            return await operation(context)
+
+    return asyncio.run(run_operation())
+
+
+def start_local_cluster(
+    path: Path,
+    *,
+    worker_count: int | None = None,
+    port: int | None = None,
+    failure_domain_count: int | None = None,
+    replica_count: int = 3,
+    use_relays: bool | None = None,
+    settings: dict[str, dict[str, Any]] | None = None,
+    roles: Collection[Role] = tuple(Role),
+    timeout: float = READY_TIMEOUT_SECONDS,
+) -> ClusterStatus:
+    """Create or restart the cluster in ``path``, and return when every node serves.
+
+    An option that is None keeps an existing cluster's value; ``replica_count`` and ``roles`` apply to a new one only.
+    A running cluster is left running, unless the options change its configuration.
+    """
+    directory = ClusterDirectory(path)
+    find_etcd()
+    try:
+        create_directory(directory.path)
+    except OSError as error:
+        raise InputError(f"cannot create the data directory {path}: {error.strerror}") from error
+    with ExitStack() as on_failure:
+        with (directory.path / "start.lock").open("w") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            existing = _read_local_config(directory)
+            if existing is None:
+                worker_count = len(os.sched_getaffinity(0)) if worker_count is None else worker_count
+                default_domain_count = max(replica_count, min(worker_count, _MAX_DEFAULT_DOMAIN_COUNT))
+                failure_domain_count = failure_domain_count or default_domain_count
+            domains = [f"domain-{index}" for index in range(failure_domain_count or 0)]
+            config = existing or _plan_services(domains, replica_count)
+            config = layout.merge_settings(_plan_workers(config, worker_count, domains, use_relays), settings or {})
+            if existing is None:
+                config = layout.remove_nodes(config, {node.name for node in config.nodes if node.role not in roles})
+            has_new_port = any(port not in (None, node.port) for node in config.get_nodes(Role.GATEWAY)[:1])
+            if config != existing or has_new_port or get_supervisor_pid(directory) is None:
+                stop_supervisor(directory)
+                on_failure.callback(stop_supervisor, directory)
+                _launch_cluster(directory, config, port)
+        run_with_context(path, lambda context: wait_until_ready(context, context.config.nodes, timeout))
+        on_failure.pop_all()
+    return read_cluster_status(path)
+
+
+def read_cluster_status(path: Path) -> ClusterStatus:
+    return run_with_context(path, get_cluster_status)
+
+
+def stop_cluster(path: Path) -> bool:
+    """Stop this machine's processes of the cluster in ``path``, keeping its data; return whether any were running."""
+    directory = ClusterDirectory(path)
+    directory.read_host_name()
+    return stop_supervisor(directory)
+
+
+def _read_local_config(directory: ClusterDirectory) -> ClusterConfig | None:
+    if not directory.config_path.exists():
+        return None
+    config = directory.read_config()
+    if [host.name for host in config.hosts] != [LOCAL_HOST_NAME]:
+        raise InputError(f"{directory.config_path} describes several hosts: start each of them with `tdopf node`")
+    return config
+
+
+def _plan_services(domains: list[str], replica_count: int) -> ClusterConfig:
+    host = HostConfig(LOCAL_HOST_NAME, ports.choose_loopback_hostname(), layout.DEFAULT_SUPERVISOR_PORT)
+    host = replace(host, port=next(layout.iterate_unused_ports(layout.create_config([]), host, ports.is_port_free)))
+    domain_hosts = dict.fromkeys(domains, host.name)
+    return layout.add_service_nodes(layout.create_config([host]), domain_hosts, replica_count, ports.is_port_free)
+
+
+def _plan_workers(
+    config: ClusterConfig, worker_count: int | None, domains: list[str], use_relays: bool | None
+) -> ClusterConfig:
+    initial_workers = config.get_nodes(Role.WORKER)
+    if domains:
+        config = layout.assign_failure_domains(config, domains)
+    if worker_count is not None:
+        config = layout.scale_workers(config, LOCAL_HOST_NAME, worker_count, domains, ports.is_port_free)
+        config = layout.remove_nodes(config, {node.name for node in config.nodes if node.draining})
+    if use_relays is None and config.get_nodes(Role.WORKER) == initial_workers:
+        return config
+    return layout.assign_relays(config, use_relays, ports.is_port_free)
+
+
+def _launch_cluster(directory: ClusterDirectory, config: ClusterConfig, first_port: int | None) -> None:
+    """Assign the gateways' ports, store ``config``, and start a supervisor that inherits the ports' locks."""
+    is_new = not directory.config_path.exists()
+    with ExitStack() as locks:
+        descriptors = []
+        for index, gateway in enumerate(config.get_nodes(Role.GATEWAY)):
+            candidates = [min(first_port + index, 65535)] if first_port else [] if is_new else [gateway.port]
+            if index > 0 or not first_port:
+                candidates += ports.sample_gateway_ports()
+            port, lock = ports.reserve_gateway_port(candidates)
+            descriptors.append(locks.enter_context(lock).fileno())
+            config = layout.replace_nodes(config, [replace(gateway, hostname=ports.GATEWAY_HOSTNAME, port=port)])
+        if is_new:
+            initialize_single_host(directory, config)
+        elif config != directory.read_config():
+            directory.write_config(replace(config, revision=config.revision + 1))
+        spawn_supervisor(directory, descriptors)

@@ -1,0 +1,80 @@
+"""Administrative changes to a running cluster."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from tdopf.cluster.config import layout
+from tdopf.cluster.config.certificates import require_authority
+from tdopf.cluster.config.provisioning import provision_host
+from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.supervisor.config_exchange import pull_config, update_config
+from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, START_NODE, STOP_NODE
+from tdopf.cluster.supervisor.ports import is_port_free
+from tdopf.cluster.supervisor.status import wait_until_ready
+
+_COMMAND_TIMEOUT_SECONDS = 30.0
+_DRAIN_TIMEOUT_SECONDS = 60.0
+_POLL_SECONDS = 0.25
+
+
+async def stop_node(context: ClusterContext, node_name: str) -> None:
+    await context.rpc.call(_get_supervisor(context, node_name), STOP_NODE, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+
+
+async def start_node(context: ClusterContext, node_name: str) -> None:
+    await context.rpc.call(_get_supervisor(context, node_name), START_NODE, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+
+
+async def add_host(context: ClusterContext, host: HostConfig, worker_count: int) -> Path:
+    """Add ``host`` to the configuration, and return the directory to copy to it."""
+    require_authority(context.directory)
+    await update_config(context, lambda config: layout.add_host(config, host, worker_count))
+    return provision_host(context.directory, context.config, host.name)
+
+
+async def remove_host(context: ClusterContext, host_name: str) -> list[str]:
+    return await update_config(context, lambda config: layout.remove_host(config, host_name))
+
+
+async def move_node(context: ClusterContext, node_name: str, host_name: str) -> list[str]:
+    return await update_config(context, lambda config: layout.move_node(config, node_name, host_name))
+
+
+async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Sequence[str] = ()) -> None:
+    """Give each named host (by default, all) ``worker_count`` workers. Surplus ones are drained, then removed."""
+    await pull_config(context)
+    hosts = [context.config.get_host(name) for name in host_names] or context.config.hosts
+    port_filter = is_port_free if all(is_loopback(host.hostname) for host in hosts) else layout.accept_any_port
+
+    def scale_workers(config: ClusterConfig) -> ClusterConfig:
+        for host in hosts:
+            config = layout.scale_workers(config, host.name, worker_count, is_port_free=port_filter)
+        return layout.assign_relays(config, is_port_free=port_filter)
+
+    # A host that is down would never start its new workers.
+    await asyncio.gather(
+        *(context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=_COMMAND_TIMEOUT_SECONDS) for host in hosts)
+    )
+    await update_config(context, scale_workers)
+    workers = [node for host in hosts for node in context.config.get_host_nodes(host.name) if node.role is Role.WORKER]
+    await wait_until_ready(context, [worker for worker in workers if not worker.draining])
+    if draining := [worker for worker in workers if worker.draining]:
+        await _wait_until_drained(context, draining, _DRAIN_TIMEOUT_SECONDS)
+        names = {worker.name for worker in draining}
+        await update_config(context, lambda config: layout.assign_relays(layout.remove_nodes(config, names)))
+
+
+async def _wait_until_drained(context: ClusterContext, workers: list[NodeConfig], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        statuses = await context.get_node_statuses(workers)
+        if not any(status and status.details.get("feeder_count") for status in statuses.values()):
+            return
+        await asyncio.sleep(_POLL_SECONDS)
+
+
+def _get_supervisor(context: ClusterContext, node_name: str) -> Address:
+    return context.config.get_host(context.config.get_node(node_name).host).address

@@ -1,0 +1,124 @@
+"""The state of a whole cluster, from its supervisors and from probing each node."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from typing import Any, Literal
+
+import msgspec
+
+from tdopf.cluster.config.directory import Tokens
+from tdopf.cluster.config.schema import NodeConfig, Role
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.logs import read_log_tail
+from tdopf.cluster.runtime.process import ProcessState
+from tdopf.cluster.runtime.status import NodeStatus
+from tdopf.cluster.supervisor.daemon import SUPERVISOR_NAME, get_supervisor_pid
+from tdopf.cluster.supervisor.messages import GET_PROCESSES
+
+# The first start after installation compiles the solver's kernels.
+READY_TIMEOUT_SECONDS = 900.0
+
+_POLL_SECONDS = 0.1
+_MAX_START_FAILURES = 3
+
+
+class ClusterError(Exception):
+    """The cluster did not reach the requested state."""
+
+
+class NodeReport(msgspec.Struct, frozen=True):
+    name: str
+    role: Role
+    pid: int | None
+    failure_domain: str
+    data_dir: str | None  # On the node's own host; None if its supervisor is unreachable.
+    host: str
+    address: str
+    state: Literal["ready", "draining", "not_ready", "down"]
+    restart_count: int
+    problem: str
+    details: dict[str, Any]
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    ready: bool
+    urls: list[str]
+    token: str  # The admin token.
+    tokens: Tokens
+    ca_file: str
+    nodes: list[NodeReport]
+
+
+async def get_process_states(context: ClusterContext) -> dict[str, ProcessState]:
+    """Return the state of each node whose supervisor answers."""
+    calls = [context.rpc.call(host.address, GET_PROCESSES, None, timeout=3.0) for host in context.config.hosts]
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    return {state.name: state for reply in replies if isinstance(reply, list) for state in reply}
+
+
+async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
+    config = context.config
+    processes, statuses = await asyncio.gather(get_process_states(context), context.get_node_statuses(config.nodes))
+    nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
+    return ClusterStatus(
+        ready=all(node.state in ("ready", "draining") for node in nodes),
+        urls=config.get_gateway_urls(),
+        token=context.tokens.admin,
+        tokens=context.tokens,
+        ca_file=str(context.directory.authority_certificate_path),
+        nodes=nodes,
+    )
+
+
+async def wait_until_ready(
+    context: ClusterContext, nodes: Sequence[NodeConfig], timeout: float = READY_TIMEOUT_SECONDS
+) -> None:
+    """Return once each of ``nodes`` has served; fail early if one keeps crashing or this host's supervisor exits."""
+    directory, deadline = context.directory, time.monotonic() + timeout
+    supervisor_log_path = directory.get_log_path(SUPERVISOR_NAME)
+    initial_failure_counts: dict[str, int] = {}
+    while True:
+        processes = await get_process_states(context)
+        running = [node for node in nodes if node.name in processes and processes[node.name].pid is not None]
+        statuses = await context.get_node_statuses(running)
+        nodes = [node for node in nodes if not ((status := statuses.get(node.name)) and status.is_ready)]
+        if not nodes:
+            return
+        if directory.host_name_path.exists() and get_supervisor_pid(directory) is None:
+            raise ClusterError(
+                f"the supervisor has exited; {supervisor_log_path}:\n{read_log_tail(supervisor_log_path)}"
+            )
+        pending = [processes.get(node.name) or _describe_unreachable(node) for node in nodes]
+        for state in pending:
+            initial_count = initial_failure_counts.setdefault(state.name, state.failure_count)
+            if state.failure_count - initial_count >= _MAX_START_FAILURES:
+                path = directory.get_log_path(state.name)
+                path = path if path.exists() else supervisor_log_path
+                raise ClusterError(f"{state.name} fails to start: {state.problem}; {path}:\n{read_log_tail(path)}")
+        if time.monotonic() > deadline:
+            problems = "; ".join(f"{state.name}: {state.problem or 'not serving'}" for state in pending[:10])
+            raise ClusterError(f"{len(nodes)} nodes are not ready after {timeout:g} s: {problems}")
+        await asyncio.sleep(_POLL_SECONDS)
+
+
+def _describe_unreachable(node: NodeConfig) -> ProcessState:
+    return ProcessState(node.name, problem=f"the supervisor of host {node.host} is not reachable")
+
+
+def _build_report(node: NodeConfig, process: ProcessState | None, status: NodeStatus | None) -> NodeReport:
+    process = process or _describe_unreachable(node)
+    is_ready = status is not None and status.is_ready
+    return NodeReport(
+        name=node.name,
+        role=node.role,
+        pid=process.pid,
+        failure_domain=node.failure_domain,
+        data_dir=process.data_directory,
+        host=node.host,
+        address=str(node.address),
+        state=("draining" if node.draining else "ready") if is_ready else ("not_ready" if process.pid else "down"),
+        restart_count=process.restart_count,
+        problem=process.problem,
+        details=status.details if status else {},
+    )
