@@ -89,7 +89,11 @@ def _gather_values(
 
 
 def _split_by_feeder(values: dict[str, FloatArray], index: GridIndex) -> tuple[FeederOverrides, ...]:
-    used = [(name, *sections) for name, sections in _FEEDER_SECTIONS.items() if name in values]
+    used = [
+        (name, *sections)
+        for name, sections in _FEEDER_SECTIONS.items()
+        if name in values and not np.isnan(values[name][: index.transmission_start]).all()
+    ]
     return tuple(
         FeederOverrides({name: values[name][starts[first] : starts[last + 1]] for name, first, last in used})
         for starts in index.sections.tolist()

@@ -68,8 +68,6 @@ def check_cells(cells: dict[str, FloatArray], rows: ResolvedRows, index: GridInd
         report_rows(is_given[name] & ~has_class(column.classes), f"{cell}, but it applies only to: {class_names}")
         report_rows(np.isinf(values), f"{cell}; expected a finite number")
         report_rows((values < 0) & has_class(column.non_negative_classes), f"{cell}; it must not be negative")
-    if "ampacity_scale" in cells:
-        report_rows(cells["ampacity_scale"] == 0, "ampacity_scale is 0; it must be positive")
 
     is_absolute = is_given["p_mw"] | is_given["q_mvar"]
     is_class = index.class_target.take(rows.target) == rows.target

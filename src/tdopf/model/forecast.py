@@ -66,7 +66,7 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
         der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),
         voltage_min_pu=override_values(own.voltage_min_pu, columns.get("voltage_min_pu")).item(),
         voltage_max_pu=override_values(own.voltage_max_pu, columns.get("voltage_max_pu")).item(),
-        ampacity_scale=override_values(own.ampacity_scale, columns.get("ampacity_scale")).item(),
+        ampacity_scale=override_values(own.ampacity_scale, columns.get("ampacity_scale")).item() or np.inf,
     )
     if "setting" not in columns and "hold" not in columns:
         return conditions

@@ -119,8 +119,8 @@ def _check_currents(
     """Check the conductor ends that are near their limit; a line is reported once, by its most loaded end."""
     lines, elements = circuit.lines, circuit.elements
     line_max = np.repeat(lines.current_max_pu, np.diff(lines.offset))
-    limit_pu = np.concatenate((line_max, line_max, elements.current_max_pu)) * (conditions.ampacity_scale or np.inf)
-    loading = np.abs(terminal_current_pu) / limit_pu
+    limit_pu = np.concatenate((line_max, line_max, elements.current_max_pu)) * conditions.ampacity_scale
+    loading = np.abs(terminal_current_pu[: len(limit_pu)]) / limit_pu
     terminal = np.flatnonzero(~(loading < 0.99))
     if not len(terminal):
         return
