@@ -1,0 +1,113 @@
+"""HTTP requests that fail over between gateways. Every request that the client sends is idempotent."""
+
+import ssl
+import time
+from collections.abc import Callable, Mapping, Sequence
+from os import PathLike
+from typing import Any, BinaryIO, TypeVar
+from urllib.parse import quote
+
+import httpx
+import msgspec
+
+from tdopf.api.errors import InvalidRequestError, UnavailableError, create_error
+from tdopf.api.types import ErrorReply
+
+T = TypeVar("T")
+
+_CONNECT_TIMEOUT_SECONDS = 2.0
+# The delay before each pass over all the gateways.
+_RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
+
+
+def quote_segment(name: str) -> str:
+    """Percent-encode ``name`` so that it is exactly one segment of a URL path or a file path."""
+    return name.replace(".", "%2E") if name in (".", "..") else quote(name, safe=":")
+
+
+def format_path(*segments: str) -> str:
+    return "/".join(["/v1", *map(quote_segment, segments)])
+
+
+class GatewayPool:
+    """Keeps using one gateway until it is unavailable, then moves to the next. Safe to share between threads."""
+
+    def __init__(self, urls: Sequence[str], token: str, ca_file: str | PathLike[str] | None, timeout: float) -> None:
+        self._urls = [_normalize_url(url) for url in urls]
+        self._preferred_index = 0
+        self._timeout = timeout
+        if not (token.isascii() and token.isprintable()):
+            raise InvalidRequestError("token must consist of printable ASCII characters")
+        # Loading the system's certificates takes 40 ms, which plain HTTP on loopback does not need.
+        uses_https = any(url.startswith("https:") for url in self._urls)
+        tls = ssl.create_default_context(cafile=ca_file) if uses_https else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._session = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=tls)
+
+    def close(self) -> None:
+        self._session.close()
+
+    def request_json(self, method: str, path: str, reply_type: type[T], **options: Any) -> T:
+        """Send a request with the ``options`` of ``send_request``, and decode the body as ``reply_type``."""
+        return msgspec.json.decode(self.send_request(method, path, httpx.Response.read, **options), type=reply_type)
+
+    def get_bytes(self, path: str) -> bytes:
+        return self.send_request("GET", path, httpx.Response.read)
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        read_response: Callable[[httpx.Response], T],
+        *,
+        query: Mapping[str, str | float | None] | None = None,
+        headers: Mapping[str, str] | None = None,
+        body: bytes | BinaryIO = b"",
+        wait_seconds: float = 0.0,
+    ) -> T:
+        """Return ``read_response`` of the first successful response. A response that breaks off is requested again.
+
+        ``wait_seconds`` is how long the gateway is expected to hold the request; it is added to the timeout.
+        """
+        parameters = {name: value for name, value in (query or {}).items() if value is not None}
+        timeout = httpx.Timeout(self._timeout + wait_seconds, connect=min(self._timeout, _CONNECT_TIMEOUT_SECONDS))
+        failures: dict[str, str] = {}
+        status_code = None
+        first_index = self._preferred_index
+        for delay in _RETRY_DELAYS_SECONDS:
+            time.sleep(delay)
+            for offset in range(len(self._urls)):
+                index = (first_index + offset) % len(self._urls)
+                url = self._urls[index]
+                if not isinstance(body, bytes):
+                    body.seek(0)
+                try:
+                    with self._session.stream(
+                        method, url + path, params=parameters, headers=headers, content=body, timeout=timeout
+                    ) as response:
+                        self._preferred_index = index
+                        if response.is_error:
+                            raise create_error(_read_error(response))
+                        return read_response(response)
+                except UnavailableError as error:
+                    failures[url], status_code = str(error), error.status_code
+                except httpx.TransportError as error:
+                    failures[url] = str(error) or type(error).__name__
+        details = "; ".join(f"{url}: {failure}" for url, failure in failures.items())
+        raise UnavailableError(f"no gateway completed the request ({details})", status_code)
+
+
+def _normalize_url(text: str) -> str:
+    try:
+        url = httpx.URL(text.strip())
+    except httpx.InvalidURL as error:
+        raise InvalidRequestError(f"gateway URL {text!r} is invalid: {error}") from error
+    if url.scheme not in ("http", "https") or not url.host:
+        raise InvalidRequestError(f"gateway URL {text!r} must start with http:// or https://")
+    return str(url).rstrip("/")
+
+
+def _read_error(response: httpx.Response) -> ErrorReply:
+    try:
+        return msgspec.json.decode(response.read(), type=ErrorReply)
+    except msgspec.DecodeError:  # The response came from a proxy.
+        return ErrorReply(response.status_code, f"HTTP {response.status_code} {response.reason_phrase}")

@@ -1,0 +1,78 @@
+"""Access to the files and views of one published result."""
+
+import io
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
+
+from tdopf.api.gateways import GatewayPool, format_path, quote_segment
+from tdopf.api.types import BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
+
+if TYPE_CHECKING:
+    import pandas
+
+TableName = Literal["buses", "generators", "boundaries", "ders", "devices", "nodes", "limits"]
+
+_CONCURRENT_DOWNLOADS = 4
+
+
+class Result:
+    """One immutable result. Everything read through it belongs to the same case, even after newer publications."""
+
+    def __init__(self, gateways: GatewayPool, info: ResultInfo) -> None:
+        self._gateways = gateways
+        self._format_path = partial(format_path, "grids", info.case.grid, "results", info.case.case_id)
+        self.info = info
+        self.case = info.case
+        self.summary = info.summary
+
+    def read_file(self, file_name: str) -> bytes:
+        return self._gateways.get_bytes(self._format_path(file_name))
+
+    def read_table(self, name: TableName) -> "pandas.DataFrame":
+        import pandas
+
+        return pandas.read_parquet(io.BytesIO(self.read_file(f"{name}.parquet")))
+
+    def download_files(
+        self, output_directory: str | PathLike[str], *, report_progress: Callable[[int, int], None] | None = None
+    ) -> None:
+        """Write every unexpired file, replacing an earlier result in ``output_directory`` once all have arrived."""
+        names = [name for name in self.info.file_sizes if name == quote_segment(name)]
+        files = {}
+        with ThreadPoolExecutor(_CONCURRENT_DOWNLOADS) as executor:
+            downloads = executor.map(self.read_file, names)
+            from tdopf.formats.result import write_result_directory  # PyArrow loads during the downloads.
+
+            for name, data in zip(names, downloads, strict=True):
+                files[name] = data
+                if report_progress:
+                    report_progress(len(files), len(names))
+        write_result_directory(Path(output_directory), files)
+
+    def list_feeders(self) -> list[FeederInfo]:
+        """Return the feeders of the model version that this result was solved on."""
+        path = format_path("grids", self.case.grid, "feeders")
+        return self._gateways.request_json("GET", path, list[FeederInfo], query={"model": self.case.model_number})
+
+    def get_feeder_setpoints(self, feeder: str) -> FeederSetpoints:
+        return self._gateways.request_json("GET", self._format_path("feeders", feeder), FeederSetpoints)
+
+    def get_voltage_profile(self, feeder: str) -> VoltageProfile:
+        return self._gateways.request_json("GET", self._format_path("feeders", feeder, "voltages"), VoltageProfile)
+
+    def list_binding_limits(self, *, feeder: str | None = None, limit: int | None = None) -> BindingLimits:
+        """Return the first ``limit`` binding limits: of all, of one ``feeder``, or of transmission if it is ""."""
+        query = {"feeder": feeder, "limit": limit}
+        return self._gateways.request_json("GET", self._format_path("binding-limits"), BindingLimits, query=query)
+
+    def export_matpower(self) -> str:
+        """Return the solved transmission case, with the feeders' draws added to the bus loads."""
+        return self._gateways.get_bytes(self._format_path("matpower")).decode()
+
+    def export_opendss(self, feeder: str) -> str:
+        """Return a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
+        return self._gateways.get_bytes(self._format_path("feeders", feeder, "opendss")).decode()

@@ -1,0 +1,237 @@
+"""The JSON types of the HTTP API. The gateway, its OpenAPI document and the client all use these definitions."""
+
+import zlib
+from datetime import UTC, datetime
+from typing import Annotated, Any
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from tdopf.cluster.catalog.records import CaseKind, CaseStatus, GridHealth, GridPolicy, IterationRecord
+from tdopf.model.errors import InputError
+
+CSV_MEDIA_TYPE = "text/csv"
+PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
+BUNDLE_MEDIA_TYPE = "application/zstd"
+JSON_MEDIA_TYPE = "application/json"
+JSON_LINES_MEDIA_TYPE = "application/x-ndjson"
+
+DEFAULT_DEADLINE_SECONDS = 90.0
+LATEST = "latest"  # Accepted in place of a forecast time.
+
+PositiveSeconds = Annotated[float, Meta(gt=0, le=1e10)]
+
+
+def parse_time(text: str) -> datetime:
+    """Parse an RFC 3339 time and convert it to UTC."""
+    try:
+        time = datetime.fromisoformat(text.strip().upper())
+        if time.tzinfo is not None:
+            return time.astimezone(UTC)
+    except (ValueError, OverflowError) as error:
+        raise InputError(f"time {text!r} is not an RFC 3339 time such as 2025-06-21T10:05:00Z") from error
+    raise InputError(f"time {text!r} has no UTC offset; append Z or an offset such as +02:00")
+
+
+def detect_table_media_type(table: bytes) -> str:
+    return PARQUET_MEDIA_TYPE if table.startswith(b"PAR1") else CSV_MEDIA_TYPE
+
+
+class ErrorReply(Struct, frozen=True, tag="error"):
+    """The body of every response with a status of 400 or above."""
+
+    status_code: int
+    error: str
+    problems: tuple[str, ...] = ()
+
+
+class ProbeReply(Struct, frozen=True):
+    status: str
+
+
+class ModelInfo(Struct, frozen=True):
+    """One version of a grid's model."""
+
+    number: int
+    model_digest: str
+    bus_count: int
+    feeder_count: int
+    node_count: int
+    created_at: datetime
+
+
+class GridInfo(Struct, frozen=True):
+    name: str
+    model: ModelInfo
+    policy: GridPolicy
+    latest_forecast_time: datetime | None
+    pending_case_count: int
+
+
+class FeederInfo(Struct, frozen=True):
+    name: str
+    node_count: int
+
+
+class PolicyUpdate(Struct, frozen=True, forbid_unknown_fields=True):
+    """The policy fields to change. A retention period of null keeps files for ever."""
+
+    is_priority: bool | UnsetType = UNSET
+    interval_seconds: PositiveSeconds | UnsetType = UNSET
+    result_retention_seconds: PositiveSeconds | UnsetType | None = UNSET
+    nodes_retention_seconds: PositiveSeconds | UnsetType | None = UNSET
+
+
+class ImportProgress(Struct, frozen=True, tag="progress"):
+    completed_count: int
+    total_count: int | None
+
+
+class GridImport(Struct, frozen=True, tag="grid"):
+    """The outcome of a grid upload. Feeders whose source files are unchanged are not imported again."""
+
+    grid: GridInfo
+    imported_feeder_count: int
+    warnings: tuple[str, ...]
+
+
+ImportEvent = ImportProgress | GridImport | ErrorReply
+
+
+class Case(Struct, frozen=True):
+    """A submitted forecast, study or replay. ``case_id`` is the forecast time, or starts with ``study-``."""
+
+    grid: str
+    case_id: str
+    kind: CaseKind
+    status: CaseStatus
+    reason: str | None
+    forecast_time: datetime
+    model_number: int
+    replay_of: str | None
+    received_at: datetime
+    deadline_seconds: float
+    latency_seconds: Annotated[float | None, Meta(description="From the submission's arrival to its final status.")]
+    objective: Annotated[float | None, Meta(description="$/h")]
+    master_iterations: int | None
+
+
+class Summary(Struct, frozen=True):
+    """The content of ``summary.json``."""
+
+    grid: str
+    forecast_time: datetime | None
+    status: str
+    objective: Annotated[float, Meta(description="$/h")]
+    digest: str
+    master_iterations: int
+    gather_rounds: int
+    solve_seconds: float
+    max_boundary_mismatch_pu: float
+    max_limit_violation_pu: float
+    final_barrier: float
+    kkt_residual: float
+    model_digest: str
+    forecast_digest: str
+    max_voltage_error_pu: float
+    warm_started: bool
+    format_version: int
+
+
+class LatestSummary(Summary, frozen=True):
+    """The summary of the newest published forecast."""
+
+    stale: bool
+    stale_reason: str | None
+
+
+def format_latest_etag(digest: str, stale_reason: str | None) -> str:
+    """Return the unquoted entity tag of ``latest``, which changes with the result and with its staleness."""
+    return f"{digest}-{zlib.crc32((stale_reason or '').encode()):08x}"
+
+
+class ResultInfo(Struct, frozen=True):
+    """A published case, the size in bytes of each unexpired file, and how the solve went."""
+
+    case: Case
+    summary: Summary
+    file_sizes: dict[str, int]
+    expired_files: tuple[str, ...]
+    iterations: tuple[IterationRecord, ...]
+    phase_seconds: dict[str, float]
+    counters: dict[str, int]
+
+
+class DerSetpoint(Struct, frozen=True):
+    """Positive power is delivered to the feeder."""
+
+    element: str
+    p_kw: float
+    q_kvar: float
+
+
+class DeviceSetting(Struct, frozen=True):
+    """The tap ratio of winding 2, or the count of closed capacitor steps."""
+
+    element: str
+    setting: float
+
+
+class FeederSetpoints(Struct, frozen=True):
+    """One feeder's row of ``boundaries.parquet``, with its rows of ``ders.parquet`` and ``devices.parquet``."""
+
+    feeder: str
+    bus: int
+    vm_pu: float
+    p_mw: float
+    q_mvar: float
+    ders: tuple[DerSetpoint, ...]
+    devices: tuple[DeviceSetting, ...]
+
+
+class NodeVoltage(Struct, frozen=True):
+    node: str
+    vm_pu: float
+    va_deg: float
+    depth: Annotated[int, Meta(description="The count of branches between the source bus and the node's bus.")]
+    is_limited: Annotated[bool, Meta(description="Whether a voltage limit involves the node; false for a neutral.")]
+
+
+class VoltageProfile(Struct, frozen=True):
+    """One feeder's voltages to ground, with the limits that applied to the case."""
+
+    feeder: str
+    voltage_min_pu: float
+    voltage_max_pu: float
+    nodes: tuple[NodeVoltage, ...]
+
+
+class BindingLimit(Struct, frozen=True):
+    """A row of ``limits.parquet``. ``feeder`` is null for a transmission limit."""
+
+    feeder: str | None
+    element: str
+    limit: str
+    value: float
+    bound: float
+    unit: str
+
+
+class BindingLimits(Struct, frozen=True):
+    total_count: int
+    limits: tuple[BindingLimit, ...]
+
+
+class NodeHealth(Struct, frozen=True):
+    name: str
+    role: str
+    failure_domain: str
+    is_up: bool
+    details: dict[str, Any]
+
+
+class ClusterHealth(Struct, frozen=True):
+    """The cluster as one gateway sees it. A grid's entry is null while it has no leader."""
+
+    problems: tuple[str, ...]
+    nodes: tuple[NodeHealth, ...]
+    grids: dict[str, GridHealth | None]

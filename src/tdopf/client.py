@@ -1,0 +1,231 @@
+"""The typed client of the HTTP API."""
+
+import os
+import tempfile
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from datetime import datetime
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Self, TypeAlias
+
+import httpx
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from tdopf.api import types
+from tdopf.api.errors import InvalidRequestError, NotFoundError, UnavailableError, create_error
+from tdopf.api.gateways import GatewayPool, format_path
+from tdopf.api.result import Result
+from tdopf.cluster.catalog.records import Progress
+
+if TYPE_CHECKING:
+    import pandas
+
+ForecastTable: TypeAlias = "bytes | str | os.PathLike[str] | pandas.DataFrame"
+CaseId = str | datetime
+ReportProgress = Callable[[int, int | None], None]
+
+# A long poll is split into requests of this duration, so that a gateway that stops responding is soon replaced.
+_POLL_SECONDS = 2.0
+
+
+class Client:
+    """A connection to a cluster, which fails over between its gateways. Safe to share between threads.
+
+    ``urls`` (a sequence, or comma-separated), ``token`` and ``ca_file`` default to the environment variables
+    ``TDOPF_URL``, ``TDOPF_TOKEN`` and ``TDOPF_CA_FILE``. A gateway that sends nothing for ``timeout`` seconds is
+    replaced by the next one.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 10.0,
+    ) -> None:
+        urls = urls or os.environ.get("TDOPF_URL")
+        token = (token or os.environ.get("TDOPF_TOKEN", "")).strip()
+        if not urls or not token:
+            raise InvalidRequestError("pass urls and token, or set TDOPF_URL and TDOPF_TOKEN")
+        urls = urls.strip(", ").split(",") if isinstance(urls, str) else urls
+        self._gateways = GatewayPool(urls, token, ca_file or os.environ.get("TDOPF_CA_FILE") or None, timeout)
+
+    def close(self) -> None:
+        self._gateways.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def add_grid(
+        self, grid_directory: str | os.PathLike[str], *, report_progress: ReportProgress | None = None
+    ) -> types.GridImport:
+        """Upload a grid directory. If the grid exists and has changed, this makes a new model version."""
+        from tdopf.formats.grid_bundle import pack_grid_bundle
+
+        with tempfile.TemporaryDirectory(prefix="tdopf-") as directory:
+            bundle_path = Path(directory, "grid.tar.zst")
+            name = pack_grid_bundle(Path(grid_directory), bundle_path, report_progress=report_progress)
+            with bundle_path.open("rb") as bundle:
+                return self._gateways.send_request(
+                    "PUT",
+                    format_path("grids", name),
+                    partial(_read_import_events, report_progress),
+                    headers={"Content-Type": types.BUNDLE_MEDIA_TYPE, "Accept": types.JSON_LINES_MEDIA_TYPE},
+                    body=bundle,
+                )
+
+    def list_grids(self) -> list[types.GridInfo]:
+        return self._gateways.request_json("GET", format_path("grids"), list[types.GridInfo])
+
+    def get_grid(self, grid: str) -> types.GridInfo:
+        return self._gateways.request_json("GET", format_path("grids", grid), types.GridInfo)
+
+    def list_model_versions(self, grid: str) -> list[types.ModelInfo]:
+        return self._gateways.request_json("GET", format_path("grids", grid, "models"), list[types.ModelInfo])
+
+    def update_policy(
+        self,
+        grid: str,
+        *,
+        is_priority: bool | UnsetType = UNSET,
+        interval_seconds: float | UnsetType = UNSET,
+        result_retention_seconds: float | UnsetType | None = UNSET,
+        nodes_retention_seconds: float | UnsetType | None = UNSET,
+    ) -> types.GridInfo:
+        """Change the given settings of ``grid``. A retention period of None keeps files for ever."""
+        update = types.PolicyUpdate(is_priority, interval_seconds, result_retention_seconds, nodes_retention_seconds)
+        return self._gateways.request_json(
+            "PATCH",
+            format_path("grids", grid, "policy"),
+            types.GridInfo,
+            headers={"Content-Type": types.JSON_MEDIA_TYPE},
+            body=msgspec.json.encode(update),
+        )
+
+    def submit_forecast(
+        self, grid: str, forecast: ForecastTable, forecast_time: str | datetime, *, deadline: float | None = None
+    ) -> types.Case:
+        """Submit a CSV or Parquet file, its bytes, or a data frame. Returns once the forecast is durable."""
+        path = format_path("grids", grid, "forecasts", _format_case_id(forecast_time))
+        return self._send_table("PUT", path, forecast, {"deadline": deadline})
+
+    def submit_study(
+        self,
+        grid: str,
+        forecast: ForecastTable,
+        forecast_time: str | datetime | None = None,
+        *,
+        deadline: float | None = None,
+    ) -> types.Case:
+        """Submit a case that is solved, verified and stored, but never becomes ``latest``."""
+        query = {"time": forecast_time and _format_case_id(forecast_time), **_create_study_query(deadline)}
+        return self._send_table("POST", format_path("grids", grid, "studies"), forecast, query)
+
+    def replay_case(self, grid: str, case_id: CaseId, *, deadline: float | None = None) -> types.Case:
+        """Solve a stored case again as a study, on its own model version and from its own initial state."""
+        path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "replays")
+        return self._gateways.request_json("POST", path, types.Case, query=_create_study_query(deadline))
+
+    def get_case(self, grid: str, case_id: CaseId, *, wait: float = 0.0) -> types.Case:
+        """Return a case, after waiting up to ``wait`` seconds for a final status."""
+        path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
+        return self._gateways.request_json("GET", path, types.Case, query={"wait": wait}, wait_seconds=wait)
+
+    def wait_for_case(self, case: types.Case) -> types.Case:
+        """Return ``case`` once its status is final. An outage is waited out for as long as the case's deadline."""
+        expiry = time.monotonic() + case.deadline_seconds
+        while not case.status.is_final:
+            try:
+                case = self.get_case(case.grid, case.case_id, wait=_POLL_SECONDS)
+            except UnavailableError:
+                if time.monotonic() > expiry:
+                    raise
+        return case
+
+    def list_cases(
+        self, grid: str, *, studies: bool = False, before: CaseId | None = None, limit: int | None = None
+    ) -> list[types.Case]:
+        """Return forecasts, or studies and replays, newest first. ``before`` is the last ID of the previous page."""
+        path = format_path("grids", grid, "studies" if studies else "forecasts")
+        query = {"before": before and _format_case_id(before), "limit": limit}
+        return self._gateways.request_json("GET", path, list[types.Case], query=query)
+
+    def read_forecast(self, grid: str, case_id: CaseId) -> bytes:
+        """Return the table of a case, as it was submitted."""
+        return self._gateways.get_bytes(format_path("grids", grid, "forecasts", _format_case_id(case_id), "table"))
+
+    def get_latest(self, grid: str) -> types.LatestSummary:
+        return self._gateways.request_json("GET", format_path("grids", grid, "latest"), types.LatestSummary)
+
+    def wait_for_latest(
+        self, grid: str, previous: types.LatestSummary | None = None, *, timeout: float = float("inf")
+    ) -> types.LatestSummary | None:
+        """Return ``latest`` once its result or staleness differs from ``previous``; None after ``timeout`` seconds."""
+        path = format_path("grids", grid, "latest")
+        headers = {}
+        if previous:
+            headers["If-None-Match"] = f'"{types.format_latest_etag(previous.digest, previous.stale_reason)}"'
+        expiry = time.monotonic() + timeout
+        while True:
+            wait = min(max(expiry - time.monotonic(), 0.0), _POLL_SECONDS)
+            try:
+                if body := self._gateways.send_request(
+                    "GET", path, httpx.Response.read, query={"wait": wait}, headers=headers, wait_seconds=wait
+                ):
+                    return msgspec.json.decode(body, type=types.LatestSummary)
+            except NotFoundError:
+                self.get_grid(grid)  # Raises for an unknown grid; a grid without a result is polled again.
+            if time.monotonic() >= expiry:
+                return None
+
+    def get_result(self, grid: str, case_id: CaseId = types.LATEST) -> Result:
+        """Return the result of a published case; by default, of the latest one."""
+        path = format_path("grids", grid, "results", _format_case_id(case_id))
+        return Result(self._gateways, self._gateways.request_json("GET", path, types.ResultInfo))
+
+    def get_progress(self, grid: str) -> Progress:
+        """Return the iterations of the running case, or of the last one."""
+        return self._gateways.request_json("GET", format_path("grids", grid, "progress"), Progress)
+
+    def get_health(self) -> types.ClusterHealth:
+        return self._gateways.request_json("GET", format_path("health"), types.ClusterHealth)
+
+    def acknowledge_metadata_loss(self, grid: str) -> None:
+        """Resume serving ``grid`` although etcd has lost some of its publications."""
+        self._gateways.send_request("POST", format_path("grids", grid, "acknowledge-loss"), httpx.Response.read)
+
+    def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
+        if isinstance(forecast, str | os.PathLike):
+            body = Path(forecast).read_bytes()
+        else:
+            body = forecast if isinstance(forecast, bytes) else forecast.to_parquet(index=False)
+        headers = {"Content-Type": types.detect_table_media_type(body)}
+        return self._gateways.request_json(method, path, types.Case, query=query, headers=headers, body=body)
+
+
+def _format_case_id(case_id: CaseId) -> str:
+    return case_id.isoformat() if isinstance(case_id, datetime) else case_id
+
+
+def _create_study_query(deadline: float | None) -> dict[str, object]:
+    """Include a unique ``request_id``, with which a request repeated on another gateway gives the same case."""
+    return {"deadline": deadline, "request_id": uuid.uuid4().hex[-16:]}
+
+
+def _read_import_events(report_progress: ReportProgress | None, response: httpx.Response) -> types.GridImport:
+    for line in response.iter_lines():
+        match msgspec.json.decode(line, type=types.ImportEvent):
+            case types.GridImport() as grid_import:
+                return grid_import
+            case types.ErrorReply() as reply:
+                raise create_error(reply)
+            case types.ImportProgress(completed_count, total_count) if report_progress:
+                report_progress(completed_count, total_count)
+    raise UnavailableError("the response ended before the import did")

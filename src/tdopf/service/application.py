@@ -1,0 +1,115 @@
+"""Builds the aiohttp application from the route table."""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import cache, partial
+from pathlib import Path
+
+from aiohttp import web
+
+from tdopf.service.access import Access, authorize_request
+from tdopf.service.errors import describe_error
+from tdopf.service.handlers import cases, feeders, grids, monitoring, results
+from tdopf.service.limits import RateLimiter
+from tdopf.service.openapi import build_openapi_document
+from tdopf.service.responses import create_json_response
+from tdopf.service.routing import Route
+from tdopf.service.state import Gateway
+
+logger = logging.getLogger(__name__)
+
+ROUTES = (*cases.ROUTES, *results.ROUTES, *feeders.ROUTES, *grids.ROUTES, *monitoring.ROUTES)
+
+_STATIC_DIRECTORY = Path(__file__).parent / "static"
+_MAX_JSON_BODY_BYTES = 1 << 16
+_COMMON_HEADERS = {
+    "Cache-Control": "no-cache",
+    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+    "Referrer-Policy": "no-referrer",
+    "Server": "tdopf",
+    "X-Content-Type-Options": "nosniff",
+}
+_ERROR_HEADERS = {401: {"WWW-Authenticate": "Bearer"}, 429: {"Retry-After": "1"}, 503: {"Retry-After": "1"}}
+
+
+def create_application(gateway: Gateway) -> web.Application:
+    application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_JSON_BODY_BYTES)
+    application.on_response_prepare.append(_add_common_headers)
+    dispatcher = _Dispatcher(gateway)
+    for route in ROUTES:
+        application.router.add_route(route.method, route.path, partial(dispatcher.serve_request, route))
+    application.router.add_get("/openapi.json", _get_openapi_document)
+    application.router.add_get("/", _get_page)
+    application.router.add_static("/static", _STATIC_DIRECTORY)
+    return application
+
+
+class _Dispatcher:
+    """Applies access control and rate limits before a handler, and records the request after it."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        settings = gateway.settings
+        self._read_rates = {level: RateLimiter("reads_per_second", settings.reads_per_second) for level in Access}
+        self._write_rates = {level: RateLimiter("writes_per_second", settings.writes_per_second) for level in Access}
+
+    async def serve_request(self, route: Route, request: web.Request) -> web.StreamResponse:
+        started_at = time.monotonic()
+        is_read = route.method == "GET"
+        level = Access.PUBLIC
+        try:
+            if route.access:
+                authorization = request.headers.get("Authorization", "")
+                level = authorize_request(self._gateway.context.tokens, authorization, route.access)
+            (self._read_rates if is_read else self._write_rates)[level].admit_request(started_at)
+            response = await self._call_handler(route, request)
+        except Exception as error:
+            response = _create_error_response(error)
+        duration = time.monotonic() - started_at
+        self._gateway.metrics.record_request(route.handler.__name__, response.status, duration)
+        if level and not is_read:
+            fields = {"method": route.method, "path": request.path, "status": response.status, "seconds": duration}
+            logger.info("request", extra=fields | {"token": level.name.lower(), "peer": request.remote})
+        return response
+
+    async def _call_handler(self, route: Route, request: web.Request) -> web.StreamResponse:
+        reply = await route.handler(self._gateway, **await route.parse_arguments(request))
+        if isinstance(reply, web.StreamResponse):
+            return reply
+        return web.Response(status=route.status) if reply is None else create_json_response(reply, route.status)
+
+
+def _create_error_response(error: Exception) -> web.Response:
+    reply = describe_error(error)
+    response = create_json_response(reply, reply.status_code)
+    response.headers.update(_ERROR_HEADERS.get(reply.status_code, {}))
+    if isinstance(error, web.HTTPMethodNotAllowed):
+        response.headers["Allow"] = error.headers["Allow"]
+    return response
+
+
+@web.middleware
+async def _convert_errors(
+    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+) -> web.StreamResponse:
+    """Give the router's own refusals the same JSON body as the handlers' refusals."""
+    try:
+        return await handler(request)
+    except web.HTTPError as error:
+        return _create_error_response(error)
+
+
+async def _add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_COMMON_HEADERS)
+
+
+_build_document = cache(partial(build_openapi_document, ROUTES))
+
+
+async def _get_openapi_document(request: web.Request) -> web.Response:
+    return create_json_response(_build_document())
+
+
+async def _get_page(request: web.Request) -> web.FileResponse:
+    return web.FileResponse(_STATIC_DIRECTORY / "index.html")

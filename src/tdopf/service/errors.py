@@ -1,0 +1,54 @@
+"""The HTTP status and body for each kind of failure."""
+
+import logging
+
+from aiohttp import web
+
+from tdopf.api.types import ErrorReply
+from tdopf.cluster.catalog.errors import (
+    ConflictError,
+    ExpiredError,
+    MetadataBehindError,
+    NotFoundError,
+    QueueFullError,
+)
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.storage.messages import StorageError
+from tdopf.model.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+UNAVAILABLE_ERRORS = (EtcdError, StorageError, MetadataBehindError)
+
+_STATUS_CODES: dict[type[Exception], int] = {
+    ConnectionError: 400,
+    web.RequestPayloadError: 400,
+    NotFoundError: 404,
+    ConflictError: 409,
+    ExpiredError: 410,
+    QueueFullError: 429,
+    **dict.fromkeys(UNAVAILABLE_ERRORS, 503),
+}
+
+
+class HttpError(Exception):
+    """A refusal with a given status code."""
+
+    def __init__(self, status_code: int, message: str, problems: tuple[str, ...] = ()) -> None:
+        super().__init__(message)
+        self.reply = ErrorReply(status_code, message, problems)
+
+
+def describe_error(error: Exception) -> ErrorReply:
+    """Return the reply for ``error``. An unexpected one is logged, and its details stay out of the reply."""
+    if isinstance(error, HttpError):
+        return error.reply
+    if isinstance(error, InputError):
+        return ErrorReply(422, str(error), error.problems)
+    if isinstance(error, web.HTTPException):
+        return ErrorReply(error.status, error.reason.lower())
+    for error_type, status_code in _STATUS_CODES.items():
+        if isinstance(error, error_type):
+            return ErrorReply(status_code, str(error))
+    logger.error("request failed", exc_info=error)
+    return ErrorReply(500, f"internal error ({type(error).__name__}); see the gateway's log")

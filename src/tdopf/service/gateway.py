@@ -1,0 +1,55 @@
+"""The entry point of a gateway node."""
+
+import asyncio
+import logging
+import shutil
+import sys
+
+from aiohttp import web
+
+from tdopf.cluster.catalog.records import ModelVersion
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.formats.forecast import load_forecast_kernels
+from tdopf.service.application import create_application
+from tdopf.service.state import Gateway
+
+logger = logging.getLogger(__name__)
+
+# While a thread runs Python code, the event loop waits this long for the GIL after each system call (default: 5 ms).
+_GIL_SWITCH_SECONDS = 0.0002
+
+
+def preload() -> None:
+    load_forecast_kernels()
+
+
+async def run_gateway(context: NodeContext) -> None:
+    """Serve the HTTP API until cancelled: over plain HTTP on loopback, over HTTPS elsewhere."""
+    sys.setswitchinterval(_GIL_SWITCH_SECONDS)
+    gateway = Gateway(context)
+    shutil.rmtree(gateway.upload_directory, ignore_errors=True)
+    gateway.upload_directory.mkdir(parents=True, exist_ok=True)
+    runner = web.AppRunner(create_application(gateway), access_log=None, shutdown_timeout=0.5)
+    await runner.setup()
+    try:
+        tls_context = context.create_https_context()
+        await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(gateway.catalog.follow_grids())
+            tasks.create_task(_prefetch_models(gateway))
+    finally:
+        await runner.cleanup()
+
+
+async def _prefetch_models(gateway: Gateway) -> None:
+    """Load the name index of each new model version, so that its first submission does not wait for it."""
+    attempted: set[ModelVersion] = set()
+    while True:
+        current = {grid.model for grid in gateway.catalog.watched_grids.values()}
+        for model in current - attempted:
+            try:
+                await gateway.inputs.load_model(model)
+            except Exception as error:
+                logger.warning("cannot prefetch a model", extra={"model": model.model_digest, "error": repr(error)})
+        attempted = current
+        await asyncio.sleep(0.5)

@@ -1,0 +1,75 @@
+"""Receives a grid bundle, and runs its import in a child process so that the gateway keeps serving."""
+
+import asyncio
+import shutil
+import sys
+import tempfile
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from tdopf.api.types import ErrorReply, GridImport, ImportProgress
+from tdopf.service import import_process
+from tdopf.service.errors import HttpError
+from tdopf.service.import_process import StoredModel
+from tdopf.service.limits import iterate_body
+from tdopf.service.state import Gateway
+from tdopf.service.views import describe_grid
+
+# Progress is repeated at this interval, so that a client can tell a slow import from a gateway that has stopped.
+_HEARTBEAT_SECONDS = 1.0
+_MAX_EVENT_BYTES = 256 << 20
+
+
+@asynccontextmanager
+async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterator[Path]:
+    """Yield the path of the request body, alone in a directory that is deleted when the context exits."""
+    bundle_path = Path(tempfile.mkdtemp(dir=gateway.upload_directory), "bundle")
+    try:
+        with bundle_path.open("wb") as file:
+            async for chunk in iterate_body(request, "max_bundle_bytes", gateway.settings.max_bundle_bytes):
+                await asyncio.to_thread(file.write, chunk)
+        yield bundle_path
+    finally:
+        await asyncio.to_thread(shutil.rmtree, bundle_path.parent, ignore_errors=True)
+
+
+async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGenerator[ImportProgress | GridImport]:
+    """Yield progress, then the outcome. Closing the generator earlier stops the import and changes nothing."""
+    arguments = (gateway.context.directory.path, grid, bundle_path)
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-m", import_process.__name__, *arguments),
+        stdin=asyncio.subprocess.DEVNULL,
+        stdout=asyncio.subprocess.PIPE,
+        limit=_MAX_EVENT_BYTES,
+    )
+    try:
+        event: import_process.Event = ImportProgress(0, None)
+        while isinstance(event, ImportProgress):
+            yield event
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_HEARTBEAT_SECONDS):
+                    event = await _read_event(process)
+    finally:
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.communicate()
+    if isinstance(event, ErrorReply):
+        raise HttpError(event.status_code, event.error, event.problems)
+    yield await _register_model(gateway, event)
+
+
+async def _read_event(process: asyncio.subprocess.Process) -> import_process.Event:
+    assert process.stdout
+    line = await process.stdout.readline()
+    if not line.endswith(b"\n"):
+        raise HttpError(500, f"the import process exited with status {await process.wait()}; see the gateway's log")
+    return msgspec.json.decode(line, type=import_process.Event)
+
+
+async def _register_model(gateway: Gateway, model: StoredModel) -> GridImport:
+    record = await gateway.catalog.register_model(model.manifest)
+    return GridImport(describe_grid(record), model.imported_feeder_count, model.warnings)

@@ -1,0 +1,206 @@
+"""Submission and status of forecasts, studies and replays."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager
+from datetime import UTC, datetime
+from functools import partial
+from typing import Annotated
+
+from aiohttp import web
+from msgspec import Meta
+
+from tdopf.api.types import (
+    CSV_MEDIA_TYPE,
+    DEFAULT_DEADLINE_SECONDS,
+    PARQUET_MEDIA_TYPE,
+    Case,
+    detect_table_media_type,
+    parse_time,
+)
+from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
+from tdopf.cluster.catalog.records import ModelVersion, format_time
+from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
+from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.formats.forecast import parse_forecast
+from tdopf.model.errors import InputError
+from tdopf.service.access import Access
+from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
+from tdopf.service.limits import iterate_body
+from tdopf.service.long_poll import poll_until
+from tdopf.service.responses import send_file
+from tdopf.service.routing import RouteTable
+from tdopf.service.state import Gateway, parse_case_id
+from tdopf.service.views import describe_case
+
+ROUTES = RouteTable("Cases")
+
+_TABLE_MEDIA_TYPES = (CSV_MEDIA_TYPE, PARQUET_MEDIA_TYPE)
+_SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types": _TABLE_MEDIA_TYPES}
+
+ForecastTime = Annotated[str, Meta(description="The forecast time (RFC 3339).")]
+PageStart = Annotated[str, Meta(description="The last case_id of the previous page.")]
+
+
+@ROUTES.add("PUT", "/v1/grids/{grid}/forecasts/{time}", Access.SUBMIT, **_SUBMISSION)
+async def submit_forecast(
+    gateway: Gateway,
+    request: web.Request,
+    grid: GridName,
+    time: ForecastTime,
+    deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
+) -> Case:
+    """Submit a forecast.
+
+    Replies once the table is validated and on a majority of the storage nodes. The same bytes again give the same case.
+    Other bytes for that time, or a time older than the newest accepted one, give 409.
+    """
+    received_at = datetime.now(UTC).timestamp()
+    forecast_time = parse_time(time)
+    case_id = format_time(forecast_time)
+    if forecast_time.timestamp() - received_at > gateway.settings.max_future_seconds:
+        raise InputError(
+            f"forecast time {case_id} is more than max_future_seconds = {gateway.settings.max_future_seconds:g} ahead"
+        )
+    record, existing = await asyncio.gather(
+        gateway.catalog.get_grid(grid), gateway.catalog.store.read_case(grid, case_id)
+    )
+    async with _receive_table(gateway, request) as table:
+        if existing:  # It is not validated again, because the model may have changed since it was accepted.
+            if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
+                raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
+            return describe_case(await gateway.catalog.get_case(grid, case_id))
+        forecast = await _validate_and_store(gateway, record.model, table, announced_grid=grid)
+    case = await gateway.catalog.accept_forecast(
+        grid, forecast_time, forecast, model=record.model, received_at=received_at, deadline_seconds=deadline
+    )
+    return describe_case(case)
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/forecasts/{time}", Access.READ)
+async def get_case(gateway: Gateway, request: web.Request, grid: GridName, time: CaseName, wait: Wait = 0.0) -> Case:
+    """Get the status of a forecast, study or replay.
+
+    With `wait`, the request is held until the status is final.
+    """
+    read_case = partial(gateway.find_case, grid, time)
+    return describe_case(await poll_until(gateway, request, grid, read_case, lambda case: case.status.is_final, wait))
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/forecasts", Access.READ)
+async def list_forecasts(
+    gateway: Gateway, grid: GridName, before: PageStart | None = None, limit: PageSize = 100
+) -> list[Case]:
+    """List a grid's forecasts, newest first."""
+    cases = await gateway.catalog.list_cases(grid, before=before and parse_case_id(before), limit=limit)
+    return list(map(describe_case, cases))
+
+
+@ROUTES.add(
+    "GET",
+    "/v1/grids/{grid}/forecasts/{time}/table",
+    Access.READ,
+    other_statuses=(410,),
+    response_media_types=_TABLE_MEDIA_TYPES,
+)
+async def get_forecast_table(
+    gateway: Gateway, request: web.Request, grid: GridName, time: CaseName
+) -> web.StreamResponse:
+    """Download the table of a case, as it was submitted."""
+    case = await gateway.find_case(grid, time)
+    if case.result_expired:
+        raise ExpiredError(f"the table of case {case.case_id} of grid {grid!r} is past its retention period")
+    table = await gateway.context.blobs.get(case.forecast)
+    return await send_file(request, table, detect_table_media_type(table))
+
+
+@ROUTES.add("POST", "/v1/grids/{grid}/forecasts/{time}/replays", Access.SUBMIT, status=202, other_statuses=(409, 410))
+async def replay_case(
+    gateway: Gateway,
+    grid: GridName,
+    time: CaseName,
+    deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
+    request_id: RequestId | None = None,
+) -> Case:
+    """Solve a finished case again, as a study.
+
+    The replay has the original's forecast, model version and initial state.
+    """
+    received_at = datetime.now(UTC).timestamp()
+    original = await gateway.find_case(grid, time)
+    case = await gateway.catalog.accept_replay(
+        grid, original.case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
+    )
+    return describe_case(case)
+
+
+@ROUTES.add("POST", "/v1/grids/{grid}/studies", Access.SUBMIT, **_SUBMISSION)
+async def submit_study(
+    gateway: Gateway,
+    request: web.Request,
+    grid: GridName,
+    time: ForecastTime | None = None,
+    deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
+    request_id: RequestId | None = None,
+) -> Case:
+    """Submit a study.
+
+    A study is solved, verified and stored like a forecast, but yields to forecasts and never becomes `latest`. Its
+    `time` is only a label, and defaults to the present.
+    """
+    now = datetime.now(UTC)
+    forecast_time = parse_time(time) if time else now.replace(microsecond=0)
+    model = (await gateway.catalog.get_grid(grid)).model
+    async with _receive_table(gateway, request) as table:
+        forecast = await _validate_and_store(gateway, model, table, announced_grid=None)
+    case = await gateway.catalog.accept_study(
+        grid,
+        forecast_time,
+        forecast,
+        model=model,
+        received_at=now.timestamp(),
+        deadline_seconds=deadline,
+        request_id=request_id,
+    )
+    return describe_case(case)
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/studies", Access.READ)
+async def list_studies(
+    gateway: Gateway, grid: GridName, before: PageStart | None = None, limit: PageSize = 100
+) -> list[Case]:
+    """List a grid's studies and replays, newest first."""
+    cases = await gateway.catalog.list_cases(grid, studies=True, before=before and parse_case_id(before), limit=limit)
+    return list(map(describe_case, cases))
+
+
+@asynccontextmanager
+async def _receive_table(gateway: Gateway, request: web.Request) -> AsyncIterator[bytes]:
+    """Yield the request body, which counts against ``max_buffered_bytes`` until the context exits."""
+    with ExitStack() as reservations:
+        chunks = []
+        async for chunk in iterate_body(request, "max_forecast_bytes", gateway.settings.max_forecast_bytes):
+            reservations.enter_context(gateway.buffered_bytes.reserve(len(chunk)))
+            chunks.append(chunk)
+        table = await asyncio.to_thread(b"".join, chunks)
+        chunks.clear()
+        yield table
+
+
+async def _validate_and_store(
+    gateway: Gateway, model: ModelVersion, table: bytes, announced_grid: str | None
+) -> BlobRef:
+    """Validate ``table`` during its majority write. An invalid table leaves only an unreferenced blob."""
+
+    async def store_table() -> BlobRef:
+        forecast = await gateway.context.blobs.put(table)
+        if announced_grid:
+            await gateway.catalog.announce_forecast(announced_grid, forecast)
+        return forecast
+
+    storing = asyncio.create_task(store_table())
+    try:
+        await asyncio.to_thread(parse_forecast, table, (await gateway.inputs.load_model(model)).index)
+        return await storing
+    finally:
+        await cancel_tasks([storing])

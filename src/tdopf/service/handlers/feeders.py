@@ -1,0 +1,67 @@
+"""One feeder's part of a result."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from tdopf.api.types import FeederSetpoints, VoltageProfile
+from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.formats.opendss.export import format_setpoint_script
+from tdopf.formats.result import decode_table
+from tdopf.model.solution import FeederSolution
+from tdopf.service.access import Access
+from tdopf.service.handlers.parameters import CaseName, FeederName, GridName
+from tdopf.service.routing import RouteTable
+from tdopf.service.state import Gateway
+from tdopf.service.voltage_profile import build_voltage_profile
+
+ROUTES = RouteTable("Feeders")
+
+_PATH = "/v1/grids/{grid}/results/{time}/feeders/{feeder}"
+
+
+@ROUTES.add("GET", _PATH, Access.READ, other_statuses=(410,))
+async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> FeederSetpoints:
+    """Get one feeder's boundary values, DER setpoints and device settings."""
+    case = await gateway.find_case(grid, time)
+    await gateway.inputs.find_feeder_index(case, feeder)
+    return await _read_setpoints(gateway, case, feeder.lower())
+
+
+@ROUTES.add("GET", f"{_PATH}/voltages", Access.READ, other_statuses=(410,))
+async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> VoltageProfile:
+    """Get one feeder's node voltages, with their distance from the source."""
+    case = await gateway.find_case(grid, time)
+    feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
+    node_part = await gateway.catalog.read_node_part(case, feeder_index)
+    model, conditions = await gateway.inputs.load_feeder(case, feeder_index)
+    return await asyncio.to_thread(build_voltage_profile, model, conditions, node_part)
+
+
+@ROUTES.add("GET", f"{_PATH}/opendss", Access.READ, other_statuses=(410,), response_media_types=("text/plain",))
+async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> web.Response:
+    """Export a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
+    case = await gateway.find_case(grid, time)
+    feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
+    setpoints = await _read_setpoints(gateway, case, feeder.lower())
+    model, conditions = await gateway.inputs.load_feeder(case, feeder_index)
+    nodes = decode_table(await gateway.catalog.read_node_part(case, feeder_index))
+    solution = FeederSolution(
+        voltage_pu=nodes["vm_pu"].to_numpy() * np.exp(1j * np.radians(nodes["va_deg"].to_numpy())),
+        der_p_kw=np.array([der.p_kw for der in setpoints.ders]),
+        der_q_kvar=np.array([der.q_kvar for der in setpoints.ders]),
+        device_setting=np.array([device.setting for device in setpoints.devices]),
+    )
+    script = await asyncio.to_thread(format_setpoint_script, model, conditions, solution, setpoints.vm_pu)
+    return web.Response(text=script)
+
+
+async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:
+    async def read_rows(table_name: str) -> list[dict[str, object]]:
+        data = await gateway.catalog.read_result_file(case, f"{table_name}.parquet")
+        return (await asyncio.to_thread(decode_table, data, feeder_name)).to_pylist()
+
+    (boundary,), ders, devices = await asyncio.gather(*map(read_rows, ("boundaries", "ders", "devices")))
+    return msgspec.convert(boundary | {"ders": ders, "devices": devices}, FeederSetpoints)

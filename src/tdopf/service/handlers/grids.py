@@ -1,0 +1,124 @@
+"""Upload, listing and settings of grids."""
+
+from collections.abc import AsyncIterator
+from contextlib import aclosing, suppress
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from tdopf.api.types import (
+    BUNDLE_MEDIA_TYPE,
+    JSON_LINES_MEDIA_TYPE,
+    FeederInfo,
+    GridImport,
+    GridInfo,
+    ImportEvent,
+    ModelInfo,
+    PolicyUpdate,
+)
+from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.transitions import Change
+from tdopf.service.access import Access
+from tdopf.service.errors import describe_error
+from tdopf.service.grid_upload import import_grid, receive_bundle
+from tdopf.service.handlers.parameters import GridName
+from tdopf.service.responses import create_json_response
+from tdopf.service.routing import RouteTable
+from tdopf.service.state import Gateway
+from tdopf.service.views import describe_grid, describe_model
+
+ROUTES = RouteTable("Grids")
+
+
+@ROUTES.add("GET", "/v1/grids", Access.READ)
+async def list_grids(gateway: Gateway) -> list[GridInfo]:
+    """List the grids."""
+    return list(map(describe_grid, await gateway.catalog.list_grids()))
+
+
+@ROUTES.add(
+    "PUT",
+    "/v1/grids/{grid}",
+    Access.ADMIN,
+    other_statuses=(413,),
+    request_media_types=(BUNDLE_MEDIA_TYPE,),
+    response_media_types=(JSON_LINES_MEDIA_TYPE,),
+    response_type=GridImport,
+)
+async def add_grid(gateway: Gateway, request: web.Request, grid: GridName) -> web.StreamResponse:
+    """Add a grid, or a new model version of one, from a Zstandard-compressed tar of its directory.
+
+    Only feeders whose files changed are imported again, and the new version takes effect atomically. With
+    `Accept: application/x-ndjson`, the status is 200 at once and the body is one JSON value per line: those of type
+    `progress`, then one of type `grid` or `error`.
+    """
+    with gateway.imports.reserve():
+        async with (
+            receive_bundle(gateway, request) as bundle_path,
+            aclosing(import_grid(gateway, grid, bundle_path)) as events,
+        ):
+            if JSON_LINES_MEDIA_TYPE in request.headers.get("Accept", ""):
+                return await _stream_events(request, events)
+            return create_json_response([event async for event in events][-1])
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}", Access.READ)
+async def get_grid(gateway: Gateway, grid: GridName) -> GridInfo:
+    """Get a grid's current model version and its settings."""
+    return describe_grid(await gateway.catalog.get_grid(grid))
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/models", Access.READ)
+async def list_model_versions(gateway: Gateway, grid: GridName) -> list[ModelInfo]:
+    """List a grid's model versions, oldest first."""
+    return list(map(describe_model, await gateway.catalog.list_model_versions(grid)))
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/feeders", Access.READ)
+async def list_feeders(
+    gateway: Gateway,
+    grid: GridName,
+    model: Annotated[int, msgspec.Meta(description="A model version; by default, the current one.")] | None = None,
+) -> list[FeederInfo]:
+    """List a grid's feeders."""
+    versions = [
+        version for version in await gateway.catalog.list_model_versions(grid) if model in (None, version.number)
+    ]
+    if not versions:
+        raise NotFoundError(f"grid {grid!r} has no model version {model}")
+    manifest = await gateway.catalog.read_model_manifest(versions[-1])
+    return [FeederInfo(entry.name, entry.node_count) for entry in manifest.feeders]
+
+
+@ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN)
+async def update_policy(gateway: Gateway, grid: GridName, body: PolicyUpdate) -> GridInfo:
+    """Change a grid's priority, interval or retention periods."""
+
+    def apply_update(record: GridRecord) -> Change:
+        policy = msgspec.structs.replace(record.policy, **msgspec.to_builtins(body))
+        return Change(msgspec.structs.replace(record, policy=policy))
+
+    return describe_grid((await gateway.catalog.store.update_grid(grid, apply_update)).grid)
+
+
+@ROUTES.add("POST", "/v1/grids/{grid}/acknowledge-loss", Access.ADMIN, status=204)
+async def acknowledge_metadata_loss(gateway: Gateway, grid: GridName) -> None:
+    """Resume serving a grid after etcd has lost some of its publications.
+
+    The grid has no `latest` until its next forecast is published. This does nothing if no publication was lost.
+    """
+    await gateway.catalog.acknowledge_metadata_loss(grid)
+
+
+async def _stream_events(request: web.Request, events: AsyncIterator[ImportEvent]) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": JSON_LINES_MEDIA_TYPE})
+    with suppress(ConnectionError):
+        await response.prepare(request)
+        try:
+            async for event in events:
+                await response.write(msgspec.json.encode(event) + b"\n")
+        except Exception as error:
+            await response.write(msgspec.json.encode(describe_error(error)) + b"\n")
+    return response

@@ -1,0 +1,63 @@
+"""Health endpoints, live convergence and metrics."""
+
+import asyncio
+import time
+
+from aiohttp import web
+
+from tdopf.api.types import ClusterHealth, ProbeReply
+from tdopf.cluster.catalog import monitoring
+from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.catalog.records import GridRecord, Progress
+from tdopf.service.access import Access
+from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
+from tdopf.service.handlers.parameters import GridName
+from tdopf.service.metrics import encode_cluster_metrics
+from tdopf.service.routing import RouteTable
+from tdopf.service.state import Gateway
+
+ROUTES = RouteTable("Monitoring")
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/progress", Access.READ)
+async def get_progress(gateway: Gateway, grid: GridName) -> Progress:
+    """Get the iterations so far of the running case, or those of the last one."""
+    await gateway.catalog.get_grid(grid)
+    if progress := await monitoring.get_progress(gateway.context.etcd, grid):
+        return progress
+    raise NotFoundError(f"grid {grid!r} has not started any case")
+
+
+@ROUTES.add("GET", "/v1/health", Access.READ)
+async def get_health(gateway: Gateway) -> ClusterHealth:
+    """Get the state of every node, and each grid's leader and replication."""
+    return await gateway.health.read_health()
+
+
+@ROUTES.add("GET", "/metrics", Access.READ, response_media_types=("text/plain",))
+async def get_metrics(gateway: Gateway) -> web.Response:
+    """Get metrics in the Prometheus text format."""
+    health, grids = await asyncio.gather(gateway.health.read_health(), _list_grids_if_available(gateway))
+    body = encode_cluster_metrics(health, grids, time.time()) + gateway.metrics.encode_metrics()
+    return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
+
+
+@ROUTES.add("GET", "/healthz", Access.PUBLIC)
+async def check_liveness(gateway: Gateway) -> ProbeReply:
+    """Check that this gateway's process is serving."""
+    return ProbeReply("ok")
+
+
+@ROUTES.add("GET", "/readyz", Access.PUBLIC, other_statuses=(503,))
+async def check_readiness(gateway: Gateway) -> ProbeReply:
+    """Check that this gateway reaches a majority of the etcd members and of the storage nodes."""
+    if not await gateway.health.check_readiness():
+        raise HttpError(503, "this gateway cannot reach a majority of the etcd members and of the storage nodes")
+    return ProbeReply("ok")
+
+
+async def _list_grids_if_available(gateway: Gateway) -> list[GridRecord] | None:
+    try:
+        return await gateway.catalog.list_grids()
+    except UNAVAILABLE_ERRORS:
+        return None

@@ -1,0 +1,147 @@
+"""The latest result, result files, and views of a whole result."""
+
+import asyncio
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from tdopf.api.types import (
+    JSON_MEDIA_TYPE,
+    PARQUET_MEDIA_TYPE,
+    BindingLimit,
+    BindingLimits,
+    LatestSummary,
+    ResultInfo,
+    Summary,
+    format_latest_etag,
+)
+from tdopf.cluster.catalog.catalog import Latest
+from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.formats.result import (
+    LIMITS_FILE,
+    NODES_FILE,
+    SUMMARY_FILE,
+    decode_table,
+)
+from tdopf.local import export
+from tdopf.service.access import Access
+from tdopf.service.handlers.parameters import CaseName, GridName, Wait
+from tdopf.service.long_poll import poll_until
+from tdopf.service.responses import create_json_response, send_file
+from tdopf.service.routing import RouteTable
+from tdopf.service.state import Gateway
+from tdopf.service.views import describe_case
+
+ROUTES = RouteTable("Results")
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/latest", Access.READ, other_statuses=(304,), response_type=LatestSummary)
+async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wait: Wait = 0.0) -> web.Response:
+    """Get the summary of the newest published forecast.
+
+    The read is linearizable: a gateway that is cut off answers 503, never an older result. The `ETag` changes with the
+    result and with its staleness. With `wait`, the request is held until there is a result whose tag is not in
+    `If-None-Match`.
+    """
+    known_etags = {etag.value for etag in request.if_none_match or ()}
+
+    async def read_latest() -> Latest | NotFoundError:
+        try:
+            return await gateway.latest_reads.read(grid)
+        except NotFoundError as error:
+            if wait:
+                await gateway.catalog.get_grid(grid)  # An unknown grid is refused at once.
+            return error
+
+    def is_new(latest: Latest | NotFoundError) -> bool:
+        return isinstance(latest, Latest) and known_etags.isdisjoint((_format_etag(latest), "*"))
+
+    latest = await poll_until(gateway, request, grid, read_latest, is_new, wait)
+    if isinstance(latest, NotFoundError):
+        raise latest
+    staleness = {"stale": latest.stale_reason is not None, "stale_reason": latest.stale_reason}
+    response = create_json_response(latest.manifest.summary | staleness) if is_new(latest) else web.Response(status=304)
+    response.headers["ETag"] = f'"{_format_etag(latest)}"'
+    return response
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/results/{time}", Access.READ, other_statuses=(410,))
+async def get_result(gateway: Gateway, grid: GridName, time: CaseName) -> ResultInfo:
+    """Get a result's summary, its files, and the iterations and timing of its solve."""
+    case = await gateway.find_case(grid, time)
+    manifest = await gateway.catalog.read_result_manifest(case)
+    expired_files = (NODES_FILE,) if case.nodes_expired else ()
+    return ResultInfo(
+        case=describe_case(case),
+        summary=msgspec.convert(manifest.summary, Summary),
+        file_sizes={name: stored.size for name, stored in manifest.files.items() if name not in expired_files},
+        expired_files=expired_files,
+        iterations=manifest.iterations,
+        phase_seconds=manifest.phase_seconds,
+        counters=manifest.counters,
+    )
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/results/{time}/binding-limits", Access.READ, other_statuses=(410,))
+async def list_binding_limits(
+    gateway: Gateway,
+    grid: GridName,
+    time: CaseName,
+    feeder: Annotated[str, msgspec.Meta(description="Only this feeder; if empty, only transmission.")] | None = None,
+    limit: Annotated[int, msgspec.Meta(ge=0, le=10000, description="The largest count of rows to return.")] = 1000,
+) -> BindingLimits:
+    """List the limits that bind in a result.
+
+    `limits.parquet` has all of them.
+    """
+    case = await gateway.find_case(grid, time)
+    if feeder:
+        await gateway.inputs.find_feeder_index(case, feeder)
+    data = await gateway.catalog.read_result_file(case, LIMITS_FILE)
+    return await asyncio.to_thread(_select_binding_limits, data, feeder, limit)
+
+
+@ROUTES.add(
+    "GET",
+    "/v1/grids/{grid}/results/{time}/matpower",
+    Access.READ,
+    other_statuses=(410,),
+    response_media_types=("text/plain",),
+)
+async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> web.Response:
+    """Export a result as a solved MATPOWER case, with the feeders' draws added to the bus loads."""
+    case = await gateway.find_case(grid, time)
+    names = ("buses.parquet", "generators.parquet", "boundaries.parquet")
+    files = {name: await gateway.catalog.read_result_file(case, name) for name in names}
+    model = await gateway.inputs.load_model(case.model)
+    forecast = await gateway.inputs.load_forecast(case)
+    text = await asyncio.to_thread(export.export_matpower, model.header, forecast.transmission, files)
+    return web.Response(text=text)
+
+
+@ROUTES.add(
+    "GET",
+    "/v1/grids/{grid}/results/{time}/{file}",
+    Access.READ,
+    other_statuses=(410,),
+    response_media_types=(PARQUET_MEDIA_TYPE,),
+    response_type=Summary,
+)
+async def get_result_file(
+    gateway: Gateway, request: web.Request, grid: GridName, time: CaseName, file: str
+) -> web.StreamResponse:
+    """Download a result file. It has the same bytes every time."""
+    data = await gateway.catalog.read_result_file(await gateway.find_case(grid, time), file)
+    return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
+
+
+def _format_etag(latest: Latest) -> str:
+    return format_latest_etag(latest.manifest.summary["digest"], latest.stale_reason)
+
+
+def _select_binding_limits(data: bytes, feeder: str | None, limit: int) -> BindingLimits:
+    table = decode_table(data, feeder.lower() if feeder else None)
+    if feeder == "":
+        table = table.filter(table["feeder"].is_null())
+    return BindingLimits(table.num_rows, msgspec.convert(table.slice(0, limit).to_pylist(), tuple[BindingLimit, ...]))

@@ -1,0 +1,72 @@
+"""The health of the cluster, as seen from one gateway."""
+
+import asyncio
+from collections.abc import Iterator
+
+from async_lru import alru_cache
+
+from tdopf.api.types import ClusterHealth, NodeHealth
+from tdopf.cluster.catalog import monitoring
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.records import GridHealth
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.service.errors import UNAVAILABLE_ERRORS
+
+
+class HealthProbe:
+    """Probes every node at most once a second, however many pages and scrapers ask."""
+
+    def __init__(self, context: ClusterContext, catalog: Catalog) -> None:
+        self._context = context
+        self._catalog = catalog
+        self.read_health = alru_cache(maxsize=1, ttl=1.0)(self._read_health)
+        self.check_readiness = alru_cache(maxsize=1, ttl=0.25)(self._check_readiness)
+
+    async def _check_readiness(self) -> bool:
+        try:
+            await asyncio.gather(self._catalog.store.read_all_grids(), self._catalog.store.refresh_marks())
+        except UNAVAILABLE_ERRORS:
+            return False
+        return True
+
+    async def _read_health(self) -> ClusterHealth:
+        configs = self._context.config.nodes
+        statuses, (grids, grid_problems) = await asyncio.gather(
+            self._context.get_node_statuses(configs), self._read_grids()
+        )
+        nodes = tuple(
+            NodeHealth(
+                node.name,
+                node.role,
+                node.failure_domain,
+                bool(status and status.is_ready),
+                status.details if status else {},
+            )
+            for node, status in zip(configs, statuses.values(), strict=True)
+        )
+        return ClusterHealth((*_find_node_problems(nodes), *grid_problems), nodes, grids)
+
+    async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str]]:
+        """Return each grid's report and its problems. An outage of etcd is a problem to report, not an error."""
+        try:
+            names = [grid.name for grid in await self._catalog.list_grids()]
+            grids = {name: await monitoring.get_health(self._context.etcd, name) for name in names}
+        except UNAVAILABLE_ERRORS as error:
+            return {}, [f"the catalog is unavailable: {error}"]
+        return grids, list(_find_grid_problems(grids))
+
+
+def _find_node_problems(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
+    for node in nodes:
+        if not node.is_up:
+            yield f"{node.name} is not serving"
+        elif missing_count := node.details.get("missing_count"):
+            yield f"{node.name} has {missing_count} blobs to repair"
+
+
+def _find_grid_problems(grids: dict[str, GridHealth | None]) -> Iterator[str]:
+    for name, grid in grids.items():
+        if grid is None:
+            yield f"grid {name} has no leading coordinator"
+        elif grid.feeders_without_standby:
+            yield f"grid {name} has {grid.feeders_without_standby} feeders without a standby"

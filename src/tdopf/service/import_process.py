@@ -1,0 +1,125 @@
+"""The child process that imports a grid bundle and stores its blobs. It prints one JSON event per line.
+
+Usage: python -m tdopf.service.import_process CLUSTER_DIRECTORY GRID BUNDLE
+"""
+
+import asyncio
+import hashlib
+import os
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from tdopf.api.types import ErrorReply, ImportProgress
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.errors import MetadataBehindError, NotFoundError
+from tdopf.cluster.catalog.manifests import FeederEntry, ModelManifest
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.grid_bundle import unpack_grid_bundle
+from tdopf.formats.grid_definition import read_grid_definition
+from tdopf.formats.grid_directory import FeederBlob, stream_feeder_blobs
+from tdopf.formats.model_blobs import compute_model_digest, decode_feeder, encode_header
+from tdopf.model.element_index import FeederIndex, build_feeder_index
+from tdopf.model.errors import InputError
+from tdopf.service.errors import describe_error
+
+_CONCURRENT_WRITES = 32
+_MAX_WARNING_COUNT = 100
+# An import uses every core of the gateway's machine, and must not delay a solve that runs there.
+_NICENESS = 10
+
+StoredFeeder = tuple[FeederEntry, FeederIndex]
+
+
+class StoredModel(msgspec.Struct, frozen=True, tag="model"):
+    """A model whose blobs are all on a majority of the storage nodes, but which is not registered yet."""
+
+    manifest: ModelManifest
+    imported_feeder_count: int
+    warnings: tuple[str, ...]
+
+
+Event = ImportProgress | StoredModel | ErrorReply
+
+
+async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> StoredModel:
+    root = bundle_path.with_name("files")
+    definition = read_grid_definition(unpack_grid_bundle(bundle_path, root), root=root)
+    header = definition.header
+    if header.name != grid:
+        raise InputError(f"grid.toml: name is {header.name!r}, but the bundle was uploaded as grid {grid!r}")
+
+    feeders = await _read_reusable_feeders(context, grid)
+    source_digests = {name: entry.source_digest for name, (entry, _) in feeders.items()}
+    feeder_blobs = stream_feeder_blobs(definition, known_source_digests=source_digests)
+    imported, warnings = await _store_changed_feeders(context.blobs, feeder_blobs, len(header.feeder_names))
+    feeders |= {entry.name: (entry, index) for entry, index in imported}
+
+    entries = tuple(feeders[name][0] for name in header.feeder_names)
+    header_blob = encode_header(header)
+    index_blob = encode_value([feeders[name][1] for name in header.feeder_names])
+    header_ref, index_ref = await context.blobs.put_many([header_blob, index_blob])
+    model_digest = compute_model_digest(hashlib.sha256(header_blob).hexdigest(), (entry.digest for entry in entries))
+    manifest = ModelManifest(grid, model_digest, header_ref, index_ref, len(header.transmission.buses.number), entries)
+    return StoredModel(manifest, len(imported), tuple(warnings))
+
+
+async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str, StoredFeeder]:
+    """Return the feeders of the grid's current model whose blobs are still on a majority."""
+    catalog = Catalog(context.etcd, context.blobs)
+    try:
+        manifest = await catalog.read_model_manifest((await catalog.get_grid(grid)).model)
+        indexes = decode_value(await context.blobs.get(manifest.index), tuple[FeederIndex, ...])
+    except (NotFoundError, MetadataBehindError, BlobNotFoundError):
+        return {}
+    missing = set(await context.blobs.retain(entry.blob for entry in manifest.feeders))
+    feeders = zip(manifest.feeders, indexes, strict=True)
+    return {entry.name: (entry, index) for entry, index in feeders if entry.blob not in missing}
+
+
+async def _store_changed_feeders(
+    blobs: BlobClient, feeder_blobs: Iterator[FeederBlob], feeder_count: int
+) -> tuple[list[StoredFeeder], list[str]]:
+    """Store each feeder while later ones are still being imported. Also return the importer's warnings."""
+    writes: list[asyncio.Task[StoredFeeder]] = []
+    warnings: list[str] = []
+    while blob := await asyncio.to_thread(next, feeder_blobs, None):
+        if blob.data is not None:
+            writes.append(asyncio.create_task(_store_feeder(blobs, blob, blob.data)))
+            warnings += [f"feeder {blob.name}: {warning}" for warning in blob.warnings]
+        if len(writes) >= _CONCURRENT_WRITES:
+            await writes[-_CONCURRENT_WRITES]
+        _print_event(ImportProgress(blob.index + 1, feeder_count))
+    if len(warnings) > _MAX_WARNING_COUNT:
+        warnings[_MAX_WARNING_COUNT:] = [f"and {len(warnings) - _MAX_WARNING_COUNT} more"]
+    return await asyncio.gather(*writes), warnings
+
+
+async def _store_feeder(blobs: BlobClient, blob: FeederBlob, data: bytes) -> StoredFeeder:
+    ref = await blobs.put(data)
+    entry = FeederEntry(blob.name, ref, blob.digest, blob.circuit_digest, blob.source_digest, blob.node_count)
+    return entry, build_feeder_index(decode_feeder(data))
+
+
+def _print_event(event: Event) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(event) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+async def _run_import(cluster_directory: str, grid: str, bundle_path: str) -> None:
+    async with ClusterContext(ClusterDirectory(Path(cluster_directory))) as context:
+        try:
+            _print_event(await store_model(context, grid, Path(bundle_path)))
+        except Exception as error:
+            _print_event(describe_error(error))
+
+
+if __name__ == "__main__":
+    os.nice(_NICENESS)
+    asyncio.run(_run_import(*sys.argv[1:]))

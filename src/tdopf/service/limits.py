@@ -1,0 +1,79 @@
+"""A gateway's limits on size, rate and concurrency. A request beyond one is refused at once, never queued."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
+
+import msgspec
+from aiohttp import web
+
+from tdopf.formats.grid_bundle import MAX_BUNDLE_BYTES
+from tdopf.service.errors import HttpError
+
+_BURST_SECONDS = 10.0
+_BODY_IDLE_TIMEOUT_SECONDS = 30.0
+
+
+class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """``[settings.gateway]`` in ``cluster.toml``. Every limit applies to each gateway separately."""
+
+    max_future_seconds: float = 3600.0
+    max_forecast_bytes: int = 512 << 20
+    max_buffered_bytes: int = 1 << 30  # Of all the forecasts being received or validated.
+    max_bundle_bytes: int = MAX_BUNDLE_BYTES
+    max_concurrent_imports: int = 4
+    max_long_polls: int = 2000
+    reads_per_second: float = 5000.0  # Per token, so that readers cannot exhaust the submitter's rate.
+    writes_per_second: float = 50.0
+
+
+class RateLimiter:
+    """A token bucket that holds ``_BURST_SECONDS`` of requests."""
+
+    def __init__(self, setting_name: str, requests_per_second: float) -> None:
+        self._setting_name = setting_name
+        self._requests_per_second = requests_per_second
+        self._capacity = self._available = max(requests_per_second * _BURST_SECONDS, 1.0)
+        self._updated_at = 0.0
+
+    def admit_request(self, now: float) -> None:
+        self._available = min(self._capacity, self._available + (now - self._updated_at) * self._requests_per_second)
+        self._updated_at = now
+        if self._available < 1:
+            raise HttpError(429, f"the token exceeds {self._setting_name} = {self._requests_per_second:g}")
+        self._available -= 1
+
+
+class Quota:
+    """A bound on the total of a resource that requests hold at the same time."""
+
+    def __init__(self, setting_name: str, maximum: int) -> None:
+        self._setting_name = setting_name
+        self._maximum = maximum
+        self._reserved = 0
+
+    @contextmanager
+    def reserve(self, amount: int = 1) -> Iterator[None]:
+        if self._reserved + amount > self._maximum:
+            raise HttpError(429, f"the gateway has reached {self._setting_name} = {self._maximum}")
+        self._reserved += amount
+        try:
+            yield
+        finally:
+            self._reserved -= amount
+
+
+async def iterate_body(request: web.Request, setting_name: str, max_bytes: int) -> AsyncIterator[bytes]:
+    """Yield the decoded body in chunks. A declared length over ``max_bytes`` is refused before any is read."""
+    size = 0
+    while max(size, request.content_length or 0) <= max_bytes:
+        try:
+            async with asyncio.timeout(_BODY_IDLE_TIMEOUT_SECONDS):
+                chunk = await request.content.readany()
+        except TimeoutError as error:
+            raise HttpError(408, f"no body data arrived for {_BODY_IDLE_TIMEOUT_SECONDS:g} s") from error
+        if not chunk:
+            return
+        size += len(chunk)
+        yield chunk
+    raise HttpError(413, f"the request body exceeds {setting_name} = {max_bytes}")

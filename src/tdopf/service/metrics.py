@@ -1,0 +1,89 @@
+"""Prometheus metrics: this gateway's requests, and gauges of the cluster that are read at each scrape."""
+
+from collections.abc import Iterable
+
+from prometheus_client import CollectorRegistry, Gauge, Histogram, ProcessCollector, generate_latest
+
+from tdopf.api.types import ClusterHealth
+from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.transitions import get_stale_reason
+from tdopf.service.views import describe_case
+
+_GRID_GAUGES = {
+    "pending_cases": "Cases that are queued or solving.",
+    "latest_stale": "1 if the latest result is stale.",
+    "latest_published_timestamp_seconds": "When the latest result was published.",
+    "latest_latency_seconds": "From the arrival of the latest published forecast to its publication.",
+    "latest_deadline_seconds": "The deadline of the latest published forecast.",
+    "latest_master_iterations": "Master iterations of the latest result.",
+    "latest_objective_dollars_per_hour": "The objective of the latest result.",
+    "last_failure_timestamp_seconds": "When a forecast last failed or missed its deadline.",
+    "has_leader": "1 if a coordinator leads the grid.",
+    "feeders": "Feeders in the grid.",
+    "feeders_without_standby": "Feeders that no standby worker holds.",
+    "replicated_feeders": "Feeders whose standby holds the newest warm start.",
+    "demoted_workers": "Workers demoted for replying slowly.",
+}
+
+
+class RequestMetrics:
+    def __init__(self) -> None:
+        self._registry = CollectorRegistry()
+        ProcessCollector(registry=self._registry)
+        self._durations = Histogram(
+            "tdopf_request_duration_seconds",
+            "Time to answer a request, including any long poll.",
+            ("operation", "status"),
+            buckets=(0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, 60),
+            registry=self._registry,
+        )
+
+    def record_request(self, operation: str, status: int, duration_seconds: float) -> None:
+        self._durations.labels(operation, status).observe(duration_seconds)
+
+    def encode_metrics(self) -> bytes:
+        return generate_latest(self._registry)
+
+
+def encode_cluster_metrics(health: ClusterHealth, grids: Iterable[GridRecord] | None, now: float) -> bytes:
+    """Return the cluster's gauges in the text format. ``grids`` is None while the catalog is unavailable."""
+    registry = CollectorRegistry()
+    catalog_up = Gauge("tdopf_catalog_up", "1 if this gateway can read the catalog.", registry=registry)
+    catalog_up.set(grids is not None)
+    node_up = Gauge("tdopf_node_up", "1 if the node answers.", ("node", "role", "failure_domain"), registry=registry)
+    for node in health.nodes:
+        node_up.labels(node.name, node.role, node.failure_domain).set(node.is_up)
+    gauges = {
+        name: Gauge(f"tdopf_{name}", description, ("grid",), registry=registry)
+        for name, description in _GRID_GAUGES.items()
+    }
+    for grid in grids or ():
+        for name, value in _collect_grid_values(grid, health, now).items():
+            if value is not None:
+                gauges[name].labels(grid.name).set(value)
+    return generate_latest(registry)
+
+
+def _collect_grid_values(grid: GridRecord, health: ClusterHealth, now: float) -> dict[str, float | None]:
+    report = health.grids.get(grid.name)
+    values: dict[str, float | None] = {"pending_cases": len(grid.pending), "has_leader": report is not None}
+    if grid.last_failure:
+        values["last_failure_timestamp_seconds"] = grid.last_failure.finished_at
+    if grid.latest:
+        case = grid.latest.case
+        values |= {
+            "latest_stale": get_stale_reason(grid, case, now) is not None,
+            "latest_published_timestamp_seconds": case.finished_at,
+            "latest_latency_seconds": describe_case(case).latency_seconds,
+            "latest_deadline_seconds": case.deadline_seconds,
+            "latest_master_iterations": case.master_iterations,
+            "latest_objective_dollars_per_hour": case.objective,
+        }
+    if report:
+        values |= {
+            "feeders": report.feeder_count,
+            "feeders_without_standby": report.feeders_without_standby,
+            "replicated_feeders": report.replicated_feeder_count,
+            "demoted_workers": len(report.demoted_workers),
+        }
+    return values

@@ -1,0 +1,105 @@
+"""The OpenAPI document, generated from the route table and the types that its handlers declare."""
+
+import inspect
+from collections.abc import Iterable
+from importlib.metadata import version
+from types import NoneType
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from tdopf.api.types import JSON_MEDIA_TYPE, ErrorReply
+from tdopf.service.access import Access
+from tdopf.service.routing import Parameter, Route
+
+Document = dict[str, Any]
+
+_STATUS_DESCRIPTIONS = {
+    200: "Success.",
+    202: "The case is durably stored.",
+    204: "Done.",
+    304: "The entity tag in If-None-Match is still current.",
+    401: "The token is missing or unknown.",
+    403: "The token does not permit this request.",
+    404: "The grid, case, feeder or result does not exist.",
+    409: "The request contradicts one that was accepted earlier.",
+    410: "The file is past its retention period.",
+    413: "The body exceeds the size limit.",
+    422: "A parameter or the body is invalid.",
+    429: "A rate or concurrency limit is reached.",
+    503: "This gateway cannot reach a majority of etcd members or storage nodes. Try another gateway.",
+}
+
+
+def build_openapi_document(routes: Iterable[Route]) -> Document:
+    schemas: Document = {}
+    paths: Document = {}
+    for route in routes:
+        paths.setdefault(route.path, {})[route.method.lower()] = _describe_operation(route, schemas)
+    return {
+        "openapi": "3.1.0",
+        "info": {
+            "title": "tdopf",
+            "version": version("tdopf"),
+            "description": "Verified optimal setpoints for a transmission network and its distribution feeders.",
+        },
+        "paths": paths,
+        "components": {"schemas": schemas, "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}}},
+    }
+
+
+def _describe_operation(route: Route, schemas: Document) -> Document:
+    summary, _, details = (inspect.getdoc(route.handler) or "").partition("\n\n")
+    requirement = f"Needs the {route.access.name.lower()} token or a higher one." if route.access else "Needs no token."
+    success = _describe_content(route.response_type or route.annotations["return"], route.response_media_types, schemas)
+    error = _describe_content(ErrorReply, (), schemas)
+    contents = {route.status: success} | {status: error if status >= 400 else {} for status in _list_statuses(route)}
+    operation = {
+        "operationId": route.handler.__name__,
+        "tags": [route.tag],
+        "summary": summary,
+        "description": f"{details}\n\n{requirement}".strip(),
+        "security": [{"token": []}] if route.access else [],
+        "parameters": [_describe_parameter(parameter, schemas) for parameter in route.parameters],
+        "responses": {
+            str(status): {"description": _STATUS_DESCRIPTIONS[status], "content": content}
+            for status, content in contents.items()
+        },
+    }
+    if body := _describe_content(route.annotations.get("body", NoneType), route.request_media_types, schemas):
+        operation["requestBody"] = {"required": True, "content": body}
+    return operation
+
+
+def _list_statuses(route: Route) -> list[int]:
+    statuses = set(route.other_statuses)
+    if route.access >= Access.READ:
+        statuses |= {401, 429, 503}
+    if route.access > Access.READ:
+        statuses.add(403)
+    if route.parameters:
+        statuses |= {404, 422}
+    return sorted(statuses)
+
+
+def _describe_parameter(parameter: Parameter, schemas: Document) -> Document:
+    schema = _describe_type(parameter.value_type, schemas)
+    if parameter.default not in (None, inspect.Parameter.empty):
+        schema["default"] = parameter.default
+    location = "path" if parameter.is_in_path else "query"
+    return {"name": parameter.name, "in": location, "required": parameter.is_in_path, "schema": schema}
+
+
+def _describe_content(json_type: Any, media_types: Iterable[str], schemas: Document) -> Document:
+    content: Document = {media_type: {"schema": {"type": "string", "format": "binary"}} for media_type in media_types}
+    if json_type not in (NoneType, web.Response, web.StreamResponse):
+        content[JSON_MEDIA_TYPE] = {"schema": _describe_type(json_type, schemas)}
+    return content
+
+
+def _describe_type(value_type: Any, schemas: Document) -> Document:
+    """Return the JSON schema of ``value_type``, and add the named types that it refers to to ``schemas``."""
+    (schema,), components = msgspec.json.schema_components([value_type], ref_template="#/components/schemas/{name}")
+    schemas.update(components)
+    return schema

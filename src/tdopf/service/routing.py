@@ -1,0 +1,88 @@
+"""The route table, from which the server, its access control and the OpenAPI document are all built.
+
+A handler is ``async def name(gateway, ...)``. Its annotations define the operation: a parameter named in the path is a
+path parameter, ``request`` is the raw request, ``body`` is a JSON body, and any other is a query parameter. It returns
+a value to encode as JSON, or a response of its own. The docstring is the operation's description.
+"""
+
+import inspect
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, TypeVar, get_type_hints
+
+import msgspec
+from aiohttp import web
+
+from tdopf.model.errors import InputError
+from tdopf.service.access import Access
+
+Handler = Callable[..., Awaitable[Any]]
+HandlerT = TypeVar("HandlerT", bound=Handler)
+
+
+@dataclass(frozen=True, slots=True)
+class Parameter:
+    name: str
+    value_type: Any
+    default: Any
+    is_in_path: bool
+
+
+@dataclass(frozen=True)
+class Route:
+    method: str
+    path: str
+    access: Access
+    handler: Handler
+    tag: str
+    status: int = 200
+    other_statuses: tuple[int, ...] = ()  # Besides those that follow from the access level and the parameters.
+    request_media_types: tuple[str, ...] = ()  # Of a body that the handler reads itself.
+    response_media_types: tuple[str, ...] = ()  # Of a response that the handler builds itself.
+    response_type: Any = None  # Of a JSON response that the handler builds itself.
+
+    @cached_property
+    def annotations(self) -> dict[str, Any]:
+        return get_type_hints(self.handler, include_extras=True)
+
+    @cached_property
+    def parameters(self) -> tuple[Parameter, ...]:
+        return tuple(
+            Parameter(name, self.annotations[name], parameter.default, f"{{{name}}}" in self.path)
+            for name, parameter in inspect.signature(self.handler).parameters.items()
+            if name not in ("gateway", "request", "body")
+        )
+
+    async def parse_arguments(self, request: web.Request) -> dict[str, Any]:
+        """Return the handler's keyword arguments, validated against its annotations."""
+        arguments: dict[str, Any] = {"request": request} if "request" in self.annotations else {}
+        for parameter in self.parameters:
+            text = (request.match_info if parameter.is_in_path else request.query).get(parameter.name)
+            if text is not None:
+                try:
+                    arguments[parameter.name] = msgspec.convert(text, parameter.value_type, strict=False)
+                except msgspec.ValidationError as error:
+                    raise InputError(f"parameter {parameter.name}={text!r} is invalid: {error}") from error
+        if "body" in self.annotations:
+            try:
+                arguments["body"] = msgspec.json.decode(await request.read(), type=self.annotations["body"])
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise InputError(f"request body is invalid: {error}") from error
+        return arguments
+
+
+class RouteTable(list[Route]):
+    """The routes of one OpenAPI tag, in the order in which they are matched."""
+
+    def __init__(self, tag: str) -> None:
+        self._tag = tag
+
+    def add(self, method: str, path: str, access: Access, **options: Any) -> Callable[[HandlerT], HandlerT]:
+        """Return a decorator that registers a handler. ``options`` are the optional fields of ``Route``."""
+
+        def register_handler(handler: HandlerT) -> HandlerT:
+            self.append(Route(method, path, access, handler, self._tag, **options))
+            return handler
+
+        return register_handler

@@ -1,0 +1,37 @@
+"""What a gateway's handlers share: its clients, limits and caches. None of it is durable."""
+
+from tdopf.api.types import LATEST, parse_time
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
+from tdopf.cluster.catalog.records import CaseRecord, format_time
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.service.health import HealthProbe
+from tdopf.service.inputs import InputCache
+from tdopf.service.limits import GatewaySettings, Quota
+from tdopf.service.metrics import RequestMetrics
+from tdopf.service.read_batcher import ReadBatcher
+
+
+class Gateway:
+    def __init__(self, context: NodeContext) -> None:
+        self.context = context
+        self.settings = context.config.get_settings("gateway", GatewaySettings)
+        self.catalog = Catalog(context.etcd, context.blobs)
+        self.inputs = InputCache(self.catalog, context.blobs)
+        self.latest_reads = ReadBatcher(self.catalog.get_latest)
+        self.metrics = RequestMetrics()
+        self.health = HealthProbe(context, self.catalog)
+        self.upload_directory = context.data_directory / "uploads"
+        self.buffered_bytes = Quota("max_buffered_bytes", self.settings.max_buffered_bytes)
+        self.imports = Quota("max_concurrent_imports", self.settings.max_concurrent_imports)
+        self.long_polls = Quota("max_long_polls", self.settings.max_long_polls)
+
+    async def find_case(self, grid: str, case_name: str) -> CaseRecord:
+        """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""
+        if case_name == LATEST:
+            return (await self.latest_reads.read(grid)).case
+        return await self.catalog.get_case(grid, parse_case_id(case_name))
+
+
+def parse_case_id(text: str) -> str:
+    return text if text.startswith(STUDY_ID_PREFIX) else format_time(parse_time(text))

@@ -1,0 +1,45 @@
+"""Converts the catalog's stored records to the public types of the API."""
+
+from datetime import UTC, datetime
+
+from tdopf.api.types import Case, GridInfo, ModelInfo
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
+
+
+def describe_model(model: ModelVersion) -> ModelInfo:
+    return ModelInfo(
+        number=model.number,
+        model_digest=model.model_digest,
+        bus_count=model.bus_count,
+        feeder_count=model.feeder_count,
+        node_count=model.node_count,
+        created_at=datetime.fromtimestamp(model.created_at, UTC),
+    )
+
+
+def describe_grid(grid: GridRecord) -> GridInfo:
+    return GridInfo(
+        name=grid.name,
+        model=describe_model(grid.model),
+        policy=grid.policy,
+        latest_forecast_time=grid.latest.case.forecast_time if grid.latest else None,
+        pending_case_count=len(grid.pending),
+    )
+
+
+def describe_case(case: CaseRecord) -> Case:
+    return Case(
+        grid=case.grid,
+        case_id=case.case_id,
+        kind=case.kind,
+        status=case.status,
+        reason=case.reason,
+        forecast_time=case.forecast_time,
+        model_number=case.model.number,
+        replay_of=case.replay_of,
+        received_at=datetime.fromtimestamp(case.received_at, UTC),
+        deadline_seconds=case.deadline_seconds,
+        latency_seconds=None if case.finished_at is None else max(case.finished_at - case.received_at, 0.0),
+        objective=case.objective,
+        master_iterations=case.master_iterations,
+    )
