@@ -38,8 +38,8 @@ json_option = click.option(
 )
 
 
-def print_json(value: object) -> None:
-    """Print built-in values, dataclasses or structs as JSON."""
+def print_json(value: object, *, indent: int = 2) -> None:
+    """Print built-in values, dataclasses or structs as JSON; on one line if ``indent`` is negative."""
     import msgspec
 
-    click.echo(msgspec.json.format(msgspec.json.encode(value)))
+    click.echo(msgspec.json.format(msgspec.json.encode(value), indent=indent))

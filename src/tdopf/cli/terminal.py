@@ -1,5 +1,6 @@
 """Tables and progress bars for people. Values are printed as text, never as markup."""
 
+import math
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -9,11 +10,18 @@ import click
 ReportProgress = Callable[[int, int | None], None]
 
 
-def _format_cell(value: object) -> str:
+def _count_decimals(column: Sequence[object]) -> int:
+    """Return the fewest decimal places that show each float of ``column`` to about six significant digits."""
+    values = [value for value in column if isinstance(value, float) and math.isfinite(value)]
+    maximum = max(6 - len(f"{max(map(abs, values), default=0):.0f}"), 2)
+    return next((count for count in range(maximum) if all(round(value, count) == value for value in values)), maximum)
+
+
+def _format_cell(value: object, decimal_count: int) -> str:
     if value is None:
         return ""
     if isinstance(value, float):
-        return f"{value:,.2f}" if abs(value) >= 1000 else f"{value:.5g}"
+        return f"{value:z,.{decimal_count}f}"
     return "".join(character if character.isprintable() else " " for character in str(value))
 
 
@@ -22,14 +30,15 @@ def print_fields(fields: Mapping[str, object]) -> None:
     width = max(map(len, fields))
     for label, value in fields.items():
         if value is not None:
-            click.echo(f"{click.style(label.ljust(width), bold=True)}  {_format_cell(value)}")
+            click.echo(f"{click.style(label.ljust(width), bold=True)}  {_format_cell(value, _count_decimals([value]))}")
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print aligned columns, numeric ones right-aligned."""
     columns = []
     for column in zip(headers, *rows, strict=True):
-        cells = [_format_cell(value) for value in column]
+        decimal_count = _count_decimals(column)
+        cells = [_format_cell(value, decimal_count) for value in column]
         align = str.rjust if any(isinstance(value, int | float) for value in column) else str.ljust
         width = max(map(len, cells))
         columns.append([align(cell, width) for cell in cells])

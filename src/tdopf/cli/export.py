@@ -1,0 +1,82 @@
+"""``tdopf export``: a case in the formats of other tools."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from tdopf.cli.connection import pass_client
+from tdopf.cli.output import print_json
+from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
+from tdopf.cli.terminal import show_progress
+
+if TYPE_CHECKING:
+    from tdopf.client import Client
+
+_CONCURRENT_REQUESTS = 4
+
+_output_file_option = click.option(
+    "--output", "output_path", type=click.Path(dir_okay=False, path_type=Path), required=True, help="The file to write."
+)
+
+
+@click.group("export")
+def command() -> None:
+    """Export a result for MATPOWER or OpenDSS, or the forecast that it was solved for."""
+
+
+@command.command("matpower")
+@click.argument("grid")
+@time_option
+@_output_file_option
+@pass_client
+def export_matpower(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
+    """Write the solved transmission case, with the feeders' draws added to the bus loads."""
+    _write_file(output_path, client.get_result(grid, time).export_matpower().encode())
+    _report_files([output_path], as_json)
+
+
+@command.command("opendss")
+@click.argument("grid")
+@time_option
+@click.option("--feeder", "feeders", multiple=True, help="A feeder to export; repeatable.  [default: all]")
+@click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, required=True, help="The directory to write to.")
+@pass_client
+def export_opendss(
+    client: "Client", grid: str, time: str, feeders: tuple[str, ...], output_directory: Path, as_json: bool
+) -> None:
+    """Write FEEDER.dss, which reproduces the result when OpenDSS runs it after the feeder's own model."""
+    from tdopf.api.gateways import quote_segment
+
+    result = client.get_result(grid, time)
+    names = feeders or [feeder.name for feeder in result.list_feeders()]
+    paths = [output_directory / f"{quote_segment(name.lower())}.dss" for name in names]
+    with show_progress("Exporting") as report_progress, ThreadPoolExecutor(_CONCURRENT_REQUESTS) as executor:
+        for index, script in enumerate(executor.map(result.export_opendss, names)):
+            _write_file(paths[index], script.encode())
+            report_progress(index + 1, len(names))
+    _report_files(paths, as_json)
+
+
+@command.command("forecast")
+@click.argument("grid")
+@time_option
+@_output_file_option
+@pass_client
+def export_forecast(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
+    """Write the CSV or Parquet table of a case, as it was submitted."""
+    _write_file(output_path, client.read_forecast(grid, time))
+    _report_files([output_path], as_json)
+
+
+def _write_file(path: Path, data: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(data)
+
+
+def _report_files(paths: list[Path], as_json: bool) -> None:
+    if as_json:
+        print_json({"files": list(map(str, paths))})
+    else:
+        click.echo(f"Wrote {paths[0]}" if len(paths) == 1 else f"Wrote {len(paths)} files")

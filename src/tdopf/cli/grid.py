@@ -1,0 +1,169 @@
+"""``tdopf grid``: add, check, list and configure grids."""
+
+import math
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from tdopf.cli.connection import pass_client
+from tdopf.cli.output import ExitStatus, json_option, print_json
+from tdopf.cli.parameters import Duration, format_duration, grid_directory_argument, processes_option
+from tdopf.cli.solve import read_grid
+from tdopf.cli.terminal import print_fields, print_table, show_progress
+
+if TYPE_CHECKING:
+    from tdopf.api.types import GridInfo
+    from tdopf.client import Client
+
+
+@click.group("grid")
+def command() -> None:
+    """Add, check, list and configure grids."""
+
+
+@command.command("add")
+@grid_directory_argument
+@pass_client
+def add_grid(client: "Client", grid_directory: Path, as_json: bool) -> None:
+    """Upload a grid directory, as a new grid or a new model version.
+
+    Only feeders whose files changed are imported again; the others keep their warm starts.
+    """
+    with show_progress("Uploading and importing") as report_progress:
+        grid_import = client.add_grid(grid_directory, report_progress=report_progress)
+    if as_json:
+        print_json(grid_import)
+        return
+    for warning in grid_import.warnings:
+        click.echo(f"Warning: {warning}", err=True)
+    _print_grid(grid_import.grid, grid_import.imported_feeder_count)
+
+
+@command.command("check")
+@grid_directory_argument
+@processes_option
+@json_option
+def check_directory(grid_directory: Path, process_count: int | None, as_json: bool) -> None:
+    """Find the feeders whose limits cannot hold. Needs no cluster.
+
+    Prints the limits that would admit each one, and exits with 1 if there is any.
+    """
+    from tdopf.local.check import check_grid
+
+    grid = read_grid(grid_directory, process_count)
+    with show_progress("Checking feeders"):
+        findings = check_grid(grid)
+    if as_json:
+        print_json({"grid": grid.header.name, "feeder_count": len(grid.feeders), "findings": findings})
+    elif findings:
+        for finding in findings:
+            click.echo(f"{finding.feeder}: {finding.reason}")
+        click.echo("\nThese values in feeders.csv would admit them:")
+        columns = ["feeder", "voltage_min_pu", "voltage_max_pu", "ampacity_scale"]
+        print_table(columns, [[getattr(finding, column) for column in columns] for finding in findings])
+    else:
+        click.echo(f"Grid {grid.header.name} is valid, and the limits of all {len(grid.feeders)} feeders can hold.")
+    if findings:
+        sys.exit(ExitStatus.FAILED)
+
+
+@command.command("list")
+@pass_client
+def list_grids(client: "Client", as_json: bool) -> None:
+    """List the grids of a cluster."""
+    grids = client.list_grids()
+    if as_json:
+        print_json(grids)
+        return
+    print_table(
+        ["Grid", "Version", "Buses", "Feeders", "Priority", "Latest result"],
+        [
+            [
+                grid.name,
+                grid.model.number,
+                grid.model.bus_count,
+                grid.model.feeder_count,
+                "yes" if grid.policy.is_priority else "no",
+                grid.latest_forecast_time and grid.latest_forecast_time.isoformat(),
+            ]
+            for grid in grids
+        ],
+    )
+
+
+@command.command("versions")
+@click.argument("grid")
+@pass_client
+def list_versions(client: "Client", grid: str, as_json: bool) -> None:
+    """List the model versions of GRID."""
+    models = client.list_model_versions(grid)
+    if as_json:
+        print_json(models)
+        return
+    rows = [
+        [model.number, model.created_at.isoformat(timespec="seconds"), model.feeder_count, model.model_digest]
+        for model in models
+    ]
+    print_table(["Version", "Added", "Feeders", "Digest"], rows)
+
+
+@command.command("policy")
+@click.argument("grid")
+@click.option("--priority/--no-priority", "is_priority", default=None, help="Whether other work yields to this grid.")
+@click.option("--interval", "interval_seconds", type=Duration(), help="The time between forecasts, such as 5m.")
+@click.option(
+    "--retention",
+    "result_retention_seconds",
+    type=Duration(allow_forever=True),
+    help="How long to keep results, such as 365d, or forever.",
+)
+@click.option(
+    "--nodes-retention",
+    "nodes_retention_seconds",
+    type=Duration(allow_forever=True),
+    help="How long to keep node voltages, such as 7d, or forever.",
+)
+@pass_client
+def update_policy(client: "Client", grid: str, as_json: bool, **options: Any) -> None:
+    """Show or change the priority, interval and retention of GRID."""
+    changes: dict[str, Any] = {
+        name: None if value == math.inf else value for name, value in options.items() if value is not None
+    }
+    info = client.update_policy(grid, **changes) if changes else client.get_grid(grid)
+    if as_json:
+        print_json(info)
+    else:
+        _print_grid(info)
+
+
+@command.command("acknowledge-loss")
+@click.argument("grid")
+@pass_client
+def acknowledge_loss(client: "Client", grid: str, as_json: bool) -> None:
+    """Resume serving GRID after etcd lost publications.
+
+    The grid has no latest result until its next forecast is published.
+    """
+    client.acknowledge_metadata_loss(grid)
+    if as_json:
+        print_json(client.get_grid(grid))
+    else:
+        _print_grid(client.get_grid(grid))
+
+
+def _print_grid(grid: "GridInfo", imported_feeder_count: int | None = None) -> None:
+    model, policy = grid.model, grid.policy
+    print_fields(
+        {
+            "Grid": grid.name,
+            "Model version": model.number,
+            "Size": f"{model.bus_count:,} buses, {model.feeder_count:,} feeders, {model.node_count:,} nodes",
+            "Imported feeders": imported_feeder_count,
+            "Priority": "yes" if policy.is_priority else "no",
+            "Interval": format_duration(policy.interval_seconds),
+            "Retention": format_duration(policy.result_retention_seconds),
+            "Nodes retention": format_duration(policy.nodes_retention_seconds or policy.result_retention_seconds),
+        }
+    )

@@ -1,0 +1,120 @@
+"""The commands that read results from a cluster."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from tdopf.cli.connection import pass_client
+from tdopf.cli.output import print_json
+from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
+from tdopf.cli.summaries import print_summary
+from tdopf.cli.terminal import print_fields, print_table, show_progress
+
+if TYPE_CHECKING:
+    from tdopf.api.result import Result
+    from tdopf.api.types import FeederSetpoints
+    from tdopf.client import Client
+
+_output_option = click.option(
+    "--output", "output_directory", type=OUTPUT_DIRECTORY, help="Download the result's files to this directory."
+)
+
+
+@click.command("latest")
+@click.argument("grid")
+@_output_option
+@click.option("--follow", is_flag=True, help="Repeat whenever the result or its staleness changes; JSON on one line.")
+@pass_client
+def show_latest(client: "Client", grid: str, output_directory: Path | None, follow: bool, as_json: bool) -> None:
+    """Show the newest published result of GRID, and whether it is stale."""
+    latest = client.wait_for_latest(grid) if follow else client.get_latest(grid)
+    while latest:
+        if output_directory and latest.forecast_time:
+            _download_result(client.get_result(grid, latest.forecast_time), output_directory)
+        if as_json:
+            print_json(latest, indent=-1 if follow else 2)
+        else:
+            stale = f"yes: {latest.stale_reason}" if latest.stale else "no"
+            print_summary(latest, stale=stale, files=output_directory)
+        latest = client.wait_for_latest(grid, latest) if follow else None
+
+
+@click.command("result")
+@click.argument("grid")
+@click.argument("time")
+@_output_option
+@pass_client
+def show_result(client: "Client", grid: str, time: str, output_directory: Path | None, as_json: bool) -> None:
+    """Show the result of GRID for TIME, which is a forecast time or a study ID."""
+    result = client.get_result(grid, time)
+    if output_directory:
+        _download_result(result, output_directory)
+    if as_json:
+        print_json(result.summary)
+    else:
+        print_summary(result.summary, files=output_directory)
+
+
+@click.command("feeder")
+@click.argument("grid")
+@click.argument("feeder")
+@time_option
+@click.option("--voltages", is_flag=True, help="Show the node voltages instead of the setpoints.")
+@pass_client
+def show_feeder(client: "Client", grid: str, feeder: str, time: str, voltages: bool, as_json: bool) -> None:
+    """Show the setpoints of one FEEDER, without downloading the whole result."""
+    result = client.get_result(grid, time)
+    if as_json:
+        print_json(result.get_voltage_profile(feeder) if voltages else result.get_feeder_setpoints(feeder))
+    elif voltages:
+        rows = [[node.node, node.depth, node.vm_pu, node.va_deg] for node in result.get_voltage_profile(feeder).nodes]
+        print_table(["Node", "Depth", "Voltage (pu)", "Angle (deg)"], rows)
+    else:
+        _print_setpoints(result.get_feeder_setpoints(feeder), result.case.case_id)
+
+
+@click.command("limits")
+@click.argument("grid")
+@time_option
+@click.option("--feeder", help="Only this feeder's limits.")
+@click.option("--transmission", is_flag=True, help="Only transmission limits.")
+@click.option("--limit", type=click.IntRange(min=0), default=1000, help="The largest count of rows.")
+@pass_client
+def show_binding_limits(
+    client: "Client", grid: str, time: str, feeder: str | None, transmission: bool, limit: int, as_json: bool
+) -> None:
+    """List the limits that bind in a result of GRID."""
+    if feeder and transmission:
+        raise click.UsageError("--feeder and --transmission exclude each other")
+    binding = client.get_result(grid, time).list_binding_limits(feeder="" if transmission else feeder, limit=limit)
+    if as_json:
+        print_json(binding)
+        return
+    rows = [[row.feeder, row.element, row.limit, row.value, row.bound, row.unit] for row in binding.limits]
+    print_table(["Feeder", "Element", "Limit", "Value", "Bound", "Unit"], rows)
+    click.echo(f"{len(rows)} of {binding.total_count} binding limits")
+
+
+def _download_result(result: "Result", output_directory: Path) -> None:
+    with show_progress("Downloading") as report_progress:
+        result.download_files(output_directory, report_progress=report_progress)
+    for name in result.info.expired_files:
+        click.echo(f"Warning: {name} is past its retention period and was not downloaded", err=True)
+
+
+def _print_setpoints(setpoints: "FeederSetpoints", case_id: str) -> None:
+    print_fields(
+        {
+            "Feeder": setpoints.feeder,
+            "Case": case_id,
+            "Bus": f"{setpoints.bus} at {setpoints.vm_pu:.5f} pu",
+            "Draw": f"{setpoints.p_mw:.4f} MW, {setpoints.q_mvar:.4f} Mvar",
+        }
+    )
+    if setpoints.ders:
+        click.echo()
+        print_table(["DER", "P (kW)", "Q (kvar)"], [[der.element, der.p_kw, der.q_kvar] for der in setpoints.ders])
+    if setpoints.devices:
+        click.echo()
+        print_table(["Device", "Setting"], [[device.element, device.setting] for device in setpoints.devices])

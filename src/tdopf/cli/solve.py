@@ -1,0 +1,130 @@
+"""The commands that solve and verify on one machine."""
+
+import hashlib
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from tdopf.cli.output import ExitStatus, json_option, print_json
+from tdopf.cli.parameters import (
+    INPUT_DIRECTORY,
+    INPUT_FILE,
+    OUTPUT_DIRECTORY,
+    grid_directory_argument,
+    processes_option,
+)
+from tdopf.cli.summaries import print_summary
+from tdopf.cli.terminal import print_fields, show_progress
+
+if TYPE_CHECKING:
+    from tdopf.model.grid import Grid
+
+_MAX_PRINTED_VIOLATIONS = 50
+
+_forecast_option = click.option(
+    "--forecast", "forecast_path", type=INPUT_FILE, help="A CSV or Parquet forecast.  [default: the grid's own values]"
+)
+
+
+def read_grid(grid_directory: Path, process_count: int | None) -> "Grid":
+    from tdopf.formats.grid_directory import read_grid_directory
+
+    with show_progress("Importing feeders") as report_progress:
+        return read_grid_directory(grid_directory, process_count=process_count, report_progress=report_progress)
+
+
+@click.command("solve")
+@grid_directory_argument
+@_forecast_option
+@click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, required=True, help="The result directory.")
+@click.option("--time", help="The forecast time to record in the result.")
+@click.option(
+    "--coupling",
+    type=click.Choice(["default", "exact", "single-step"]),
+    default="default",
+    help="How far feeders solve between master steps.",
+)
+@processes_option
+@json_option
+def solve_locally(
+    grid_directory: Path,
+    forecast_path: Path | None,
+    output_directory: Path,
+    time: str | None,
+    coupling: str,
+    process_count: int | None,
+    as_json: bool,
+) -> None:
+    """Solve and verify one forecast on this machine. A solve that fails writes nothing."""
+    import msgspec
+
+    from tdopf.api.types import Summary, parse_time
+    from tdopf.cluster.catalog.records import format_time
+    from tdopf.formats.forecast import read_forecast
+    from tdopf.formats.model_blobs import compute_grid_digest
+    from tdopf.formats.result import SUMMARY_FILE, write_result_directory
+    from tdopf.local.solve import solve_grid
+    from tdopf.solver.interface import Coupling, SolveError
+
+    forecast_time = format_time(parse_time(time)) if time else None
+    grid = read_grid(grid_directory, process_count)
+    try:
+        with show_progress("Solving, iteration") as report_progress:
+            files = solve_grid(
+                grid,
+                read_forecast(forecast_path, grid) if forecast_path else None,
+                model_digest=compute_grid_digest(grid),
+                forecast_digest=hashlib.sha256(forecast_path.read_bytes() if forecast_path else b"").hexdigest(),
+                forecast_time=forecast_time,
+                coupling=Coupling(coupling),
+                process_count=process_count,
+                observe_iteration=lambda report: report_progress(report.iteration, None),
+            )
+    except SolveError as error:
+        if as_json:
+            print_json({"grid": grid.header.name, "status": "failed", "reason": str(error)})
+        click.echo(f"Error: {error}", err=True)
+        sys.exit(ExitStatus.FAILED)
+    write_result_directory(output_directory, files)
+    summary = msgspec.json.decode(files[SUMMARY_FILE], type=Summary)
+    if as_json:
+        print_json(summary)
+    else:
+        print_summary(summary, files=output_directory)
+
+
+@click.command("verify")
+@grid_directory_argument
+@click.argument("result_directory", metavar="RESULT_DIR", type=INPUT_DIRECTORY)
+@_forecast_option
+@processes_option
+@json_option
+def verify_directory(
+    grid_directory: Path, result_directory: Path, forecast_path: Path | None, process_count: int | None, as_json: bool
+) -> None:
+    """Run the release check on a result directory. Exits with 1 if an equation or a limit is violated."""
+    from tdopf.local.verify import verify_result_directory
+
+    grid = read_grid(grid_directory, process_count)
+    with show_progress("Verifying"):
+        report = verify_result_directory(grid, result_directory, forecast_path)
+    if as_json:
+        print_json(report.to_dict())
+    else:
+        for warning in report.warnings:
+            click.echo(f"Warning: {warning}", err=True)
+        for violation in report.violations[:_MAX_PRINTED_VIOLATIONS]:
+            click.echo(violation)
+        print_fields(
+            {
+                "Verification": "passed" if report.passed else f"failed with {len(report.violations)} violations",
+                "Objective": f"{report.objective:,.2f} $/h",
+                "Boundary mismatch": f"{report.max_boundary_mismatch_pu:.1e} pu",
+                "Limit violation": f"{report.max_limit_violation_pu:.1e} pu",
+                "Voltage error": f"{report.max_voltage_error_pu:.1e} pu",
+            }
+        )
+    if not report.passed:
+        sys.exit(ExitStatus.FAILED)

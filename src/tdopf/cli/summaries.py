@@ -1,0 +1,58 @@
+"""Readable forms of cases and result summaries."""
+
+from typing import TYPE_CHECKING
+
+from tdopf.cli.terminal import print_fields, print_table
+
+if TYPE_CHECKING:
+    from tdopf.api.types import Case, Summary
+
+
+def print_summary(summary: "Summary", **other_fields: object) -> None:
+    from tdopf.cluster.catalog.records import format_time
+
+    fields = {
+        "Grid": summary.grid,
+        "Forecast time": summary.forecast_time and format_time(summary.forecast_time),
+        "Objective": f"{summary.objective:,.2f} $/h",
+        "Iterations": f"{summary.master_iterations} ({summary.gather_rounds} gather rounds)",
+        "Solve time": f"{summary.solve_seconds:.2f} s",
+        "Boundary mismatch": f"{summary.max_boundary_mismatch_pu:.1e} pu",
+        "Limit violation": f"{summary.max_limit_violation_pu:.1e} pu",
+        "KKT residual": f"{summary.kkt_residual:.1e}",
+        "Digest": summary.digest,
+    }
+    print_fields({**fields, **{label.capitalize(): value for label, value in other_fields.items()}})
+
+
+def print_case(case: "Case") -> None:
+    print_fields(
+        {
+            "Grid": case.grid,
+            "Case": case.case_id,
+            "Replay of": case.replay_of,
+            "Status": case.status,
+            "Reason": case.reason,
+            "Objective": None if case.objective is None else f"{case.objective:,.2f} $/h",
+            "Iterations": case.master_iterations,
+            "Latency": None if case.latency_seconds is None else f"{case.latency_seconds:.2f} s",
+            "Deadline": f"{case.deadline_seconds:g} s",
+        }
+    )
+
+
+def print_cases(cases: "list[Case]") -> None:
+    print_table(
+        ["Case", "Status", "Latency (s)", "Iterations", "Objective ($/h)", "Reason"],
+        [
+            [
+                case.case_id,
+                case.status,
+                case.latency_seconds and round(case.latency_seconds, 2),
+                case.master_iterations,
+                case.objective,
+                case.reason,
+            ]
+            for case in cases
+        ],
+    )
