@@ -155,6 +155,7 @@ def _factor_and_solve(
             counts[j] += 1
         counts[k] = 0  # From here on, the count of entries computed so far.
         pivot_inverse[k, 0], pivot_inverse[k, 1] = _invert_block(_get_block(row_k, k))
+        row_k[k, 0] = row_k[k, 1] = 0
 
     for k in range(size - 1, -1, -1):
         for p in range(end[k] - counts[k], end[k]):
