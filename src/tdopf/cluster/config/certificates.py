@@ -69,8 +69,9 @@ def issue_certificate(
     _write_key_pair(target.certificate_path, certificate, target.key_path, key)
 
 
-def _build_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _build_name(subject: str) -> x509.Name:
+    # With a common name in the certificate, etcd logs a warning for every request.
+    return x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, subject)])
 
 
 def _build_alternative_name(hostname: str) -> x509.GeneralName:

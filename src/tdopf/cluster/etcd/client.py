@@ -7,8 +7,10 @@ each write with a comparison, and read the key in the failure branch to recognis
 import asyncio
 import logging
 import ssl
+import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
+from functools import partial
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.endpoints import EtcdEndpoints
@@ -27,9 +29,10 @@ from tdopf.cluster.etcd.messages import (
     decode_items,
     decode_revision,
     encode_key_range,
+    encode_transaction,
     get_prefix_end,
 )
-from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.cluster.transport.tasks import AttemptsFailedError, cancel_tasks, run_hedged
 
 logger = logging.getLogger(__name__)
 
@@ -39,12 +42,19 @@ _WRITE_HEDGE_SECONDS = 0.3
 _WATCH_PROBE_SECONDS = 1.0
 _WATCH_RETRY_SECONDS = 0.1
 
+# A new etcd 3.4 leader drops read-index requests until its first commit, which blocks every linearizable read of the
+# requesting member for 6 s. Reads then go through the Raft log instead, as any transaction that contains a write does.
+_READ_INDEX_TIMEOUT_SECONDS = 0.7
+_READ_INDEX_STALL_SECONDS = 7.0
+_NO_OP_WRITE = Delete("etcd/absent")
+
 Snapshot = dict[str, KeyValue]
 
 
 class EtcdClient:
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
         self.endpoints = EtcdEndpoints(get_addresses, tls_context)
+        self._read_index_retry_time = 0.0
 
     async def get(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> KeyValue | None:
         result = await self.get_range(Get(key), timeout=timeout)
@@ -62,8 +72,8 @@ class EtcdClient:
         return await self.get_range(Get(prefix, get_prefix_end(prefix), limit, descending, keys_only), timeout=timeout)
 
     async def get_range(self, request: Get, *, timeout: float = DEFAULT_TIMEOUT) -> RangeResult:
-        response = await self._post("kv/range", request.to_json()["request_range"], _READ_HEDGE_SECONDS, timeout)
-        return RangeResult(decode_items(response), decode_revision(response))
+        result = await self.transact([], [request], timeout=timeout)
+        return RangeResult(result.reads[0], result.revision)
 
     async def put(self, key: str, value: bytes, *, lease: int = 0, timeout: float = DEFAULT_TIMEOUT) -> int:
         """Write ``key`` unconditionally and return the revision."""
@@ -81,17 +91,19 @@ class EtcdClient:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> TransactionResult:
         """Atomically run ``success`` if all ``comparisons`` hold, and ``failure`` otherwise."""
-        body = {
-            "compare": [comparison.to_json() for comparison in comparisons],
-            "success": [operation.to_json() for operation in success],
-            "failure": [operation.to_json() for operation in failure],
-        }
-        is_read_only = all(isinstance(operation, Get) for operation in (*success, *failure))
-        hedge_delay = _READ_HEDGE_SECONDS if is_read_only else _WRITE_HEDGE_SECONDS
-        response, attempt_count = await self.endpoints.post("kv/txn", body, hedge_delay=hedge_delay, timeout=timeout)
-        results = response.get("responses", ())
-        reads = [decode_items(result["response_range"]) for result in results if "response_range" in result]
-        return TransactionResult(response.get("succeeded", False), decode_revision(response), reads, attempt_count > 1)
+        operations = [*success, *failure]
+        is_read_only = bool(operations) and all(isinstance(operation, Get) for operation in operations)
+        if is_read_only and time.monotonic() >= self._read_index_retry_time:
+            read_timeout = min(timeout / 2, _READ_INDEX_TIMEOUT_SECONDS)
+            try:
+                return await self._post_transaction(
+                    encode_transaction(comparisons, success, failure), _READ_HEDGE_SECONDS, read_timeout
+                )
+            except EtcdUnavailableError:
+                self._read_index_retry_time = time.monotonic() + _READ_INDEX_STALL_SECONDS
+                timeout -= read_timeout
+        body = encode_transaction(comparisons, success, [*failure, _NO_OP_WRITE])
+        return await self._post_transaction(body, _WRITE_HEDGE_SECONDS, timeout)
 
     async def grant_lease(self, ttl_seconds: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
         return int((await self._post("lease/grant", {"TTL": ttl_seconds}, _WRITE_HEDGE_SECONDS, timeout))["ID"])
@@ -123,10 +135,12 @@ class EtcdClient:
 
     async def is_member_serving(self, address: Address, *, timeout: float) -> bool:
         """Return whether the member at ``address`` answers a linearizable read, which requires a quorum."""
+        bodies = [encode_transaction([], [operation], []) for operation in (Get(_NO_OP_WRITE.key), _NO_OP_WRITE)]
+        attempts = [partial(self.endpoints.post_to_member, address, "kv/txn", body) for body in bodies]
         try:
             async with asyncio.timeout(timeout):
-                await self.endpoints.post_to_member(address, "kv/range", encode_key_range("health", None))
-        except (EtcdError, TimeoutError):
+                await run_hedged(attempts, _READ_HEDGE_SECONDS, (EtcdError,))
+        except (AttemptsFailedError, TimeoutError):
             return False
         return True
 
@@ -155,6 +169,12 @@ class EtcdClient:
     async def _post(self, path: str, body: Json, hedge_delay: float, timeout: float) -> Json:
         response, _ = await self.endpoints.post(path, body, hedge_delay=hedge_delay, timeout=timeout)
         return response
+
+    async def _post_transaction(self, body: Json, hedge_delay: float, timeout: float) -> TransactionResult:
+        response, attempt_count = await self.endpoints.post("kv/txn", body, hedge_delay=hedge_delay, timeout=timeout)
+        results = response.get("responses", ())
+        reads = [decode_items(result["response_range"]) for result in results if "response_range" in result]
+        return TransactionResult(response.get("succeeded", False), decode_revision(response), reads, attempt_count > 1)
 
     async def _follow_prefix(self, prefix: str, publish_snapshot: Callable[[Snapshot], None]) -> None:
         while True:

@@ -4,6 +4,7 @@ The gateway writes bytes in base64 and 64-bit integers as strings, and omits fie
 """
 
 from base64 import b64decode, b64encode
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Self
 
@@ -127,6 +128,16 @@ class TransactionResult:
     revision: int
     reads: list[list[KeyValue]]  # One entry per Get of the branch that ran.
     was_retried: bool = False  # If so, another attempt of this same transaction may have been applied.
+
+
+def encode_transaction(
+    comparisons: Sequence[Compare], success: Sequence[Operation], failure: Sequence[Operation]
+) -> Json:
+    return {
+        "compare": [comparison.to_json() for comparison in comparisons],
+        "success": [operation.to_json() for operation in success],
+        "failure": [operation.to_json() for operation in failure],
+    }
 
 
 def decode_items(range_response: Json) -> list[KeyValue]:
