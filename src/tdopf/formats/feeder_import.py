@@ -10,9 +10,8 @@ import numpy as np
 from tdopf.formats.codec import encode_value
 from tdopf.formats.feeder_definition import DerCost, FeederDefinition
 from tdopf.formats.model_blobs import MODEL_FORMAT_VERSION, encode_feeder
-from tdopf.formats.opendss.conversion import ImportedCircuit, convert_circuit
+from tdopf.formats.opendss.conversion import ImportedCircuit, convert_script
 from tdopf.formats.opendss.script import ModelLocation, Script, read_script
-from tdopf.formats.opendss.session import compile_script
 from tdopf.model.conditions import compute_device_bounds, get_device_names
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder
@@ -48,8 +47,7 @@ def import_feeder(task: FeederTask) -> FeederBlob:
     blob = FeederBlob(task.index, definition.parameters.name, source_digest, _match_named_rows(definition, script))
     if source_digest == task.known_source_digest:
         return blob
-    with compile_script(script, definition.model_path) as engine:
-        imported = convert_circuit(engine)
+    imported = convert_script(script, definition.model_path)
     data = encode_feeder(_build_feeder(definition, imported))
     return replace(
         blob,

@@ -1,5 +1,6 @@
 """Conversion of a compiled model to a ``Circuit``, checked against the engine's own solution."""
 
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,17 +12,19 @@ from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.injections import (
     DER_KINDS,
     LoadData,
-    find_der_problems,
-    find_load_problems,
+    find_neutral_impedances,
     read_ders,
     read_loads,
     split_energised,
 )
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, encode_names, expand_counts, read_primitives
-from tdopf.formats.opendss.reference import check_power_flow, solve_no_load, solve_reference
+from tdopf.formats.opendss.reference import ReferenceStatus, find_power_flow_problem, solve_no_load, solve_reference
+from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.session import compile_script
+from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
 from tdopf.model.arrays import ComplexArray
-from tdopf.model.circuit import GROUND, Circuit, Ders, Nodes, Source, VoltageLimits
+from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source, VoltageLimits
 from tdopf.model.conditions import (
     DEFAULT_VOLTAGE_MAX_PU,
     DEFAULT_VOLTAGE_MIN_PU,
@@ -31,7 +34,9 @@ from tdopf.model.conditions import (
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.loads import compute_port_voltages
 
+_MIN_LOAD_VOLTAGE_PU = 1e-12
 _MIN_DER_VOLTAGE_PU = 0.3
 _MAX_LISTED_NAMES = 5
 
@@ -54,9 +59,16 @@ class _NodeData:
     voltage_limits: VoltageLimits
 
 
-def convert_circuit(engine: Engine) -> ImportedCircuit:
-    """Solve and convert the model in ``engine``, which is unusable afterwards."""
-    warnings = solve_reference(engine)
+def convert_script(script: Script, path: str) -> ImportedCircuit:
+    """Compile, solve and convert the model whose entry file is ``path``. Call only in a subprocess."""
+    with compile_script(script, path) as engine:
+        if problems := find_model_problems(engine, script):
+            raise InputError(*problems)
+        return _convert_circuit(engine)
+
+
+def _convert_circuit(engine: Engine) -> ImportedCircuit:
+    status = solve_reference(engine)
     source = engine.get_batch("vsource")
     injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     volts = engine.get_node_voltages()
@@ -67,12 +79,13 @@ def convert_circuit(engine: Engine) -> ImportedCircuit:
     node_data = _read_nodes(engine, primitives, source, injections)
     node_map = node_data.node_map
     energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
-    if names := [name for batch in dropped for name in batch.get_names()]:
-        listed_names = ", ".join(names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES))
-        warnings.append(f"{len(names)} loads or DERs have no path to the source and are omitted: {listed_names}")
+    warnings = tuple(_list_warnings(status, energised[0], dropped))
     load_data = read_loads(energised[0], node_map, engine.get_load_multiplier())
     ders = read_ders(list(energised[1:]), node_map)
-    if problems := [*find_load_problems(load_data), *find_der_problems(ders), *_find_open_ports(ders, node_data)]:
+    rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
+    voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
+    problems = _find_open_ports(load_data.loads, voltage_pu, _MIN_LOAD_VOLTAGE_PU)
+    if problems := problems + _find_open_ports(ders, node_data.no_load_pu, _MIN_DER_VOLTAGE_PU):
         raise InputError(*problems)
 
     lines, is_line = build_lines(primitives, node_map)
@@ -81,13 +94,27 @@ def convert_circuit(engine: Engine) -> ImportedCircuit:
     circuit = Circuit(*parts, node_data.voltage_limits, *read_devices(engine, node_map, elements))
     conditions = _create_conditions(circuit, load_data)
 
-    rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
-    voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
     source_pu = float(source.get_floats("pu")[0])
     solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
-    check_power_flow(circuit, conditions, solution, source_pu)
-    return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, tuple(warnings))
+    if problem := find_power_flow_problem(circuit, conditions, solution, source_pu, status.has_converged):
+        raise InputError(problem, *warnings)
+    return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, warnings)
+
+
+def _list_warnings(status: ReferenceStatus, loads: Batch, dropped: Sequence[Batch]) -> Iterator[str]:
+    if not status.has_settled:
+        yield "the controls did not settle; the devices keep their last settings"
+    names_by_warning = {
+        "loads or DERs have no path to the source and are omitted": [
+            name for batch in dropped for name in batch.get_names()
+        ],
+        "loads set Rneut, which the engine's power flow ignores; use a Reactor": find_neutral_impedances(loads),
+    }
+    for warning, names in names_by_warning.items():
+        if names:
+            listed_names = names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES)
+            yield f"{len(names)} {warning}: {', '.join(listed_names)}"
 
 
 def _read_delivered_kva(batch: Batch, volts: ComplexArray) -> dict[str, complex]:
@@ -127,11 +154,13 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     return _NodeData(NodeMap(nodes, index), no_load_pu, voltage_limits)
 
 
-def _find_open_ports(ders: Ders, node_data: _NodeData) -> list[str]:
-    ends = np.append(node_data.no_load_pu, 0)[ders.port]
-    owner, _ = expand_counts(np.diff(ders.offset))
-    names = np.unique(ders.name[owner[np.abs(ends[:, 0] - ends[:, 1]) < _MIN_DER_VOLTAGE_PU]])
-    return [f"{name.decode()}: a phase is de-energised, so it cannot inject equally on all phases" for name in names]
+def _find_open_ports(elements: Loads | Ders, voltage_pu: ComplexArray, min_voltage_pu: float) -> list[str]:
+    owner, _ = expand_counts(np.diff(elements.offset))
+    is_open = np.abs(compute_port_voltages(elements.port, voltage_pu)) < min_voltage_pu
+    return [
+        f"{name.decode()}: a phase is de-energised; connect the element to energised phases only"
+        for name in np.unique(elements.name[owner[is_open]])
+    ]
 
 
 def _read_source(source: Batch, node_map: NodeMap) -> Source:

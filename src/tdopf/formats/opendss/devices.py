@@ -4,7 +4,7 @@ import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap, build_elements
 from tdopf.formats.opendss.engine import Batch, Engine
-from tdopf.formats.opendss.primitives import TRANSFORMER_CLASSES, read_primitives
+from tdopf.formats.opendss.primitives import read_primitives
 from tdopf.formats.opendss.setpoints import format_capacitor_commands, format_tap_command
 from tdopf.model.arrays import ComplexArray, IndexArray
 from tdopf.model.circuit import AdmittanceElements, Regulator, SwitchedCapacitor
@@ -75,7 +75,7 @@ def read_devices(
     element_index = {name.decode(): index for index, name in enumerate(elements.name.tolist())}
     devices = {
         name: batch.select_object(index)
-        for batch in (select_controlled(engine, class_name) for class_name in (*TRANSFORMER_CLASSES, "capacitor"))
+        for batch in (select_controlled(engine, class_name) for class_name in ("transformer", "capacitor"))
         for index, name in enumerate(batch.get_names())
         if name in element_index
     }
@@ -97,11 +97,8 @@ def read_devices(
         if not (0 < tap_min <= tap_max and tap_count > 0):
             raise InputError(f"{name}: invalid tap range mintap={tap_min}, maxtap={tap_max}, numtaps={tap_count}")
         tap_step = (tap_max - tap_min) / tap_count or 1.0
-        if device.class_name == "transformer":
-            terms = np.tensordot(np.linalg.inv(np.vander(1 / _SAMPLE_TAPS, increasing=True)), samples, 1)
-        else:  # An autotransformer's admittance is not a polynomial in 1 / tap.
-            terms = np.multiply.outer([1, 0, 0], admittance)
-        if device.class_name != "transformer" or device.handles[0] not in adjustable:
+        terms = np.tensordot(np.linalg.inv(np.vander(1 / _SAMPLE_TAPS, increasing=True)), samples, 1)
+        if device.handles[0] not in adjustable:
             tap_min = tap_max = setting
         ports = _read_winding_ports(device, node_map)
         regulators.append(Regulator(element_index[name], setting, tap_min, tap_max, tap_step, ports, terms))

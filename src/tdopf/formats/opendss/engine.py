@@ -180,6 +180,12 @@ class Engine:
     def has_converged(self) -> bool:
         return bool(lib.ctx_Solution_Get_Converged(self.context))
 
+    def is_positive_sequence(self) -> bool:
+        return bool(lib.ctx_Settings_Get_CktModel(self.context))
+
+    def get_year(self) -> int:
+        return lib.ctx_Solution_Get_Year(self.context)
+
     def get_load_multiplier(self) -> float:
         return lib.ctx_Solution_Get_LoadMult(self.context)
 

@@ -30,7 +30,6 @@ def format_setpoint_script(
     loads = zip(circuit.loads.name, conditions.load_kw.tolist(), conditions.load_kvar.tolist(), strict=True)
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
-        "set mode=snapshot",
         SOLVE_AS_WRITTEN,
         "set controlmode=off loadmult=1",
         f"batchedit vsource..* pu={float(bus_voltage_pu * feeder.source_ratio)!r}",

@@ -2,16 +2,14 @@
 
 from pathlib import Path
 
-from tdopf.formats.opendss.conversion import ImportedCircuit, convert_circuit
+from tdopf.formats.opendss.conversion import ImportedCircuit, convert_script
 from tdopf.formats.opendss.process_pool import run_in_subprocess
 from tdopf.formats.opendss.script import ModelLocation, locate_model, read_script
-from tdopf.formats.opendss.session import compile_script
 
 
 def convert_model(location: ModelLocation) -> ImportedCircuit:
     """Run the engine in this process. Pass this function to the process pool."""
-    with compile_script(read_script(location), location.path) as engine:
-        return convert_circuit(engine)
+    return convert_script(read_script(location), location.path)
 
 
 def import_circuit(path: Path | str) -> ImportedCircuit:

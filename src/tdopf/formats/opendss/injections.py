@@ -1,6 +1,5 @@
 """Conversion of the engine's loads, PV systems, generators and storage."""
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +14,7 @@ DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "sto
 
 _WYE_CONNECTION = 0
 _VARIABLE_STATUS = 0
-_NO_STORAGE = {
+_NO_STORAGE: dict[str, FloatArray | float] = {
     "capacity_kwh": 0.0,
     "stored_kwh": 0.0,
     "reserve_kwh": 0.0,
@@ -72,20 +71,37 @@ def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float) -> LoadD
     return LoadData(loads, batch.get_floats("kw") * p_factor, batch.get_floats("kvar") * q_factor)
 
 
+def find_neutral_impedances(loads: Batch) -> list[str]:
+    """Return the loads that set Rneut on a neutral other than ground. The engine's iteration cancels that impedance."""
+    loads = loads.select_objects((loads.get_floats("rneut") >= 0) & (loads.get_integers("conn") == _WYE_CONNECTION))
+    neutrals = loads.get_nodes()[compute_offsets(loads.get_conductor_counts())[1:] - 1]
+    return loads.select_objects(neutrals != GROUND).get_names()
+
+
+def read_generator_q_limits(batch: Batch) -> tuple[FloatArray, FloatArray]:
+    """Order the default limits of -2 x kvar and 2 x kvar, which are reversed if kvar is negative."""
+    q_min, q_max = batch.get_floats("minkvar"), batch.get_floats("maxkvar")
+    is_reversed = (q_min == -q_max) & (q_min > 0)
+    return np.where(is_reversed, q_max, q_min), np.where(is_reversed, q_min, q_max)
+
+
 def _read_der_ratings(batch: Batch) -> dict[str, FloatArray | float]:
     """Return the floating-point fields of ``Ders`` for one class."""
     read = batch.get_floats
     if batch.class_name == "generator":
-        q_min, q_max = read("minkvar"), read("maxkvar")
-        is_mirrored = q_min == -q_max  # The default limits of -2 x kvar and 2 x kvar are reversed if kvar is negative.
+        q_min, q_max = read_generator_q_limits(batch)
         return _NO_STORAGE | {
             "rating_kva": np.inf,
-            "q_min_kvar": np.where(is_mirrored, 0.0 - np.abs(q_max), q_min),
-            "q_max_kvar": np.where(is_mirrored, np.abs(q_max), q_max),
+            "q_min_kvar": q_min,
+            "q_max_kvar": q_max,
             "nominal_kw": read("kw"),
             "p_cap_kw": np.inf,
         }
-    inverter = {"rating_kva": read("kva"), "q_min_kvar": 0.0 - read("kvarmaxabs"), "q_max_kvar": read("kvarmax")}
+    inverter: dict[str, FloatArray | float] = {
+        "rating_kva": read("kva"),
+        "q_min_kvar": 0.0 - read("kvarmaxabs"),
+        "q_max_kvar": read("kvarmax"),
+    }
     if batch.class_name == "pvsystem":
         return {
             **_NO_STORAGE,
@@ -114,26 +130,3 @@ def read_ders(batches: list[Batch], node_map: NodeMap) -> Ders:
         kind=np.concatenate([np.full(len(batch), DER_KINDS[batch.class_name], np.int32) for batch in batches]),
         **{key: np.concatenate([np.full(count, fields[key]) for fields, count in ratings]) for key in ratings[0][0]},
     )
-
-
-def find_load_problems(data: LoadData) -> Iterator[str]:
-    loads, load_kw, load_kvar = data
-    for index in np.flatnonzero(~np.isfinite(load_kw + load_kvar)):
-        yield f"{loads.name[index].decode()}: kW={load_kw[index]} and kvar={load_kvar[index]} must be finite"
-    for index in np.flatnonzero(~(loads.rated_voltage_pu > 0)):
-        yield f"{loads.name[index].decode()}: kV must be positive"
-    for index in np.flatnonzero(~(loads.vmin_pu <= loads.vmax_pu)):
-        yield f"{loads.name[index].decode()}: vminpu={loads.vmin_pu[index]} exceeds vmaxpu={loads.vmax_pu[index]}"
-
-
-def find_der_problems(ders: Ders) -> Iterator[str]:
-    for index in np.flatnonzero(~(ders.q_min_kvar <= ders.q_max_kvar)):
-        minimum, maximum = ders.q_min_kvar[index], ders.q_max_kvar[index]
-        yield f"{ders.name[index].decode()}: the minimum of {minimum} kvar exceeds the maximum of {maximum} kvar"
-    for field in ("rating_kva", "nominal_kw", "p_cap_kw", "capacity_kwh", "stored_kwh", "reserve_kwh"):
-        values = getattr(ders, field)
-        for index in np.flatnonzero(~(values >= 0)):
-            yield f"{ders.name[index].decode()}: {field} is {values[index]}, but must be at least 0"
-    for name, values in (("%EffCharge", ders.charge_efficiency), ("%EffDischarge", ders.discharge_efficiency)):
-        for index in np.flatnonzero(~((values > 0) & (values <= 1))):
-            yield f"{ders.name[index].decode()}: {name}={100 * values[index]:g} must be above 0 and at most 100"

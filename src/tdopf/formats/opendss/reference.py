@@ -1,28 +1,34 @@
 """The engine's solutions of a model, and the comparison of the converted circuit with them."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.injections import DER_KINDS
-from tdopf.formats.opendss.primitives import compute_offsets
 from tdopf.formats.opendss.session import run_command
 from tdopf.formats.opendss.setpoints import SOLVE_AS_WRITTEN, SOLVE_WITHOUT_CONTROLS
-from tdopf.formats.opendss.syntax import quote_text
 from tdopf.model.arrays import ComplexArray
-from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.circuit import Circuit
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.power_flow import solve_power_flow
+
+# Correct conversions differ by 1e-9 pu. The margin is for the engine's own rounding on very stiff lines.
+MAX_VOLTAGE_DIFFERENCE_PU = 1e-6
+
+_DIVERGENCE_PROBLEM = "the engine's power flow does not converge on the model as written"
 
 
-def solve_reference(engine: Engine) -> list[str]:
-    """Let the controls act, then solve tightly with the controls off and DERs at constant power. Return warnings."""
-    warnings = []
-    if not run_command(engine, SOLVE_AS_WRITTEN):
-        warnings.append("the controls did not settle; taps and capacitors keep the settings of the last iteration")
-    elif not engine.has_converged():
-        raise InputError("the engine's power flow does not converge on the model as written")
-    _separate_neutral_impedances(engine)
+class ReferenceStatus(NamedTuple):
+    has_settled: bool  # The controls stopped acting.
+    has_converged: bool  # By the engine's own test, which can also fail on the rounding error of a node near 0 V.
+
+
+def solve_reference(engine: Engine) -> ReferenceStatus:
+    """Let the controls act, then solve tightly with the controls off and the DERs at constant power."""
+    status = ReferenceStatus(run_command(engine, SOLVE_AS_WRITTEN), engine.has_converged())
     for class_name in DER_KINDS:
         if engine.get_batch(class_name):
             inverter_options = "" if class_name == "generator" else "limitcurrent=no"
@@ -32,27 +38,8 @@ def solve_reference(engine: Engine) -> list[str]:
     # Rounding error on stiff switches can exceed the tolerance, so check_power_flow judges this solution instead.
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
     if not np.isfinite(engine.get_node_voltages()).all():
-        raise InputError("the engine's power flow has non-finite voltages")
-    return warnings
-
-
-def _separate_neutral_impedances(engine: Engine) -> None:
-    """Replace each load's Rneut and Xneut with a reactor, so that they are converted like any other element."""
-    loads = engine.get_batch("load")
-    loads = loads.select_objects((loads.get_floats("rneut") >= 0) & (loads.get_integers("conn") == 0))
-    if not loads:
-        return
-    node_names = engine.get_node_names()
-    neutrals = loads.get_nodes()[compute_offsets(loads.get_conductor_counts())[1:] - 1]
-    impedances = loads.get_floats("rneut") + 1j * loads.get_floats("xneut")
-    for name, node, ohms in zip(loads.get_names(), neutrals, impedances.tolist(), strict=True):
-        if node != GROUND:
-            ohms = ohms or 1e-6  # The engine's value for a solid ground.
-            engine.run_command(f"edit {quote_text(name)} rneut=-1")
-            engine.run_command(
-                f"new {quote_text(f'reactor.neutral_of_{name}')} phases=1 bus1={quote_text(node_names[node])} "
-                f"z=[{ohms.real} {ohms.imag}]"
-            )
+        raise InputError(_DIVERGENCE_PROBLEM)
+    return status
 
 
 def solve_no_load(engine: Engine) -> ComplexArray:
@@ -61,7 +48,17 @@ def solve_no_load(engine: Engine) -> ComplexArray:
     return engine.get_node_voltages()
 
 
-def check_power_flow(
-    circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, source_pu: float
-) -> None:
-    """Raise ``InputError`` unless the engine's ``solution`` solves the equations of ``circuit``."""
+def find_power_flow_problem(
+    circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, source_pu: float, has_converged: bool
+) -> str | None:
+    """Return a problem unless the engine's ``solution`` is the power flow of ``circuit``."""
+    flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
+    node = flow.voltage_error_pu.argmax()
+    if flow.voltage_error_pu[node] <= MAX_VOLTAGE_DIFFERENCE_PU:
+        return None
+    if not has_converged:
+        return _DIVERGENCE_PROBLEM
+    return (
+        f"the model cannot be represented: at node {circuit.nodes.name[node].decode()}, its power flow differs from "
+        f"the engine's by {flow.voltage_error_pu[node]:.1e} pu, above the limit of {MAX_VOLTAGE_DIFFERENCE_PU:.0e} pu"
+    )

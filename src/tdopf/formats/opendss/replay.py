@@ -39,7 +39,7 @@ def read_engine_solution(location: ModelLocation) -> Replay:
         # The engine's source angles have an error of 3e-10 rad, so its currents, not its angles, give the ideal source.
         draw_mva = np.vdot(amps, volts[source.get_nodes()[:count]] + np.linalg.solve(siemens, amps)) / 1e6
         rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
-        return Replay(engine.get_node_names(), volts * rotation, draw_mva.real, draw_mva.imag)
+        return Replay(engine.get_node_names(), volts * rotation, float(draw_mva.real), float(draw_mva.imag))
 
 
 def replay_setpoints(model_path: Path | str, setpoint_script: str) -> Replay:

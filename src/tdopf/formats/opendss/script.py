@@ -22,15 +22,18 @@ from tdopf.model.errors import InputError
 
 MAX_REDIRECT_DEPTH = 32
 MAX_MODEL_BYTES = 1 << 30  # A file counts each time that it is referenced.
+MAX_FILE_REFERENCES = 100_000
 MAX_PROBLEM_COUNT = 50
 
 # The bulk of a model needs no rewriting: a passive class can only open a file through a quoted value with an "=".
 _PASSIVE_DEFINITION = re.compile(
     rf"new (?P<class>{'|'.join(allow_list.PASSIVE_CLASSES)})\.(?P<name>[\w.-]++)"
-    r"[ \t](?:[\w \t.,=%+-]++|\[[\w \t.,|+-]*+\]|\([\w \t.,|+-]*+\))*+",
+    r"[ \t]++(?!=)(?:[\w \t.,=%+-]++|\[[\w \t.,|+-]*+\]|\([\w \t.,|+-]*+\))*+",
     re.IGNORECASE | re.ASCII,
 )
 _NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
+_PARAMETER_NAME = re.compile(r"[\w%-]*")
+_NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
 _ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
 _ARRAY_FILE_OPTIONS = ("column", "header")
 
@@ -78,7 +81,9 @@ def _expand_names(parameters: list[Parameter], names: tuple[str, ...], owner: st
 
 
 def _format_parameter(parameter: Parameter) -> str:
-    if "=" in parameter.value or not re.fullmatch(r"[\w%-]*", parameter.name):
+    if parameter.value.startswith("@"):  # The engine would substitute its built-in variables after the screening.
+        raise InputError(f"variable {parameter.value!r} is not defined")
+    if "=" in parameter.value or not _PARAMETER_NAME.fullmatch(parameter.name):
         raise InputError(f"parameter {parameter.name!r} with value {parameter.value!r} is not allowed")
     return f"{parameter.name}={parameter.format_value()}" if parameter.name else parameter.format_value()
 
@@ -91,7 +96,7 @@ class _ScriptReader:
         self._schema = get_schema()
         self._directory = "/"
         self._open_paths: list[str] = []
-        self._byte_count = 0
+        self._byte_count = self._reference_count = 0
         self._variables: dict[str, Parameter] = {}
         self._active_class = self._active_name = ""
 
@@ -99,8 +104,10 @@ class _ScriptReader:
         data = self._tree.read_bytes(path)
         self.script.source_paths.add(path)
         self._byte_count += len(data)
-        if self._byte_count > MAX_MODEL_BYTES:
-            raise _LimitExceededError(f"{path}: the model exceeds the limit of {MAX_MODEL_BYTES} bytes")
+        self._reference_count += 1
+        if self._byte_count > MAX_MODEL_BYTES or self._reference_count > MAX_FILE_REFERENCES:
+            limit = f"{MAX_MODEL_BYTES} bytes or {MAX_FILE_REFERENCES} file references"
+            raise _LimitExceededError(f"{path}: the model exceeds the limit of {limit}")
         return data
 
     def read_file(self, path: str) -> None:
@@ -132,13 +139,13 @@ class _ScriptReader:
 
     def _translate_line(self, line: str) -> str | None:
         """Return the command that the engine runs for ``line``, if any."""
-        if match := _PASSIVE_DEFINITION.fullmatch(line):
+        if "nan" not in line.lower() and (match := _PASSIVE_DEFINITION.fullmatch(line)):
             self._active_class, self._active_name = match["class"].lower(), match["name"]
             return line
         parameters = parse_parameters(line)
         if not parameters:
             return None
-        first, *rest = map(self._substitute_variable, parameters) if self._variables else parameters
+        first, *rest = map(self._substitute_variable, parameters) if "@" in line else parameters
         if first.name:  # [[class.]name.]property=value
             target, _, name = first.name.rpartition(".")
             if target:
@@ -249,7 +256,9 @@ class _ScriptReader:
                 raise
             self.script.missing_shape_files[target] = f"{target}: {error}"
             return None
-        return f"{name}={parameter.format_value()}"
+        if _NAN.search(value) and "bus" not in name:
+            raise InputError(f"{target}: {name}={value} is not a number")
+        return _format_parameter(parameter)
 
     def _translate_array_file(self, target: str, value: str) -> str:
         """Translate an array value of the form ``file=NAME [column=N] [header=yes]``."""

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import Engine, EngineError
 from tdopf.formats.opendss.script import Script
 from tdopf.model.errors import InputError
@@ -36,26 +35,8 @@ def compile_script(script: Script, path: str) -> Iterator[Engine]:
             except EngineError as error:
                 raise InputError(f"{source_path}, line {line_number}: {error}") from error
         try:
-            if problems := list(_find_unsupported_elements(engine, script)):
-                raise InputError(*problems)
             yield engine
         except EngineError as error:
             raise InputError(f"{path}: {error}") from error
         except InputError as error:
             raise InputError(*(f"{path}: {problem}" for problem in error.problems)) from error
-
-
-def _find_unsupported_elements(engine: Engine, script: Script) -> Iterator[str]:
-    if not engine.has_circuit():
-        yield "the model has no 'New Circuit' command"
-        return
-    for class_name in allow_list.UNSUPPORTED_CLASSES:
-        for name in engine.get_batch(class_name).get_names():
-            yield f"{name}: class {class_name!r} is not supported; remove or disable the element"
-    source_names = engine.get_batch("vsource").get_names()
-    if len(source_names) != 1:
-        yield f"a feeder needs exactly one enabled Vsource, but the model has {source_names}"
-    shapes = engine.get_batch("loadshape")
-    for name, uses_actual in zip(shapes.get_names(), shapes.get_integers("useactual"), strict=True):
-        if uses_actual and name in script.missing_shape_files:
-            yield f"{script.missing_shape_files[name]}; with UseActual it sets the power of its loads"

@@ -30,7 +30,7 @@ def _split_quote(token: str) -> tuple[str, str]:
 def parse_parameters(line: str) -> list[Parameter]:
     """Split ``line`` into parameters. As in the engine, a comment or an empty value ends the command."""
     parameters = []
-    tokens = _TOKEN.finditer(line.strip(" \t"))
+    tokens = _TOKEN.finditer(line.lstrip(" \t"))
     for token in tokens:
         name = ""
         if token["delimiter"] == "=":

@@ -35,7 +35,9 @@ def _read_winding_bases(engine: Engine, section: IndexArray, no_load_kv: Complex
             terminals = batch.select_object(index).get_nodes().reshape(len(ratings), -1)
             transformers.append(
                 {
-                    section[nodes.max()]: _convert_winding_rating(rated_kv, phase_count, nodes, no_load_kv)
+                    section[nodes[nodes != GROUND][0]]: _convert_winding_rating(
+                        rated_kv, phase_count, nodes, no_load_kv
+                    )
                     for rated_kv, nodes in zip(ratings, terminals, strict=True)
                     if nodes.max() != GROUND
                 }

@@ -1,0 +1,144 @@
+"""Models as people save them, and the tokenizer against the engine's own."""
+
+from contextlib import suppress
+
+import pytest
+from dss_python_backend import ffi, lib
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tdopf.formats.file_tree import FileTree
+from tdopf.formats.opendss import allow_list
+from tdopf.formats.opendss.engine import Engine
+from tdopf.formats.opendss.script import ModelLocation, locate_model, read_script
+from tdopf.formats.opendss.syntax import parse_parameters
+from tdopf.model.errors import InputError
+from tests.support.opendss import BASE_MODEL, assert_same_solution, import_in_process, write_model
+
+CIRCUIT, LINE, LOAD = BASE_MODEL.splitlines()
+FRAGMENTS = [
+    *" \t,=()[]{}\"'!~.|\n",
+    *["//", "/*", "*/", "new ", "edit ", "set ", "var ", "@x", "redirect ", "open ", "select ", "1", "a", "é"],
+    *[
+        "\nnew line.x ",
+        "\nnew generator.g ",
+        "\nnew loadshape.s ",
+        "circuit.c ",
+        "u=",
+        "d=",
+        "mult=",
+        "file=",
+        "data.txt",
+    ],
+]
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    return import_in_process(write_model(tmp_path_factory.mktemp("model")))
+
+
+@pytest.fixture(scope="module")
+def engine():
+    with Engine() as engine:
+        yield engine
+
+
+def parse_with_engine(engine, line):
+    lib.ctx_Parser_Set_CmdString(engine.context, line.encode())
+    parameters = []
+    while True:
+        name = ffi.string(lib.ctx_Parser_Get_NextParam(engine.context)).decode().lower()
+        if not (value := ffi.string(lib.ctx_Parser_Get_StrValue(engine.context)).decode()):
+            return parameters
+        parameters.append((name, value))
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        BASE_MODEL.replace("\n", "\r\n").encode("utf-8-sig"),
+        BASE_MODEL.replace("\n", "\r").upper().encode() + b"\x1a",
+        BASE_MODEL.replace("\n", " ! 20 °C\n\n").encode("cp1252") + b"\0",
+        BASE_MODEL.replace("=", " = ").replace(" bus", ",\tbus").encode(),
+        f"/* {LINE}\nnot a command\n*/\n// comment\n{BASE_MODEL}".encode(),
+        f"{CIRCUIT}\n{LINE}\nn object=Load.a 3 a 12.47\n~ kw=(450 2 *)\nLoad.a.kvar=300".encode(),
+        f"var @bus=a @kw=(450 2 *)\n{CIRCUIT}\n{LINE}\nNew Load.a bus1=@bus.1.2.3 kv=12.47 kw=@kw kvar=300".encode(),
+        f"Set DataPath=C:\\Results\n{BASE_MODEL}Buscoords absent.csv\nSolve\nShow Voltages LN\nPlot Circuit".encode(),
+        f"{BASE_MODEL}New LoadShape.s npts=24 mult=(file=absent.csv) action=normalize\nLoad.a.daily=s".encode(),
+    ],
+)
+def test_spelling_does_not_change_the_result(tmp_path, expected, data):
+    (tmp_path / "master.dss").write_bytes(data)
+    assert_same_solution(import_in_process(tmp_path / "master.dss"), expected)
+
+
+@pytest.mark.parametrize(
+    "reference",
+    ["'sub dir\\LOADS.DSS'", '".\\Sub Dir\\loads"', "(C:\\Models\\Sub Dir\\Loads.dss)", "[x/../sub dir/loads.dss]"],
+)
+def test_windows_path_is_resolved(tmp_path, expected, reference):
+    (tmp_path / "Sub Dir").mkdir()
+    (tmp_path / "Sub Dir" / "Loads.dss").write_text(f"Redirect ..\\lines.dss\n{LOAD}")
+    (tmp_path / "Lines.DSS").write_text(LINE)
+    assert_same_solution(import_in_process(write_model(tmp_path, f"\nRedirect {reference}", CIRCUIT)), expected)
+
+
+def test_compile_changes_the_directory_and_redirect_does_not(tmp_path):
+    (tmp_path / "sub").mkdir()
+    (tmp_path / "sub" / "empty.dss").write_text("")
+    (tmp_path / "sub" / "next.dss").write_text("Set loadmult=2")
+    (tmp_path / "next.dss").write_text("Set loadmult=3")
+    for command, multiplier in (("Compile", 2), ("Redirect", 3)):
+        path = write_model(tmp_path, f"{command} sub/empty.dss\nRedirect next.dss")
+        assert read_script(locate_model(path)).commands[-1] == f"set loadmult={multiplier}"
+
+
+def test_data_file_reaches_the_engine(tmp_path):
+    path = write_model(
+        tmp_path, "New LoadShape.s npts=2 mult=(file='Data File.csv', col=2, header=yes) useactual=yes\nLoad.a.yearly=s"
+    )
+    with pytest.raises(InputError, match=r"loadshape.s: file 'Data File.csv' was not found.*UseActual"):
+        import_in_process(path)
+    (tmp_path / "data file.csv").write_text("hour,kw\n1,120\n2,340\n")
+    assert import_in_process(path).conditions.load_kw.tolist() == [340]
+
+
+def test_every_refused_line_is_listed(tmp_path):
+    (tmp_path / "part.dss").write_text("")
+    (tmp_path / "PART.dss").write_text("")
+    (tmp_path / "wide.dss").write_text(LOAD, encoding="utf-16")
+    commands = (
+        "Frobnicate\nNew Widget.w\nEdit Load.a colour=1\nRedirect absent.dss\nRedirect Part.dss\nRedirect wide.dss"
+    )
+    with pytest.raises(InputError) as raised:
+        read_script(locate_model(write_model(tmp_path, commands)))
+    causes = ["'Frobnicate'", "'Widget'", "'colour'", "'absent.dss'", "ambiguous", "UTF-16"]
+    for line_number, (problem, cause) in enumerate(zip(raised.value.problems, causes, strict=True), 4):
+        assert f"master.dss, line {line_number}: " in problem and cause in problem
+
+
+@settings(max_examples=2000, derandomize=True, deadline=None, database=None)
+@given(line=st.text("ab1. \t,=()[]{}\"'!/|é", max_size=16))
+def test_tokenizer_matches_the_engine(engine, line):
+    assert [parameter[:2] for parameter in parse_parameters(line)] == parse_with_engine(engine, line)
+
+
+@settings(max_examples=2000, derandomize=True, deadline=None, database=None)
+@given(fragments=st.lists(st.sampled_from(FRAGMENTS), max_size=12))
+def test_random_script_is_refused_or_free_of_file_references(engine, tmp_path_factory, fragments):
+    root = tmp_path_factory.getbasetemp() / "random_script"
+    root.mkdir(exist_ok=True)
+    (root / "data.txt").write_text("")
+    write_model(root, "".join(fragments))
+    commands, data_files = [], {}
+    with suppress(InputError):
+        script = read_script(ModelLocation(FileTree(str(root)), "/master.dss"))
+        commands, data_files = script.commands, script.data_files
+    for command in commands:
+        (_, verb), *parameters = parse_with_engine(engine, command)
+        assert verb.lower() in allow_list.FORWARDED_COMMANDS | {"new", "edit", "batchedit", "set", "solve"}
+        for name, value in parameters[1:]:
+            assert name not in allow_list.LIBRARY_PROPERTIES
+            if name in allow_list.FILE_PROPERTIES or "=" in value:
+                assert parse_with_engine(engine, value)[0][1] in data_files

@@ -1,0 +1,17 @@
+"""A task for the engine's process pool, which imports it by name."""
+
+import os
+import signal
+import time
+
+from tdopf.model.errors import InputError
+
+
+def run_action(action: str) -> int:
+    if action == "crash":
+        os.kill(os.getpid(), signal.SIGKILL)
+    if action == "hang":
+        time.sleep(600)
+    if action == "refuse":
+        raise InputError("first problem", "second problem")
+    return os.getpid()
