@@ -39,6 +39,16 @@ class Leadership:
         return Compare.create_revision(keys.LEADERS + self.grid, self.epoch)
 
 
+async def acquire_leadership(etcd: EtcdClient, grid: str, node_name: str, lease: int) -> Leadership | None:
+    """Create the leader key of ``grid`` under ``lease``; return None if another lease holds it."""
+    key = keys.LEADERS + grid
+    result = await etcd.transact(
+        [Compare.create_revision(key, 0)], [Put(key, node_name.encode(), lease), Get(key)], [Get(key)]
+    )
+    holder = result.reads[0][0]
+    return Leadership(grid, holder.create_revision, lease) if holder.lease == lease else None
+
+
 @dataclass(frozen=True, slots=True)
 class VersionedGrid:
     record: GridRecord

@@ -132,3 +132,5 @@ class GridHealth(Struct, frozen=True):
     feeders_without_standby: int
     warm_feeder_count: int  # Feeders whose primary holds the newest warm start.
     replicated_feeder_count: int  # Feeders whose standby holds it too.
+    published_id: int = 0  # The solve that produced that warm start.
+    is_settled: bool = True  # No model or warm start is being moved.

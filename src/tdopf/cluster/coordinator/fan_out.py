@@ -22,7 +22,7 @@ from tdopf.formats.codec import decode_value, encode_value
 def send_requests(
     membership: Membership, requests: list[tuple[str, WorkRequest]], use_relays: bool
 ) -> list[asyncio.Future[WorkReply]]:
-    """Return one future per (worker, request). Hedged requests bypass the relay, which may be the cause of the delay."""
+    """Return one future per (worker, request). Hedged requests bypass the relay, which may have caused the delay."""
     calls = []
     batches: dict[str, list[tuple[str, WorkRequest, asyncio.Future[WorkReply]]]] = defaultdict(list)
     for worker, request in requests:

@@ -52,7 +52,7 @@ class ClusterFeederPool:
         self._state_rows = np.empty((0, 0))
 
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
-        return self._run_on_loop(self._exchange(command, rows))
+        return self._run_on_loop(self.exchange_async(command, rows))
 
     def describe_violations(self, feeder_indices: list[int]) -> list[str]:
         return self._run_on_loop(self._describe_violations(feeder_indices))
@@ -79,7 +79,7 @@ class ClusterFeederPool:
     def _run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
-    async def _exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
+    async def exchange_async(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         while True:
             self.check_open()
             attempt = self.attempts[-1]

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections import Counter
 from contextlib import suppress
 from typing import Any
@@ -42,13 +41,14 @@ class Membership:
 
     def __init__(self, context: ClusterContext) -> None:
         self._context = context
+        self._loop = asyncio.get_running_loop()
         self._members: dict[str, _Member] = {}
         self._slow_solve_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
         self.workers: dict[str, NodeConfig] = {}  # As configured.
         self.reachable_workers: set[str] = set()
         self.reachable_relays: dict[str, str] = {}  # By failure domain.
-        self.changed_at = time.monotonic()
+        self.changed_at = self._loop.time()
 
     async def monitor_nodes(self) -> None:
         """Run until cancelled: follow the configuration, and probe each worker and relay in it."""
@@ -67,7 +67,7 @@ class Membership:
                         if name not in probes:
                             probes[name] = asyncio.create_task(self._probe_member(self._members[name]))
                     self.workers = {node.name: node for node in config.get_nodes(Role.WORKER)}
-                    self.changed_at = time.monotonic()
+                    self.changed_at = self._loop.time()
                 await asyncio.sleep(_CONFIG_POLL_SECONDS)
         finally:
             await cancel_tasks(probes.values())
@@ -81,7 +81,7 @@ class Membership:
             call = self._context.rpc.call(member.node.address, method, request, timeout=timeout)
             member.calls.add(call)
         else:
-            call = asyncio.get_running_loop().create_future()
+            call = self._loop.create_future()
             call.set_exception(UnavailableError(f"{name} is unreachable"))
         call.add_done_callback(member.finish_call)
         return call
@@ -97,7 +97,7 @@ class Membership:
         return self._members[worker].incarnation
 
     def get_demoted_workers(self) -> set[str]:
-        return {name for name, until in self._demoted_until.items() if until > time.monotonic()}
+        return {name for name, until in self._demoted_until.items() if until > self._loop.time()}
 
     def record_slow_workers(self, slow_workers: set[str], demotion_seconds: float) -> None:
         """Record the workers that fell behind in one solve, and demote those that have done so repeatedly."""
@@ -106,7 +106,7 @@ class Membership:
             has_room = len(self.get_demoted_workers()) + 1 <= _MAX_DEMOTED_FRACTION * len(self.workers)
             if count >= _SLOW_SOLVES_BEFORE_DEMOTION and has_room:
                 logger.warning("demoting a slow worker", extra={"worker": name, "seconds": demotion_seconds})
-                self._demoted_until[name] = time.monotonic() + demotion_seconds
+                self._demoted_until[name] = self._loop.time() + demotion_seconds
 
     def _is_reachable(self, node: NodeConfig) -> bool:
         return node.name in self.reachable_workers or self.reachable_relays.get(node.failure_domain) == node.name
@@ -133,7 +133,7 @@ class Membership:
         elif node.name not in self.reachable_workers or incarnation != member.incarnation:
             self.reachable_workers.add(node.name)
             member.incarnation = incarnation
-            self.changed_at = time.monotonic()
+            self.changed_at = self._loop.time()
 
     def _mark_unreachable(self, member: _Member, reason: str) -> None:
         node = member.node
@@ -143,7 +143,7 @@ class Membership:
         if node.role is Role.RELAY:
             del self.reachable_relays[node.failure_domain]
         self.reachable_workers.discard(node.name)
-        self.changed_at = time.monotonic()
+        self.changed_at = self._loop.time()
         for call in member.calls:
             if not call.done():
                 call.set_exception(UnavailableError(f"{node.name} is unreachable: {reason}"))

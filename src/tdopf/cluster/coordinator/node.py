@@ -11,12 +11,11 @@ from msgspec import json
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.garbage import collect_garbage
-from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.grid_store import acquire_leadership
 from tdopf.cluster.coordinator.case_inputs import CaseInputs
 from tdopf.cluster.coordinator.grid_leader import lead_grid, run_until_first_completes
 from tdopf.cluster.coordinator.services import Services
-from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
@@ -35,16 +34,6 @@ _RESIGNATION_SECONDS = 1.0
 _THREAD_COUNT = 64
 # The event loop and the solver threads hand the GIL to each other in every round; the default wait is 5 ms.
 _GIL_SWITCH_SECONDS = 0.0005
-
-
-async def acquire_leadership(etcd: EtcdClient, grid: str, node_name: str, lease: int) -> Leadership | None:
-    """Create the leader key of ``grid`` under ``lease``; return None if another lease holds it."""
-    key = keys.LEADERS + grid
-    result = await etcd.transact(
-        [Compare.create_revision(key, 0)], [Put(key, node_name.encode(), lease), Get(key)], [Get(key)]
-    )
-    holder = result.reads[0][0]
-    return Leadership(grid, holder.create_revision, lease) if holder.lease == lease else None
 
 
 class _Coordinator:

@@ -124,7 +124,9 @@ def _balance_load(cost: FloatArray, worker: IntegerArray, is_allowed: BoolArray,
         if not len(movable):
             return
         movable = movable[gap[movable] == gap[movable].max()]
-        feeder = movable[np.abs(cost[movable] - gap[movable] / 2).argmin()]
+        # Taking more than the source's excess would make it the target of further moves.
+        excess = np.clip(load[worker[movable]] - load.mean(), tolerance / 2, gap[movable] / 2)
+        feeder = movable[np.abs(cost[movable] - excess).argmin()]
         load[worker[feeder]] -= cost[feeder]
         load[target] += cost[feeder]
         worker[feeder] = target

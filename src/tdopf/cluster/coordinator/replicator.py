@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Hashable
 from functools import partial
 from typing import NamedTuple
@@ -43,6 +42,7 @@ class Replicator:
     def __init__(self, leadership: Leadership, membership: Membership, target: ReplicationTarget) -> None:
         self.directory = ReplicaDirectory()
         self._membership = membership
+        self._loop = asyncio.get_running_loop()
         self._model, published_id, self._costs = target
         self._version = GridVersion(leadership.grid, leadership.epoch, published_id)
         self._calls: dict[str, _Call] = {}
@@ -52,7 +52,7 @@ class Replicator:
         self._last_inventory_at = 0.0
         self._placement_inputs: Hashable = None
         self._plan_inputs: Hashable = None
-        self._last_settled_at = time.monotonic()
+        self._last_settled_at = self._loop.time()
 
     def set_target(self, target: ReplicationTarget) -> None:
         self._model, published_id, self._costs = target
@@ -96,15 +96,21 @@ class Replicator:
             feeders_without_standby=feeder_count - loaded_counts[1],
             warm_feeder_count=warm_counts[0],
             replicated_feeder_count=warm_counts[1],
+            published_id=self._version.published_id,
+            is_settled=not self._calls and self._plan_inputs == self._get_plan_inputs(),
         )
 
     def get_revision(self) -> Hashable:
         """Return a value that changes whenever ``get_health`` may."""
-        return self._plan_inputs, self._finished_call_count, self._membership.changed_at, self._version
+        return self._plan_inputs, self._get_plan_inputs()
+
+    def _get_plan_inputs(self) -> Hashable:
+        target = (self._model.version, self._version)
+        return target, self._placement_inputs, self._finished_call_count, self._membership.changed_at
 
     def _reconcile(self) -> None:
         self._query_inventories()
-        if not (self._has_inventories() and self._is_settled()):
+        if not (self._has_inventories() and self._is_membership_settled()):
             return
         failure_domains = self._select_workers()
         placement_inputs = (self._model.version, self._version, tuple(failure_domains.items()))
@@ -112,8 +118,7 @@ class Replicator:
             self._placement_inputs = placement_inputs
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
             self.directory.update_placement(costs, failure_domains)
-        plan_inputs = (placement_inputs, self._finished_call_count, self._membership.changed_at)
-        if plan_inputs != self._plan_inputs:
+        if (plan_inputs := self._get_plan_inputs()) != self._plan_inputs:
             self._plan_inputs = plan_inputs
             plans = self.directory.plan_inventories(self._model.blobs, self._membership.reachable_workers)
             for worker, plan in plans.items():
@@ -131,8 +136,8 @@ class Replicator:
         preferred = [node for node in nodes if not node.draining and node.name not in demoted]
         return {node.name: node.failure_domain for node in preferred or nodes}
 
-    def _is_settled(self) -> bool:
-        now, membership = time.monotonic(), self._membership
+    def _is_membership_settled(self) -> bool:
+        now, membership = self._loop.time(), self._membership
         if (
             len(membership.reachable_workers) == len(membership.workers)
             or now > membership.changed_at + _SETTLE_SECONDS
@@ -144,7 +149,7 @@ class Replicator:
     def _has_inventories(self) -> bool:
         reachable = self._membership.reachable_workers
         current_count = sum(map(self._is_inventory_current, reachable))
-        has_waited = time.monotonic() > self._last_inventory_at + _INVENTORY_STRAGGLER_SECONDS
+        has_waited = self._loop.time() > self._last_inventory_at + _INVENTORY_STRAGGLER_SECONDS
         return current_count > 0 and current_count >= len(reachable) / (2 if has_waited else 1)
 
     def _get_stamp(self, worker: str) -> tuple[str | None, int]:
@@ -184,12 +189,12 @@ class Replicator:
             return
         if error := future.exception():
             logger.warning("replication call failed", extra={"worker": worker, "error": str(error)})
-            asyncio.get_running_loop().call_later(_RETRY_SECONDS, self._release_call, worker, call)
+            self._loop.call_later(_RETRY_SECONDS, self._release_call, worker, call)
             return
         self.directory.record_inventory(worker, future.result())
         self._inventory_stamps[worker] = stamp
         if call.plan is None:
-            self._last_inventory_at = time.monotonic()
+            self._last_inventory_at = self._loop.time()
         self._release_call(worker, call)
 
     def _release_call(self, worker: str, call: _Call) -> None:

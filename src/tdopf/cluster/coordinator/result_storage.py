@@ -10,7 +10,7 @@ from tdopf.local.release import AssembledResult
 async def store_files(
     blobs: BlobClient, result: AssembledResult, batches: list[ReleasedBatch]
 ) -> dict[str, StoredFile]:
-    """Return the layout of every file, once all are on a majority. Workers have stored the node parts of ``batches``."""
+    """Return each file's layout once all are on a majority. Workers stored the node parts of ``batches``."""
     tables, footer = await blobs.put_many([b"".join(result.files.values()), result.node_footer])
     files = {}
     offset = 0

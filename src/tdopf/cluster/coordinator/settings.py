@@ -14,9 +14,9 @@ class StandbyMode(StrEnum):
     # The standby executes every request too, so a late primary adds no delay. Off because it doubles the feeders' CPU
     # time; turn it on where workers are late in most rounds and cores are idle. See journal/standbys.md.
     MIRROR = "mirror"
-    # The primary copies its iterate to the standby every checkpoint_interval steps, which bounds the replay. Off because
-    # the copies cost more than the replays they save; turn it on for solves of hundreds of iterations on a fast network.
-    # See journal/standbys.md.
+    # The primary copies its iterate to the standby every checkpoint_interval steps, which bounds the replay. Off
+    # because the copies cost more than the replays they save; turn it on for solves of hundreds of iterations on a fast
+    # network. See journal/standbys.md.
     CHECKPOINT = "checkpoint"
 
 

@@ -1,0 +1,191 @@
+"""What the cluster benchmarks share: their options, a cluster with a grid on it, and the timing of one forecast."""
+
+import argparse
+import json
+import math
+import sys
+import tempfile
+import threading
+import time
+import tomllib
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from tdopf.client import Client
+from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
+from tdopf.synthetic.generate import generate_grid
+from tests.support.cluster import RunningCluster, start_cluster
+from tests.support.solving_cluster import wait_until_replicated
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--grid", type=Path, help="a directory from `tdopf generate`; by default one is generated")
+    parser.add_argument("--buses", type=int, default=12000)
+    parser.add_argument("--feeders", type=int, default=2400)
+    parser.add_argument("--workers", type=int, help="default: one per core")
+    parser.add_argument("--failure-domains", type=int)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a coordinator setting")
+    parser.add_argument(
+        "--work-dir", type=Path, help="keep generated grids and the cluster's data here, and reuse them"
+    )
+    parser.add_argument("--json", type=Path, metavar="FILE", help="also write the report and every sample to FILE")
+    return parser
+
+
+@contextmanager
+def open_work_directory(options: argparse.Namespace) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="tdopf-benchmark-") as temporary:
+        yield options.work_dir or Path(temporary)
+
+
+def prepare_grid(options: argparse.Namespace, work_directory: Path, seed: int) -> Path:
+    directory = options.grid or work_directory / f"grid-{options.buses}-{options.feeders}-{seed}"
+    if not options.grid and not (directory / "grid.toml").exists():
+        generate_grid(directory, bus_count=options.buses, feeder_count=options.feeders, forecast_count=1, seed=seed)
+    return directory
+
+
+@contextmanager
+def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[RunningCluster]:
+    directory.mkdir(parents=True, exist_ok=True)
+    settings = {"coordinator": dict(setting.split("=", 1) for setting in options.set)}
+    with start_cluster(
+        directory, options.workers, failure_domain_count=options.failure_domains, settings=settings
+    ) as cluster:
+        yield cluster
+
+
+@dataclass
+class Sample:
+    forecast_time: str
+    status: str
+    latency_seconds: float = math.inf  # A forecast that is not published counts as infinite.
+    objective: float = math.nan
+    master_iterations: float = math.inf
+    gather_rounds: float = math.inf
+    phase_seconds: dict[str, float] = field(default_factory=dict)
+    counters: dict[str, int] = field(default_factory=dict)
+    # From the submission until the new warm starts are replicated.
+    busy_seconds: float = math.nan
+    core_seconds: float = math.nan
+
+
+class GridJob:
+    """Submits the consecutive forecasts of one generated grid."""
+
+    def __init__(self, cluster: RunningCluster, directory: Path, schedule: ForecastSchedule | None = None) -> None:
+        self.cluster = cluster
+        self.client = Client(cluster.urls, cluster.tokens.admin)
+        self.name = tomllib.loads((directory / "grid.toml").read_text())["name"]
+        self._directory = directory
+        self._series = ForecastSeries(directory, schedule or ForecastSchedule())
+        self._next_index = 0
+
+    def add_grid(self) -> None:
+        """Add the grid; if the cluster already has it, continue after its newest forecast."""
+        if self.name not in [grid.name for grid in self.client.list_grids()]:
+            self.client.add_grid(self._directory)
+        for newest in self.client.list_cases(self.name, limit=1):
+            while datetime.fromisoformat(self._series.format_time(self._next_index)) <= newest.forecast_time:
+                self._next_index += 1
+
+    def take_forecast(self, content_index: int | None = None) -> tuple[str, bytes]:
+        """Return the next forecast time, with its own table or with that of the forecast ``content_index``."""
+        index = self._next_index
+        self._next_index += 1
+        return self._series.format_time(index), self._series.encode_forecast(
+            index if content_index is None else content_index
+        )
+
+    def time_forecast(self, forecast_time: str, table: bytes, on_accepted: Callable[[], None] = lambda: None) -> Sample:
+        """Time one forecast, from the first byte of its submission to the first read of its result as ``latest``."""
+        started = time.perf_counter()
+        case = self.client.submit_forecast(self.name, table, forecast_time)
+        accepted = time.perf_counter()
+        on_accepted()
+        case = self.client.wait_for_case(case)
+        sample = Sample(forecast_time, case.status)
+        if case.status == "published":
+            latest = self.client.get_latest(self.name)
+            sample.latency_seconds = time.perf_counter() - started
+            if latest.forecast_time != case.forecast_time:
+                raise AssertionError(f"latest is {latest.forecast_time} after {case.case_id} was published")
+            info = self.client.get_result(self.name, case.case_id).info
+            sample.objective, sample.counters = latest.objective, info.counters
+            sample.master_iterations, sample.gather_rounds = latest.master_iterations, latest.gather_rounds
+            sample.phase_seconds = {"ingest": accepted - started, **info.phase_seconds}
+            sample.phase_seconds["publish and read"] = sample.latency_seconds - sum(sample.phase_seconds.values())
+        details = case.reason or f"{sample.master_iterations} iterations {sample.counters}"
+        print(f"{self.name} {forecast_time} {case.status} {sample.latency_seconds:.2f} s {details}", file=sys.stderr)
+        return sample
+
+    def measure_forecast(self, content_index: int | None = None) -> Sample:
+        """Time the next forecast, and count the cluster's CPU time until its warm starts are replicated."""
+        forecast = self.take_forecast(content_index)
+        started, initial_cpu_seconds = time.perf_counter(), sum_cpu_seconds(self.cluster)
+        sample = self.time_forecast(*forecast)
+        wait_until_replicated(self.cluster, self.name)
+        sample.busy_seconds = time.perf_counter() - started
+        sample.core_seconds = sum_cpu_seconds(self.cluster) - initial_cpu_seconds
+        return sample
+
+
+def sum_cpu_seconds(cluster: RunningCluster) -> float:
+    return _sum_over_processes(cluster, lambda process: sum(process.cpu_times()[:4]))
+
+
+def sum_memory_gib(cluster: RunningCluster) -> float:
+    """Return the proportional set size, which counts a page that processes share once."""
+    return _sum_over_processes(cluster, lambda process: process.memory_full_info().pss) / 2**30
+
+
+def _sum_over_processes(cluster: RunningCluster, measure: Callable[[psutil.Process], float]) -> float:
+    total = 0.0
+    for process in cluster.list_processes():
+        with suppress(psutil.NoSuchProcess):
+            total += measure(process)
+    return total
+
+
+@contextmanager
+def repeat_in_background(function: Callable[[], Any], interval_seconds: float = 0.0) -> Iterator[list[Any]]:
+    """Call ``function`` repeatedly on another thread, and yield the growing list of its results."""
+    results, is_stopped = [], threading.Event()
+
+    def repeat_function() -> None:
+        results.append(function())
+        while not is_stopped.wait(interval_seconds):
+            results.append(function())
+
+    with ThreadPoolExecutor(1) as executor:
+        repetition = executor.submit(repeat_function)
+        try:
+            yield results
+        finally:
+            is_stopped.set()
+        repetition.result()
+
+
+def summarize_values(values: Iterable[float]) -> dict[str, float]:
+    """Return nearest-rank percentiles, which are observed values even when some are infinite."""
+    ordered = sorted(values)
+    ranks = {"p50": 0.5, "p99": 0.99, "max": 1.0}
+    percentiles = {name: ordered[math.ceil(rank * len(ordered)) - 1] for name, rank in ranks.items() if ordered}
+    return {"count": len(ordered), **percentiles}
+
+
+def print_report(report: dict[str, Any], samples: Any, json_path: Path | None) -> None:
+    width = max(map(len, report))
+    for name, value in report.items():
+        entries = value.items() if isinstance(value, dict) else [("", value)]
+        print(f"{name:{width}}  " + "  ".join(f"{key} {number:.4g}".strip() for key, number in entries))
+    if json_path:
+        json_path.write_text(json.dumps({"report": report, "samples": samples}, default=vars, indent=1))

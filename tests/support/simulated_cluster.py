@@ -1,0 +1,285 @@
+"""The real coordinator and worker code on a simulated network and a virtual clock, with a stand-in for the numerics.
+
+The stand-in's state is a hash of every row that it has been given, so a reply from any other state is detected.
+"""
+
+import asyncio
+import inspect
+import itertools
+import random
+import selectors
+import zlib
+from types import SimpleNamespace
+
+import numpy as np
+
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.records import ModelVersion
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
+from tdopf.cluster.coordinator.attempt import Attempt
+from tdopf.cluster.coordinator.case_inputs import LoadedModel
+from tdopf.cluster.coordinator.feeder_pool import ClusterFeederPool
+from tdopf.cluster.coordinator.membership import Membership
+from tdopf.cluster.coordinator.replicator import ReplicationTarget, Replicator
+from tdopf.cluster.coordinator.settings import CoordinatorSettings
+from tdopf.cluster.protocol.tags import COLD_START, CaseTag
+from tdopf.cluster.protocol.work import Release
+from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
+from tdopf.cluster.storage.digest import compute_blob_ref
+from tdopf.cluster.transport.method import RemoteError, UnavailableError
+from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.worker import replicas, session
+from tdopf.cluster.worker.node import Worker
+from tdopf.model.forecast import FeederOverrides
+from tdopf.model.grid import GridSettings
+from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
+
+
+class _TimeSkippingSelector(selectors.DefaultSelector):
+    now = 0.0
+
+    def select(self, timeout=None):
+        assert timeout is not None, "every task is blocked"
+        self.now += timeout
+        return []
+
+
+def run_in_virtual_time(coroutine):
+    selector = _TimeSkippingSelector()
+
+    class VirtualLoop(asyncio.SelectorEventLoop):
+        def time(self):
+            return selector.now
+
+    callback_errors = []
+    with asyncio.Runner(loop_factory=lambda: VirtualLoop(selector)) as runner:
+        runner.get_loop().set_exception_handler(lambda _, context: callback_errors.append(context))
+        result = runner.run(asyncio.wait_for(coroutine, 3000))
+    assert not callback_errors
+    return result
+
+
+def hash_state(state, row):
+    return float(zlib.crc32(row.tobytes(), int(state)))
+
+
+class HashingSolver:
+    """Replies with its warm start (0 if cold) and the hash of its rows since the last START."""
+
+    def __init__(self, feeder):
+        self.end_case()
+
+    def begin_case(self, conditions, warm_start):
+        self.origin = 0.0 if warm_start is None else warm_start[0]
+
+    def execute_command(self, command, row):
+        value = hash_state(0 if command.operation is Operation.START else self.state, row)
+        if command.operation is not Operation.PROBE:
+            self.state = value
+        return np.array([self.origin, value])
+
+    def get_solution(self):
+        return [self.origin, self.state]
+
+    def get_warm_start(self):
+        return np.array([self.state])
+
+    export_state = get_warm_start
+
+    def import_state(self, state):
+        self.state = state[0]
+
+    def end_case(self):
+        self.origin = self.state = None
+
+
+def replace_numerics(monkeypatch):
+    monkeypatch.setattr(replicas, "FeederSolver", HashingSolver)
+    monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
+    monkeypatch.setattr(session, "apply_overrides", lambda *_: None)
+    monkeypatch.setattr(session, "release_feeder", lambda feeder, conditions, solution, *_: (solution, b"part"))
+
+
+class MemoryBlobs(dict):
+    def add_blob(self, data):
+        self[compute_blob_ref(data)] = data
+        return compute_blob_ref(data)
+
+    async def put(self, data):
+        return self.add_blob(data)
+
+    async def get_many(self, refs):
+        await asyncio.sleep(0.01)
+        return [self[ref] for ref in refs]
+
+
+class SimulatedWorker:
+    def __init__(self, cluster):
+        self.worker = Worker(cluster, cluster.blobs)
+        self.handlers = {**self.worker.get_handlers(), GET_STATUS: lambda _: NodeStatus(0, self.worker.get_details())}
+        self.inbox = asyncio.Queue()
+        self.calls = set()
+        self.tasks = BackgroundTasks()
+        self.paused_until = self.holds_replies_until = 0.0
+
+
+class SimulatedCluster:
+    """Also stands in for every node's RpcClient. Requests to a worker arrive in order; replies arrive in any order."""
+
+    def __init__(self, seed=0, worker_count=6, domain_count=3, feeder_count=24, **settings):
+        self.loop = asyncio.get_running_loop()
+        self.random = random.Random(seed)
+        self.settings = CoordinatorSettings(**settings)
+        self.rpc, self.blobs = self, MemoryBlobs()
+        self.names = [f"worker-{index}" for index in range(worker_count)]
+        nodes = [
+            NodeConfig(name, Role.WORKER, "host", f"domain-{index % domain_count}", name, 1)
+            for index, name in enumerate(self.names)
+        ]
+        self.config = ClusterConfig(cluster_id="simulation", revision=1, hosts=(), nodes=tuple(nodes))
+        self.model = self.create_model([f"f{index}" for index in range(feeder_count)])
+        self.workers = {}
+        for name in self.names:
+            self.start_worker(name)
+
+    def create_model(self, keys, number=1):
+        blobs = {key: self.blobs.add_blob(key.encode()) for key in keys}
+        version = ModelVersion(number, "", compute_blob_ref(b""), 1, len(keys), len(keys), 0.0)
+        return LoadedModel(version, SimpleNamespace(settings=GridSettings()), None, None, blobs, dict.fromkeys(keys, 1))
+
+    def start_worker(self, name):
+        if name not in self.workers:
+            node = self.workers[name] = SimulatedWorker(self)
+            node.tasks.start(self._serve_requests(node))
+
+    async def kill_worker(self, name):
+        self.reset_connections(name)
+        if node := self.workers.pop(name, None):
+            await node.tasks.cancel_all()
+
+    def reset_connections(self, name):
+        """Fail the calls in flight; a request that has not been read is lost."""
+        for call in list(self.workers[name].calls) if name in self.workers else ():
+            _complete_call(call, UnavailableError("connection reset"))
+
+    def pause_worker(self, name, seconds):
+        if name in self.workers:
+            self.workers[name].paused_until = self.loop.time() + seconds
+
+    def hold_replies(self, name, seconds):
+        if name in self.workers:
+            self.workers[name].holds_replies_until = self.loop.time() + seconds
+
+    def call(self, address, method, request, *, timeout, channel=""):
+        call = self.loop.create_future()
+        timer = self.loop.call_later(timeout, _complete_call, call, UnavailableError("timeout"))
+        call.add_done_callback(lambda _: (timer.cancel(), call.cancelled() or call.exception()))
+        if node := self.workers.get(address.host):
+            node.calls.add(call)
+            call.add_done_callback(node.calls.discard)
+            node.inbox.put_nowait((method, request, call))
+        else:
+            _complete_call(call, UnavailableError("connection refused"))
+        return call
+
+    async def _serve_requests(self, node):
+        while True:
+            method, request, call = await node.inbox.get()
+            await asyncio.sleep(max(node.paused_until - self.loop.time(), self.random.uniform(0, 0.002)))
+            if call.cancelled() or not call.done():
+                node.tasks.start(self._answer_request(node, method, request, call))
+
+    async def _answer_request(self, node, method, request, call):
+        try:
+            outcome = node.handlers[method](request)
+            outcome = await outcome if inspect.isawaitable(outcome) else outcome
+        except Exception as error:
+            outcome = RemoteError(type(error).__name__, str(error))
+        arrival = max(self.loop.time(), node.holds_replies_until) + self.random.uniform(0.02, 0.03)
+        self.loop.call_at(arrival, _complete_call, call, outcome)
+
+
+def _complete_call(call, outcome):
+    if not call.done():
+        (call.set_exception if isinstance(outcome, Exception) else call.set_result)(outcome)
+
+
+class SimulatedLeader:
+    """Plays the master, and asserts that every row that it receives comes from the one state that it may."""
+
+    def __init__(self, cluster, epoch=1, published_id=COLD_START):
+        self.cluster, self.epoch, self.published_id = cluster, epoch, published_id
+        self.membership = Membership(cluster)
+        target = ReplicationTarget(cluster.model, published_id, {})
+        self.replicator = Replicator(Leadership("grid", epoch, 0), self.membership, target)
+        self.attempt_numbers = itertools.count(1)
+        self.tasks = BackgroundTasks()
+        self.tasks.start(self.membership.monitor_nodes())
+        self.tasks.start(self.replicator.replicate_forever())
+
+    @property
+    def placement(self):
+        return self.replicator.directory.placement
+
+    async def wait_until_settled(self):
+        await asyncio.sleep(10)
+        health = self.replicator.get_health("leader")
+        assert health.is_settled
+        return health
+
+    def update_target(self):
+        self.replicator.set_target(ReplicationTarget(self.cluster.model, self.published_id, {}))
+
+    async def solve_case(self, iteration_count=8, before_round=None, publishes=True):
+        """Return the attempts, and each feeder's warm start and final state.
+
+        ``before_round(index)`` is awaited before each iteration, and with ``iteration_count`` before the release.
+        """
+        pool = ClusterFeederPool(await self._create_attempt(), self._create_attempt)
+        try:
+            pool.attempts[0].scatter_setups()
+            replies = await self._iterate_with_restarts(pool, iteration_count, before_round)
+            if before_round:
+                await before_round(iteration_count)
+            batches = await pool.release_feeders(Release(100.0, keeps_warm_start=True), np.ones(len(replies)))
+            self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
+        finally:
+            pool.close()
+        released = sorted(
+            pair for batch in batches for pair in zip(batch.feeder_indices, batch.feeders.results, strict=True)
+        )
+        assert released == list(enumerate(replies.tolist()))
+        if publishes:
+            self.published_id = pool.attempts[-1].tag.solve_id
+            self.update_target()
+        audits = [audit for attempt in pool.attempts for audit in attempt.audits]
+        return SimpleNamespace(attempts=pool.attempts, audits=audits, origins=replies[:, 0], states=replies[:, 1])
+
+    async def _create_attempt(self):
+        await self.replicator.wait_until_routable()
+        model, settings = self.cluster.model, self.cluster.settings
+        tag = CaseTag("grid", model.version.number, "case", self.epoch, next(self.attempt_numbers))
+        overrides = [FeederOverrides()] * len(model.blobs)
+        return Attempt(tag, model, overrides, True, self.membership, self.replicator.directory, settings)
+
+    async def _iterate_with_restarts(self, pool, iteration_count, before_round):
+        iterations = iter(range(iteration_count))
+        while True:
+            try:
+                replies = await self._exchange_rows(pool, Operation.START, None)
+                for iteration in iterations:
+                    if before_round:
+                        await before_round(iteration)
+                    await self._exchange_rows(pool, Operation.PROBE, replies)
+                    replies = await self._exchange_rows(pool, Operation.ADVANCE, replies)
+                return replies
+            except FeederStateLostError:
+                continue
+
+    async def _exchange_rows(self, pool, operation, previous):
+        rows = np.array([[self.cluster.random.random()] for _ in self.cluster.model.blobs])
+        replies = await pool.exchange_async(FeederCommand(operation, self.cluster.random.random(), 1.0, ()), rows)
+        states = np.zeros(len(rows)) if previous is None else previous[:, 1]
+        assert replies[:, 1].tolist() == list(map(hash_state, states, rows)), "a reply came from another state"
+        assert previous is None or (replies[:, 0] == previous[:, 0]).all(), "a reply came from another warm start"
+        return replies
