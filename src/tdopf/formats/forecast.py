@@ -6,11 +6,17 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.forecast_names import ResolvedRows, check_names, load_resolution_kernels, resolve_rows
+from tdopf.formats.forecast_names import (
+    ResolvedRows,
+    check_names,
+    load_resolution_kernels,
+    resolve_rows,
+    split_into_batches,
+)
 from tdopf.formats.forecast_rules import VALUE_COLUMNS, check_cells, check_element_values, check_restored_elements
 from tdopf.formats.problems import ProblemList
 from tdopf.formats.table import Column, parse_table, read_file
-from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_overrides, override_values
 from tdopf.model.grid import Grid
@@ -41,17 +47,17 @@ def read_forecast(path: Path, grid: Grid) -> Forecast:
 def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem."""
     header, problems = index.header, ProblemList(source)
+    pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     table = parse_table(data, source, _COLUMNS).data
     used = [name for name in VALUE_COLUMNS if table[name].null_count < len(table)]
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         converted = executor.map(_convert_cells, [table[name] for name in used])
         rows = resolve_rows(table, index, executor)
         cells = dict(zip(used, converted, strict=True))
-        gathered = executor.submit(_gather_values, cells, rows, index, executor)
         check_names(rows, index, problems)
-        check_cells({name: column[:-1] for name, column in cells.items()}, rows, index, problems)
-        values, selected_rows = gathered.result()
-    problems.raise_if_any()
+        check_cells({name: column[:-1] for name, column in cells.items()}, rows, index, problems, executor)
+        problems.raise_if_any()
+        values, selected_rows = _gather_values(cells, rows, index, executor)
 
     check_element_values(values, selected_rows, rows, index, problems)
     transmission_values = {name: column[index.transmission_start :] for name, column in values.items()}
@@ -66,9 +72,11 @@ def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> F
 
 def _convert_cells(column: pa.ChunkedArray) -> FloatArray:
     """Return the cells with NaN for null, and one more NaN that the row index ``NOT_FOUND`` selects."""
-    return np.concatenate(
-        [*(chunk.to_numpy(zero_copy_only=False) for chunk in column.cast(pa.float64()).chunks), [np.nan]]
-    )
+    cells = np.empty(len(column) + 1)
+    cells[-1] = np.nan
+    for batch in split_into_batches(len(column)):
+        cells[batch] = column[batch].cast(pa.float64()).to_numpy()
+    return cells
 
 
 def _gather_values(
@@ -78,14 +86,22 @@ def _gather_values(
     if "cost_per_mwh" in cells:
         zeros = np.where(np.isnan(cells["cost_per_mwh"]), np.nan, 0.0)
         cells = cells | {"cost_per_mw2h": override_values(zeros, cells.get("cost_per_mw2h"))}
-    selected_rows = {}
-    for group in {VALUE_COLUMNS[name].group for name in cells}:
-        is_empty = np.logical_and.reduce(
-            [np.isnan(cells[name]) for name in cells if VALUE_COLUMNS[name].group == group]
-        )
-        selected_rows[group] = rows.select_rows(index, ~is_empty)
-    values = executor.map(lambda name: cells[name].take(selected_rows[VALUE_COLUMNS[name].group]), cells)
-    return dict(zip(cells, values, strict=True)), selected_rows
+    target_count = len(index.element_class)
+    has_value: dict[str, BoolArray] = {}
+    for name, column in cells.items():
+        group = VALUE_COLUMNS[name].group
+        has_value[group] = ~np.isnan(column) | has_value.get(group, False)
+    values = {name: np.empty(target_count) for name in cells}
+    selected_rows = {group: np.empty(target_count, np.int32) for group in has_value}
+
+    def gather_batch(targets: slice) -> None:
+        for group, selected in selected_rows.items():
+            selected[targets] = rows.select_rows(index, has_value[group], targets)
+        for name, column in cells.items():
+            column.take(selected_rows[VALUE_COLUMNS[name].group][targets], out=values[name][targets], mode="wrap")
+
+    list(executor.map(gather_batch, split_into_batches(target_count)))
+    return values, selected_rows
 
 
 def _split_by_feeder(values: dict[str, FloatArray], index: GridIndex) -> tuple[FeederOverrides, ...]:

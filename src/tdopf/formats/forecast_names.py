@@ -13,7 +13,7 @@ from tdopf.model.arrays import BoolArray, IndexArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
 
-_BATCH_ROW_COUNT = 1 << 17
+_BATCH_ROW_COUNT = 1 << 16
 _QUOTED_LENGTH = 100
 
 
@@ -30,20 +30,25 @@ class ResolvedRows:
         feeder, element = ((column[row].as_py() or "").strip()[:_QUOTED_LENGTH] for column in self.names.columns)
         return f"data row {row + 1} ({f'feeder {feeder!r}, ' if feeder else ''}element {element!r})"
 
-    def select_rows(self, index: GridIndex, has_value: BoolArray) -> IndexArray:
-        """Return, per target, the most specific row that ``has_value``, or ``NOT_FOUND``."""
-        return _select_rows(self.own_row, self.wildcard_row, index.class_target, has_value)
+    def select_rows(self, index: GridIndex, has_value: BoolArray, targets: slice) -> IndexArray:
+        """Return, for each of ``targets``, the most specific row that ``has_value``, or ``NOT_FOUND``."""
+        return _select_rows(self.own_row, self.wildcard_row, index.class_target, has_value, targets.start, targets.stop)
+
+
+def split_into_batches(count: int) -> list[slice]:
+    """Return slices that are small enough for their temporary arrays to stay in cache."""
+    return [slice(start, min(start + _BATCH_ROW_COUNT, count)) for start in range(0, count, _BATCH_ROW_COUNT)]
 
 
 @njit(cache=True, nogil=True)
 def _select_rows(
-    own_row: IndexArray, wildcard_row: IndexArray, class_target: IndexArray, has_value: BoolArray
+    own_row: IndexArray, wildcard_row: IndexArray, class_target: IndexArray, has_value: BoolArray, start: int, stop: int
 ) -> IndexArray:
-    selected = np.full(len(own_row), NOT_FOUND, np.int32)
-    for k in range(len(own_row)):
+    selected = np.full(stop - start, NOT_FOUND, np.int32)
+    for k in range(start, stop):
         for row in (own_row[k], wildcard_row[k], own_row[class_target[k]], wildcard_row[class_target[k]]):
             if row != NOT_FOUND and has_value[row]:
-                selected[k] = row
+                selected[k - start] = row
                 break
     return selected
 
@@ -63,7 +68,7 @@ def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, 
 
 def load_resolution_kernels() -> None:
     own_row, _ = _invert_targets(np.empty(0, np.int32), 0)
-    _select_rows(own_row, own_row, own_row, np.empty(0, bool))
+    _select_rows(own_row, own_row, own_row, np.empty(0, bool), 0, 0)
 
 
 def _hash_cells(cells: pa.Array) -> HashArray:

@@ -1,10 +1,12 @@
 """The value columns of a forecast, and the rules that their cells must satisfy."""
 
+from collections.abc import Iterator
+from concurrent.futures import Executor
 from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.formats.forecast_names import ResolvedRows
+from tdopf.formats.forecast_names import ResolvedRows, split_into_batches
 from tdopf.formats.problems import ProblemList
 from tdopf.formats.table import ColumnKind
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
@@ -17,6 +19,7 @@ _DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
 _LOADS = (ElementClass.LOAD, ElementClass.BUS)
 _SOURCES = (*_DERS, ElementClass.GEN)
 _DEVICES = (ElementClass.TRANSFORMER, ElementClass.CAPACITOR)
+_MAX_MAGNITUDE = 1e9
 _POSITION_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
 
 
@@ -44,38 +47,49 @@ VALUE_COLUMNS = {
 }
 
 
-def check_cells(cells: dict[str, FloatArray], rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> None:
+def check_cells(
+    cells: dict[str, FloatArray], rows: ResolvedRows, index: GridIndex, problems: ProblemList, executor: Executor
+) -> None:
     """Check each row by itself. ``cells`` has the columns in use, with NaN for an empty cell."""
-    is_known = rows.target != NOT_FOUND
-    class_bit = np.uint16(1) << index.element_class.take(rows.target)
-    is_given = dict.fromkeys(VALUE_COLUMNS, np.zeros(len(is_known), bool))
+
+    def has_problem(batch: slice) -> bool:
+        batch_cells = {name: values[batch] for name, values in cells.items()}
+        return any(is_invalid.any() for is_invalid, _ in _apply_rules(batch_cells, rows.target[batch], index))
+
+    def describe_problem(row: int, template: str) -> str:
+        return f"{rows.describe_row(row)}: " + template.format(**{name: cells[name][row] for name in cells})
+
+    if any(executor.map(has_problem, split_into_batches(len(rows.target)))):
+        for is_invalid, template in _apply_rules(cells, rows.target, index):
+            problems.add_where(is_invalid & (rows.target != NOT_FOUND), describe_problem, template)
+
+
+def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIndex) -> Iterator[tuple[BoolArray, str]]:
+    """Yield, per rule, the rows that break it and a message template whose fields are column names."""
+    class_bit = np.uint16(1) << index.element_class.take(target)
+    is_given = dict.fromkeys(VALUE_COLUMNS, np.zeros(len(target), bool))
     is_given.update((name, ~np.isnan(values)) for name, values in cells.items())
 
     def has_class(classes: tuple[ElementClass, ...]) -> BoolArray:
         return class_bit & sum(1 << item for item in classes) != 0
-
-    def report_rows(is_invalid: BoolArray, template: str) -> None:
-        problems.add_where(
-            is_invalid & is_known,
-            lambda row: f"{rows.describe_row(row)}: " + template.format(**{name: cells[name][row] for name in cells}),
-        )
 
     if "q_mvar" in cells:  # Reactive power is a control of a source, so a zero there only fills the cell.
         is_given["q_mvar"] &= (cells["q_mvar"] != 0) | ~has_class(_SOURCES)
     for name, values in cells.items():
         column, cell = VALUE_COLUMNS[name], f"{name} is {{{name}:g}}"
         class_names = ", ".join(item.name.lower() for item in column.classes)
-        report_rows(is_given[name] & ~has_class(column.classes), f"{cell}, but it applies only to: {class_names}")
-        report_rows(np.isinf(values), f"{cell}; expected a finite number")
-        report_rows((values < 0) & has_class(column.non_negative_classes), f"{cell}; it must not be negative")
+        yield is_given[name] & ~has_class(column.classes), f"{cell}, but it applies only to: {class_names}"
+        yield np.abs(values) > _MAX_MAGNITUDE, f"{cell}; expected a magnitude of at most {_MAX_MAGNITUDE:g}"
+        yield (values < 0) & has_class(column.non_negative_classes), f"{cell}; it must not be negative"
 
     is_absolute = is_given["p_mw"] | is_given["q_mvar"]
-    is_class = index.class_target.take(rows.target) == rows.target
-    report_rows(is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both")
-    report_rows(is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class")
-    report_rows(is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh")
+    if is_absolute.any():
+        yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
+        is_class = index.class_target.take(target) == target
+        yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
+    yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"
     has_value = np.logical_or.reduce([is_absolute, *(is_given[name] for name in cells)])
-    report_rows(~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}")
+    yield ~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}"
 
 
 def round_settings(setting: FloatArray, device_range: FloatArray) -> FloatArray:

@@ -8,6 +8,7 @@ import csv
 import difflib
 import io
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum
@@ -27,6 +28,7 @@ MAX_ROW_COUNT = 50_000_000
 MAX_UNCOMPRESSED_BYTES = 4 << 30
 
 _PARQUET_MAGIC = b"PAR1"
+_DICTIONARY_BYTES_PER_ROW = 4
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_BYTES = 1 << 16
 
@@ -100,8 +102,21 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Tab
         )
     header = file.schema_arrow.names
     matched = _match_header(header, source, columns)
+    text_names = [header[position] for position, column in matched.items() if column.kind is ColumnKind.TEXT]
+    dictionary_names = _find_repetitive_columns(metadata).intersection(text_names)
+    file = pq.ParquetFile(pa.BufferReader(data), metadata=metadata, read_dictionary=dictionary_names)
     cells = file.read([header[position] for position in matched])
+    cells.validate(full=True)  # Kernels index the buffers directly.
     return cells.rename_columns([column.name for column in matched.values()])
+
+
+def _find_repetitive_columns(metadata: pq.FileMetaData) -> set[str]:
+    """Return the columns stored mostly as dictionary indices; building a dictionary for any other is slow."""
+    sizes: Counter[str] = Counter()
+    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
+        for chunk in map(row_group.column, range(row_group.num_columns)):
+            sizes[chunk.path_in_schema] += chunk.total_uncompressed_size
+    return {name for name, size in sizes.items() if size < _DICTIONARY_BYTES_PER_ROW * metadata.num_rows}
 
 
 def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, str]:
