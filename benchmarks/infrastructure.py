@@ -18,7 +18,7 @@ import click
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.status import GET_STATUS
-from tests.support.cluster import INFRASTRUCTURE_ROLES, RunningCluster, start_cluster
+from tests.support.cluster import INFRASTRUCTURE_ROLES, RunningCluster, find_etcd_leader, start_cluster
 
 FORECAST_BYTES = 30_000_000
 RESULT_BYTES = 80_000_000
@@ -98,14 +98,6 @@ def measure_result_transfer(cluster):
         writers = [executor.submit(write_result_parts, cluster.path, start_times) for _ in range(WRITER_PROCESS_COUNT)]
         durations = [max(repeat) for repeat in zip(*(writer.result() for writer in writers), strict=True)]
     print_durations("80 MB in 32 parts, majority fsynced", durations)
-
-
-async def find_etcd_leader(context):
-    for member in context.config.get_nodes(Role.ETCD):
-        status = await context.etcd.endpoints.post_to_member(member.address, "maintenance/status", {})
-        if status["leader"] == status["header"]["member_id"]:
-            return member.name
-    raise RuntimeError("etcd has no leader")
 
 
 async def measure_longest_stall(operation, is_finished):

@@ -54,6 +54,14 @@ def has_exited(process):
         return True
 
 
+async def find_etcd_leader(context):
+    for member in context.config.get_nodes(Role.ETCD):
+        status = await context.etcd.endpoints.post_to_member(member.address, "maintenance/status", {})
+        if status["leader"] == status["header"]["member_id"]:
+            return member.name
+    raise RuntimeError("etcd has no leader")
+
+
 class RunningCluster:
     def __init__(self, path):
         self.path = path
@@ -98,11 +106,12 @@ class RunningCluster:
         supervisor = psutil.Process(wait_until(lambda: get_supervisor_pid(self.directory)))
         return [supervisor, *supervisor.children(recursive=True)]
 
-    def kill_node(self, name):
-        """Send SIGKILL, and return once the supervisor has noticed. It then restarts the node."""
-        pid = self.get_pid(name)
-        os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: self.get_process_state(name).pid != pid)
+    def kill_node(self, *names):
+        """Send SIGKILL to the nodes together, and return once the supervisor has noticed. It then restarts them."""
+        pids = {name: self.get_pid(name) for name in names}
+        for pid in pids.values():
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: all(self.get_process_state(name).pid != pid for name, pid in pids.items()))
 
     def pause_node(self, name):
         process = psutil.Process(self.get_pid(name))
@@ -126,8 +135,25 @@ class RunningCluster:
         nodes = [self.config.get_node(name) for name in names] or self.config.nodes
         self.run(lambda context: wait_until_ready(context, nodes, timeout))
 
+    def get_blob_path(self, name, ref):
+        return self.directory.get_node_directory(name) / "blobs-v1" / ref.digest[:2] / f"{ref.digest}-{ref.size}"
+
     def erase_disk(self, name):
         shutil.rmtree(self.directory.get_node_directory(name))
+
+    def copy_disk(self, name):
+        """Return a copy of the node's directory, taken while its process is paused."""
+        self.pause_node(name)
+        try:
+            return shutil.copytree(
+                self.directory.get_node_directory(name), self.directory.nodes_directory / f"copy-{time.monotonic_ns()}"
+            )
+        finally:
+            self.resume_node(name)
+
+    def restore_disk(self, name, copy):
+        self.erase_disk(name)
+        copy.rename(self.directory.get_node_directory(name))
 
     def kill_all(self):
         """Kill every process of this host, the supervisor first."""
@@ -142,6 +168,11 @@ class RunningCluster:
 
     def stop(self):
         stop_supervisor(self.directory)
+
+    def destroy(self):
+        """Stop, and delete the nodes' data (etcd preallocates 128 MB a member). The logs remain."""
+        self.stop()
+        shutil.rmtree(self.directory.nodes_directory, ignore_errors=True)
 
     def restart(self, **options):
         self.stop()
@@ -159,4 +190,4 @@ def start_cluster(parent_directory, worker_count=2, **options):
         cluster.start(worker_count=worker_count, **options)
         yield cluster
     finally:
-        cluster.stop()
+        cluster.destroy()

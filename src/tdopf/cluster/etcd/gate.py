@@ -26,7 +26,6 @@ from tdopf.cluster.etcd.recovery import REQUEST_RECOVERY, GateRequest, MemberAct
 from tdopf.cluster.etcd.wal import read_log_position
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
-from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 
 logger = logging.getLogger(__name__)
@@ -115,13 +114,14 @@ class EtcdGate:
             config = self._context.config
             coordinator = config.get_host(config.get_nodes(Role.ETCD)[0].host).address
             is_overdue = time.monotonic() - start_time > _ELECTION_OVERDUE_SECONDS
-            try:
-                await self._context.rpc.call(
-                    coordinator, REQUEST_RECOVERY, is_overdue, timeout=_RECOVERY_TIMEOUT_SECONDS
-                )
-            except RpcError as error:
-                self._state.record_problem(f"etcd has no quorum, and recovery is blocked: {error}")
+            call = self._context.rpc.call(coordinator, REQUEST_RECOVERY, is_overdue, timeout=_RECOVERY_TIMEOUT_SECONDS)
+            call.add_done_callback(self._report_blocked_recovery)
+            await asyncio.wait([call])
             await asyncio.sleep(_RETRY_SECONDS)
+
+    def _report_blocked_recovery(self, call: asyncio.Future[None]) -> None:
+        if (error := call.exception()) and self._state.pid is None and not self._is_closed:
+            self._state.record_problem(f"etcd has no quorum, and recovery is blocked: {error}")
 
     async def _run_on_own_directory(self, bootstrap: bool) -> int:
         if bootstrap:

@@ -11,7 +11,7 @@ from typing import Any
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
-from tdopf.cluster.transport.method import Method, RefusedError, RpcError
+from tdopf.cluster.transport.method import Method, RefusedError, RemoteError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.formats.codec import decode_value, encode_value
 
@@ -96,7 +96,8 @@ def _send_reply(connection: Connection, kind: FrameKind, call_id: int, reply: ob
 def _send_error(connection: Connection, call_id: int, method_name: bytes, error: BaseException) -> None:
     if not isinstance(error, asyncio.CancelledError | RefusedError | RpcError):
         logger.warning("request failed", extra={"method": method_name.decode(errors="replace")}, exc_info=error)
+    reply = (error.error_type, error.message) if isinstance(error, RemoteError) else (type(error).__name__, str(error))
     try:
-        _send_reply(connection, FrameKind.ERROR, call_id, (type(error).__name__, str(error)))
+        _send_reply(connection, FrameKind.ERROR, call_id, reply)
     except FrameLimitError as limit_error:
         connection.close(str(limit_error))

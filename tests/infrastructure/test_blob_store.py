@@ -1,0 +1,128 @@
+import errno
+import itertools
+import os
+import random
+import stat
+import time
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tdopf.cluster.storage import disk
+from tdopf.cluster.storage.digest import (
+    CHUNK_BYTES,
+    CorruptBlobError,
+    align_range,
+    compute_blob_ref,
+    compute_hash_list,
+    verify_chunks,
+)
+from tdopf.cluster.storage.disk import BlobStore
+from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.messages import get_bucket
+from tdopf.cluster.storage.repair import count_required_peers
+
+DATA = random.Random(0).randbytes(3 * CHUNK_BYTES + 100)
+REF = compute_blob_ref(DATA)
+HASH_LIST = compute_hash_list(DATA)
+BUCKET = get_bucket(REF.digest)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.data())
+def test_any_range_verifies_and_any_changed_bit_is_detected(data):
+    offset = data.draw(st.integers(0, REF.size - 1))
+    length = data.draw(st.integers(1, REF.size - offset))
+    start, end = align_range(REF, offset, length)
+    assert offset - CHUNK_BYTES < start <= offset < offset + length <= end < offset + length + CHUNK_BYTES
+    chunks = bytearray(DATA[start:end])
+    verify_chunks(REF, HASH_LIST, start, end, chunks)
+    chunks[data.draw(st.integers(0, len(chunks) - 1))] ^= 1
+    with pytest.raises(CorruptBlobError):
+        verify_chunks(REF, HASH_LIST, start, end, chunks)
+
+
+@pytest.mark.parametrize(
+    ("hash_list", "chunks"),
+    [
+        pytest.param(HASH_LIST, DATA[:CHUNK_BYTES], id="truncated at a chunk boundary"),
+        pytest.param(HASH_LIST, DATA[CHUNK_BYTES : 3 * CHUNK_BYTES], id="chunks of another offset"),
+        pytest.param(compute_hash_list(bytes(REF.size)), bytes(2 * CHUNK_BYTES), id="another blob"),
+    ],
+)
+def test_self_consistent_wrong_bytes_are_detected(hash_list, chunks):
+    with pytest.raises(CorruptBlobError):
+        verify_chunks(REF, hash_list, 0, 2 * CHUNK_BYTES, chunks)
+
+
+def test_write_syncs_the_file_before_it_is_visible_and_then_its_directory(tmp_path, monkeypatch):
+    store, events = BlobStore(tmp_path), []
+    path = store.get_path(REF)
+
+    def record_sync(descriptor):
+        status = os.fstat(descriptor)
+        events.append((status.st_ino, status.st_size if stat.S_ISREG(status.st_mode) else None, path.exists()))
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    store.write_blob(REF, DATA)
+    assert events == [
+        (tmp_path.stat().st_ino, None, False),
+        (path.stat().st_ino, REF.size + len(HASH_LIST), False),
+        (path.parent.stat().st_ino, None, True),
+    ]
+
+
+def test_failed_fsync_leaves_no_file(tmp_path, monkeypatch):
+    def fail_sync(_):
+        raise OSError(errno.EIO, "input/output error")
+
+    store = BlobStore(tmp_path)
+    store.get_path(REF).parent.mkdir()
+    monkeypatch.setattr(os, "fsync", fail_sync)
+    with pytest.raises(OSError, match="input/output"):
+        store.write_blob(REF, DATA)
+    assert list(tmp_path.glob("*/*")) == []
+
+
+def test_write_refuses_wrong_bytes_and_keeps_the_free_space_reserve(tmp_path):
+    with pytest.raises(CorruptBlobError):
+        BlobStore(tmp_path).write_blob(REF, DATA[::-1])
+    with pytest.raises(OSError, match="disk is full"):
+        BlobStore(tmp_path, min_free_bytes=1 << 62).write_blob(REF, DATA)
+    assert list(tmp_path.glob("*/*")) == []
+
+
+def test_sweep_spares_live_blobs_and_those_used_after_the_cutoff(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk, "_MAX_USE_TIMES", 2)
+    store = BlobStore(tmp_path)
+    store.write_blob(REF, DATA)
+    cutoff = time.monotonic()
+    assert store.sweep_bucket(BUCKET, {REF.digest}, cutoff) == []
+    assert store.retain_blob(REF)
+    assert store.sweep_bucket(BUCKET, set(), cutoff) == []
+    # Neither eviction of the use time nor a restart forgets the protection.
+    for index in range(5):
+        store.record_use(compute_blob_ref(bytes(index)))
+    assert store.sweep_bucket(BUCKET, set(), cutoff) == []
+    assert BlobStore(tmp_path).sweep_bucket(BUCKET, set(), cutoff) == []
+    assert store.summarize_buckets()[BUCKET].stored_bytes == REF.size
+    assert store.sweep_bucket(BUCKET, set(), time.monotonic()) == [REF.digest]
+    assert store.summarize_buckets()[BUCKET].blob_count == 0
+
+
+@pytest.mark.anyio
+async def test_marks_only_rise_and_a_corrupt_file_counts_as_lost(tmp_path):
+    path = tmp_path / "marks"
+    await MarkStore(path).advance_marks({"north": 5, "south": 1})
+    await MarkStore(path).advance_marks({"north": 3, "south": 2})
+    assert MarkStore(path).marks == {"north": 5, "south": 2}
+    path.write_bytes(path.read_bytes().replace(b":5", b":9"))
+    assert (MarkStore(path).marks, MarkStore(path).is_persisted) == ({}, False)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_replica_without_marks_consults_a_peer_of_every_majority(replica_count):
+    peers = range(replica_count - 1)
+    for consulted in itertools.combinations(peers, count_required_peers(replica_count, has_own_marks=False)):
+        assert all(set(consulted) & set(holders) for holders in itertools.combinations(peers, replica_count // 2))

@@ -1,0 +1,141 @@
+from collections import Counter
+
+import msgspec
+import pytest
+
+from tdopf.cluster.config import layout
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.provisioning import initialize_deployment, provision_host
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.storage.node import StorageSettings
+from tdopf.cluster.supervisor.config_exchange import adopt_config, check_transition
+from tdopf.model.errors import InputError
+
+
+def plan_hosts(names="abcd", workers_per_host=2):
+    hosts = [layout.parse_host(f"{name}={name}.example") for name in names]
+    return layout.plan_deployment(hosts, workers_per_host, gateway_port=443)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    directory = ClusterDirectory(tmp_path / "deployment")
+    initialize_deployment(directory, plan_hosts())
+    return directory
+
+
+def test_nodes_of_one_service_are_on_different_hosts():
+    config = plan_hosts()
+    for role, count in {Role.ETCD: 3, Role.STORAGE: 3, Role.COORDINATOR: 2, Role.GATEWAY: 2, Role.RELAY: 0}.items():
+        assert len({node.failure_domain for node in config.get_nodes(role)}) == count
+    assert config.find_problems() == []
+
+
+def test_gateways_off_loopback_use_https():
+    assert plan_hosts().get_gateway_urls() == ["https://d.example:443", "https://c.example:443"]
+
+
+def test_thousand_workers_get_distinct_ports_and_a_relay_per_host():
+    config = plan_hosts(workers_per_host=250)
+    assert len({worker.address for worker in config.get_nodes(Role.WORKER)}) == 1000
+    assert [relay.host for relay in config.get_nodes(Role.RELAY)] == list("abcd")
+    assert config.find_problems() == []
+
+
+def test_scaling_keeps_existing_nodes_and_balances_domains():
+    small = layout.scale_workers(layout.create_config([layout.parse_host("h")]), "h", 4, ["x", "y", "z"])
+    large = layout.scale_workers(small, "h", 9)
+    assert large.nodes[:4] == small.nodes
+    assert Counter(node.failure_domain for node in large.nodes) == {"x": 3, "y": 3, "z": 3}
+    assert [node.name for node in layout.scale_workers(large, "h", 7).nodes if node.draining] == [
+        "worker-7",
+        "worker-8",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "name", "address"),
+    [
+        ("grid1.example", "grid1.example", "grid1.example:7400"),
+        ("a=192.0.2.1:9000", "a", "192.0.2.1:9000"),
+        ("b=[2001:db8::1]", "b", "[2001:db8::1]:7400"),
+    ],
+)
+def test_host_syntax(text, name, address):
+    host = layout.parse_host(text)
+    assert (host.name, str(host.address)) == (name, address)
+
+
+@pytest.mark.parametrize("text", ["", "a=", "a=host:port", "a=host:70000", "../a=host", "https://host", "a=two words"])
+def test_invalid_host_is_refused_by_value(text):
+    with pytest.raises(InputError, match=f"host '{text}'"):
+        layout.parse_host(text)
+
+
+def test_fewer_hosts_than_replicas_are_refused():
+    with pytest.raises(InputError, match="at least 3 hosts, got 2"):
+        plan_hosts("ab")
+
+
+def test_secrets_are_private_and_the_authority_key_stays_with_the_administrator(directory):
+    assert [path for path in directory.path.rglob("*") if path.stat().st_mode & 0o077] == []
+    assert list(directory.path.rglob("ca.key")) == [directory.authority_key_path]
+    assert len({path.read_bytes() for path in directory.path.rglob("host.key")}) == 5
+    assert len(set(msgspec.structs.astuple(directory.read_tokens()))) == 3
+
+
+def test_initialization_never_overwrites_a_cluster(directory):
+    with pytest.raises(InputError, match="already holds"):
+        initialize_deployment(directory, plan_hosts())
+
+
+def test_added_host_may_not_bootstrap_etcd(directory):
+    config = layout.move_node(layout.add_host(directory.read_config(), layout.parse_host("e"), 1), "etcd-0", "e")
+    assert list(provision_host(directory, config, "e").rglob("bootstrap-allowed")) == []
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ('role = "storage"', 'role = "store"', r"'store' - at `\$.nodes\[3\].role`"),
+        ("peer_port", "peerport", "unknown field `peerport`"),
+        ('"worker-1"', '"worker-0"', "node name worker-0 is used 2 times"),
+        ('"worker-1"', '"../worker"', r"nodes\[11\].name"),
+        ("7403", "7401", "address a.example:7401 is used 2 times"),
+        ('host = "d"', 'host = "z"', "host 'z' is not listed"),
+        ("revision = 1", "revision = ", "line 2"),
+    ],
+)
+def test_invalid_file_is_refused_by_element_and_running_nodes_keep_the_previous_one(directory, old, new, message):
+    previous = directory.read_config()
+    directory.config_path.write_text(directory.config_path.read_text().replace(old, new) + "\n" * 10)
+    with pytest.raises(InputError, match=f"cluster.toml: .*{message}"):
+        directory.read_config()
+    assert directory.get_config(max_age_seconds=0) is previous
+
+
+def test_settings_have_defaults_and_reject_unknown_names():
+    config = layout.merge_settings(plan_hosts(), {"storage": {"min_free_bytes": 5}})
+    assert config.get_settings("storage", StorageSettings) == StorageSettings(min_free_bytes=5)
+    with pytest.raises(InputError, match=r"\[settings.storage\].*min_free`"):
+        layout.merge_settings(config, {"storage": {"min_free": 5}}).get_settings("storage", StorageSettings)
+
+
+def test_only_a_higher_revision_is_adopted(directory):
+    initial = directory.read_config()
+    newer = msgspec.structs.replace(layout.move_node(initial, "etcd-0", "d"), revision=2)
+    for config in (newer, initial):
+        adopt_config(directory, config)
+        assert directory.read_config() == newer
+
+
+def test_replicas_move_one_at_a_time_and_keep_their_count():
+    config = plan_hosts()
+    one_moved = layout.move_node(config, "storage-0", "d")
+    check_transition(config, one_moved)
+    with pytest.raises(InputError, match="one storage node at a time"):
+        check_transition(config, layout.move_node(one_moved, "storage-1", "d"))
+    with pytest.raises(InputError, match="not added, removed or renamed"):
+        check_transition(config, layout.remove_nodes(config, ["etcd-2"]))
+    with pytest.raises(InputError, match="still runs etcd-0, storage-0"):
+        layout.remove_host(config, "a")

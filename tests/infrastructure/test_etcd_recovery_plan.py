@@ -1,0 +1,74 @@
+import itertools
+import struct
+
+import pytest
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
+
+from tdopf.cluster.etcd.recovery import MemberActivity, MemberDisk, needs_recovery, plan_recovery
+from tdopf.cluster.etcd.wal import LogPosition, read_log_position
+from tdopf.cluster.transport.method import RefusedError
+
+positions = st.builds(LogPosition, st.integers(1, 3), st.integers(1, 3))
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.sampled_from([3, 5]).flatmap(lambda count: st.lists(positions | st.none(), min_size=count, max_size=count)))
+def test_every_quorum_of_the_started_members_includes_the_newest_log(logs):
+    majority = len(logs) // 2 + 1
+    assume(len(logs) - logs.count(None) >= majority)
+    plan = plan_recovery({str(index): MemberDisk(log) for index, log in enumerate(logs)})
+    started_logs = [logs[int(name)] for name in plan.member_names]
+    assert len(started_logs) >= majority and None not in started_logs and not plan.bootstrap
+    assert all(max(filter(None, logs)) in quorum for quorum in itertools.combinations(started_logs, majority))
+
+
+def test_empty_disks_bootstrap_only_if_no_member_has_ever_served():
+    new_disk = MemberDisk(None, may_bootstrap=True)
+    assert plan_recovery(dict.fromkeys("abc", new_disk)).bootstrap
+    with pytest.raises(RefusedError, match="only 0 of 3"):
+        plan_recovery({"a": new_disk, "b": new_disk, "c": MemberDisk(None)})
+
+
+def test_recovery_interrupts_neither_a_serving_cluster_nor_an_election():
+    serving, electing, stopped = MemberActivity(True, True), MemberActivity(True, False), MemberActivity(False, False)
+    assert not needs_recovery([serving, electing, stopped], is_election_overdue=True)
+    assert not needs_recovery([electing, electing, stopped], is_election_overdue=False)
+    assert needs_recovery([electing, electing, stopped], is_election_overdue=True)
+    assert needs_recovery([electing, stopped, stopped], is_election_overdue=False)
+
+
+def encode_record(record_type, payload):
+    record = bytes([0x08, record_type, 0x10, 0x00, 0x1A, len(payload), *payload])
+    padding = -len(record) % 8
+    return struct.pack("<Q", len(record) | ((0x80 | padding) << 56 if padding else 0)) + record + bytes(padding)
+
+
+def encode_entry(term, index):
+    return encode_record(2, [0x08, 0, 0x10, term, 0x18, index & 0x7F | 0x80, index >> 7])
+
+
+def encode_snapshot(term, index):
+    return encode_record(5, [0x08, index, 0x10, term])
+
+
+@pytest.mark.parametrize(
+    ("segments", "expected"),
+    [
+        pytest.param([], None, id="no log"),
+        pytest.param([encode_snapshot(0, 0)], None, id="new log"),
+        pytest.param([encode_entry(2, 299) + encode_entry(2, 300) + bytes(64)], (2, 300), id="preallocated"),
+        pytest.param([encode_entry(2, 9) + encode_entry(3, 8)], (3, 8), id="overwritten suffix"),
+        pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:16] + bytes(64)], (2, 9), id="torn record"),
+        pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:18]], (2, 9), id="truncated file"),
+        pytest.param([encode_entry(2, 9), encode_record(4, [])], (2, 9), id="new segment"),
+        pytest.param([encode_entry(2, 9) + encode_snapshot(3, 90)], (3, 90), id="received snapshot"),
+        pytest.param([encode_entry(2, 9) + encode_snapshot(2, 5)], (2, 9), id="local snapshot"),
+    ],
+)
+def test_log_position(tmp_path, segments, expected):
+    wal_directory = tmp_path / "member" / "wal"
+    wal_directory.mkdir(parents=True)
+    for index, segment in enumerate(segments):
+        (wal_directory / f"{index:016x}-0.wal").write_bytes(segment)
+    assert read_log_position(tmp_path) == expected
