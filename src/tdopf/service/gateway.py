@@ -43,13 +43,13 @@ async def run_gateway(context: NodeContext) -> None:
 
 async def _prefetch_models(gateway: Gateway) -> None:
     """Load the name index of each new model version, so that its first submission does not wait for it."""
-    attempted: set[ModelVersion] = set()
+    attempted: set[tuple[str, ModelVersion]] = set()
     while True:
-        current = {grid.model for grid in gateway.catalog.watched_grids.values()}
-        for model in current - attempted:
+        current = {(grid.name, grid.model) for grid in gateway.catalog.watched_grids.values()}
+        for name, model in current - attempted:
             try:
-                await gateway.inputs.load_model(model)
+                await gateway.inputs.load_model(name, model)
             except Exception as error:
-                logger.warning("cannot prefetch a model", extra={"model": model.model_digest, "error": repr(error)})
+                logger.warning("cannot prefetch a model", extra={"grid": name, "error": repr(error)})
         attempted = current
         await asyncio.sleep(0.5)

@@ -1,6 +1,7 @@
 """Receives a grid bundle, and runs its import in a child process so that the gateway keeps serving."""
 
 import asyncio
+import os
 import shutil
 import sys
 import tempfile
@@ -44,6 +45,7 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
         *(sys.executable, "-P", "-m", import_process.__name__, *arguments),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
+        env=os.environ | {"TMPDIR": str(bundle_path.parent)},  # Deleted even if the process is killed.
         limit=_MAX_EVENT_BYTES,
     )
     try:

@@ -1,34 +1,28 @@
 """The decoded inputs of cases, cached. Decoding runs in threads, so that it never delays a reader of ``latest``."""
 
-import asyncio
-from dataclasses import dataclass
-
-from async_lru import alru_cache
+from collections import defaultdict
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
+from tdopf.cluster.coordinator.case_inputs import CaseInputs, LoadedModel
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast import parse_forecast
-from tdopf.formats.model_blobs import decode_feeder, decode_header
-from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
+from tdopf.formats.model_blobs import decode_feeder
 from tdopf.model.forecast import Forecast, apply_overrides
-from tdopf.model.grid import Feeder, FeederConditions, GridHeader
-
-
-@dataclass(frozen=True, slots=True)
-class LoadedModel:
-    header: GridHeader
-    index: GridIndex
+from tdopf.model.grid import Feeder, FeederConditions
 
 
 class InputCache:
     def __init__(self, catalog: Catalog, blobs: BlobClient) -> None:
         self._catalog = catalog
         self._blobs = blobs
-        self.load_model = alru_cache(maxsize=8)(self._load_model)
-        self.load_forecast = alru_cache(maxsize=2)(self._load_forecast)
+        self._inputs_by_grid: dict[str, CaseInputs] = defaultdict(lambda: CaseInputs(catalog, blobs))
+
+    async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
+        return await self._inputs_by_grid[grid].load_model(model)
+
+    async def load_forecast(self, case: CaseRecord) -> Forecast:
+        return (await self._inputs_by_grid[case.grid].load_forecast(case.model, case.forecast)).forecast
 
     async def find_feeder_index(self, case: CaseRecord, feeder_name: str) -> int:
         manifest = await self._catalog.read_model_manifest(case.model)
@@ -41,18 +35,5 @@ class InputCache:
         """Return a feeder with the conditions that the forecast of ``case`` gave it."""
         manifest = await self._catalog.read_model_manifest(case.model)
         feeder = decode_feeder(await self._blobs.get(manifest.feeders[feeder_index].blob))
-        settings = (await self.load_model(case.model)).header.settings
+        settings = (await self.load_model(case.grid, case.model)).header.settings
         return feeder, apply_overrides(feeder, (await self.load_forecast(case)).feeders[feeder_index], settings)
-
-    async def _load_model(self, model: ModelVersion) -> LoadedModel:
-        manifest = await self._catalog.read_model_manifest(model)
-        return await asyncio.to_thread(_decode_model, *await self._blobs.get_many([manifest.header, manifest.index]))
-
-    async def _load_forecast(self, case: CaseRecord) -> Forecast:
-        model, table = await asyncio.gather(self.load_model(case.model), self._blobs.get(case.forecast))
-        return await asyncio.to_thread(parse_forecast, table, model.index)
-
-
-def _decode_model(header_blob: bytes, index_blob: bytes) -> LoadedModel:
-    header = decode_header(header_blob)
-    return LoadedModel(header, build_grid_index(header, decode_value(index_blob, tuple[FeederIndex, ...])))

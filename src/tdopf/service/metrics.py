@@ -9,7 +9,7 @@ from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_stale_reason
 from tdopf.service.views import describe_case
 
-_GRID_GAUGES = {
+GRID_GAUGES = {
     "pending_cases": "Cases that are queued or solving.",
     "latest_stale": "1 if the latest result is stale.",
     "latest_published_timestamp_seconds": "When the latest result was published.",
@@ -55,7 +55,7 @@ def encode_cluster_metrics(health: ClusterHealth, grids: Iterable[GridRecord] | 
         node_up.labels(node.name, node.role, node.failure_domain).set(node.is_up)
     gauges = {
         name: Gauge(f"tdopf_{name}", description, ("grid",), registry=registry)
-        for name, description in _GRID_GAUGES.items()
+        for name, description in GRID_GAUGES.items()
     }
     for grid in grids or ():
         for name, value in _collect_grid_values(grid, health, now).items():

@@ -19,7 +19,7 @@ from tdopf.api.types import (
     parse_time,
 )
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
-from tdopf.cluster.catalog.records import ModelVersion, format_time
+from tdopf.cluster.catalog.records import GridRecord, format_time
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.formats.forecast import parse_forecast
@@ -70,7 +70,7 @@ async def submit_forecast(
             if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
                 raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
             return describe_case(await gateway.catalog.get_case(grid, case_id))
-        forecast = await _validate_and_store(gateway, record.model, table, announced_grid=grid)
+        forecast = await _validate_and_store(gateway, record, table, is_announced=True)
     case = await gateway.catalog.accept_forecast(
         grid, forecast_time, forecast, model=record.model, received_at=received_at, deadline_seconds=deadline
     )
@@ -150,14 +150,14 @@ async def submit_study(
     """
     now = datetime.now(UTC)
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
-    model = (await gateway.catalog.get_grid(grid)).model
+    record = await gateway.catalog.get_grid(grid)
     async with _receive_table(gateway, request) as table:
-        forecast = await _validate_and_store(gateway, model, table, announced_grid=None)
+        forecast = await _validate_and_store(gateway, record, table, is_announced=False)
     case = await gateway.catalog.accept_study(
         grid,
         forecast_time,
         forecast,
-        model=model,
+        model=record.model,
         received_at=now.timestamp(),
         deadline_seconds=deadline,
         request_id=request_id,
@@ -187,20 +187,19 @@ async def _receive_table(gateway: Gateway, request: web.Request) -> AsyncIterato
         yield table
 
 
-async def _validate_and_store(
-    gateway: Gateway, model: ModelVersion, table: bytes, announced_grid: str | None
-) -> BlobRef:
+async def _validate_and_store(gateway: Gateway, grid: GridRecord, table: bytes, *, is_announced: bool) -> BlobRef:
     """Validate ``table`` during its majority write. An invalid table leaves only an unreferenced blob."""
 
     async def store_table() -> BlobRef:
         forecast = await gateway.context.blobs.put(table)
-        if announced_grid:
-            await gateway.catalog.announce_forecast(announced_grid, forecast)
+        if is_announced:
+            await gateway.catalog.announce_forecast(grid.name, forecast)
         return forecast
 
     storing = asyncio.create_task(store_table())
     try:
-        await asyncio.to_thread(parse_forecast, table, (await gateway.inputs.load_model(model)).index)
+        model = await gateway.inputs.load_model(grid.name, grid.model)
+        await asyncio.to_thread(parse_forecast, table, model.index)
         return await storing
     finally:
         await cancel_tasks([storing])

@@ -114,7 +114,7 @@ async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> w
     case = await gateway.find_case(grid, time)
     names = ("buses.parquet", "generators.parquet", "boundaries.parquet")
     files = {name: await gateway.catalog.read_result_file(case, name) for name in names}
-    model = await gateway.inputs.load_model(case.model)
+    model = await gateway.inputs.load_model(grid, case.model)
     forecast = await gateway.inputs.load_forecast(case)
     text = await asyncio.to_thread(export.export_matpower, model.header, forecast.transmission, files)
     return web.Response(text=text)

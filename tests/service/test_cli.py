@@ -1,0 +1,126 @@
+"""The command line, run in processes of its own. test_documentation.py runs the readable form of each command."""
+
+import json
+import subprocess
+import sys
+from functools import partial
+
+import pytest
+
+from tdopf.cli.main import COMMAND_SECTIONS
+from tdopf.formats.result import RESULT_FILES, read_result_directory
+from tests.support.service import (
+    FEEDER_ROWS,
+    INFEASIBLE_FORECAST,
+    encode_forecast,
+    format_interval,
+    run_tdopf,
+    write_grid,
+)
+
+
+@pytest.fixture
+def tdopf(cluster):
+    return partial(run_tdopf, cluster=cluster)
+
+
+@pytest.fixture
+def forecast_path(tmp_path):
+    path = tmp_path / "forecast.csv"
+    path.write_bytes(encode_forecast(0.9))
+    return path
+
+
+def test_commands_and_client_load_no_numerical_library():
+    names = [name for section in COMMAND_SECTIONS.values() for name in section]
+    script = f"""
+import sys, tdopf.client
+from tdopf.cli.main import command
+for name in {names}:
+    command([name, "--help"], standalone_mode=False)
+sys.exit(" ".join({{"aiohttp", "numba", "numpy", "pandas", "pyarrow"}} & set(sys.modules)) or None)
+"""
+    process = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert (process.returncode, process.stderr) == (0, "")
+    assert process.stdout.count("Usage:") == len(names)
+
+
+def test_cluster_result_verifies_and_equals_the_one_machine_solve(tdopf, forecast_path, tmp_path):
+    grid_directory = write_grid(tmp_path / "grid", "main-job")
+    assert tdopf("grid", "add", grid_directory, "--json")["grid"]["model"]["feeder_count"] == 2
+    case = tdopf("submit", "main-job", forecast_path, "--time", format_interval(0), "--wait", "--json")
+    assert (case["status"], case["reason"]) == ("published", None)
+    latest = tdopf("latest", "main-job", "--output", tmp_path / "latest", "--json")
+    summary = tdopf("result", "main-job", format_interval(0), "--output", tmp_path / "result", "--json")
+    files = read_result_directory(tmp_path / "latest")
+    assert set(files) == set(RESULT_FILES)
+    assert files == read_result_directory(tmp_path / "result")
+    assert summary == json.loads(files["summary.json"])
+    assert latest == summary | {"stale": False, "stale_reason": None}
+
+    assert run_tdopf("verify", grid_directory, tmp_path / "latest", "--forecast", forecast_path, "--json")["passed"]
+    assert "failed" in run_tdopf("verify", grid_directory, tmp_path / "latest", expected_status=1)
+    local = run_tdopf("solve", grid_directory, "--forecast", forecast_path, "--output", tmp_path / "local", "--json")
+    assert local["objective"] == pytest.approx(summary["objective"], rel=1e-6)
+    assert (local["model_digest"], local["forecast_digest"]) == (summary["model_digest"], summary["forecast_digest"])
+
+
+def test_unpublished_case_exits_with_1(tdopf, grid, forecast_path):
+    submit = partial(tdopf, "submit", grid, forecast_path, "--wait", "--json", expected_status=1)
+    assert submit("--time", format_interval(0), "--deadline", 0.001)["status"] == "missed_deadline"
+    forecast_path.write_bytes(INFEASIBLE_FORECAST)
+    case = submit("--time", format_interval(1))
+    assert case["status"] == "failed"
+    assert "radial" in case["reason"]
+    assert tdopf("status", grid, format_interval(1), "--json", expected_status=1) == case
+
+
+def test_bad_input_exits_with_2_and_names_the_cause(tdopf, grid, forecast_path, tmp_path):
+    forecast_path.write_text("feeder,element,scale\nradial,load.missing,1\n")
+    refused = partial(tdopf, expected_status=2)
+    assert "load.missing" in refused("submit", grid, forecast_path, "--time", format_interval(0), "--json")["error"]
+    assert "'noon'" in refused("submit", grid, forecast_path, "--time", "noon")
+    assert "'unknown'" in refused("latest", "unknown")
+    assert "token" in refused("latest", grid, "--token", "wrong")
+    assert "http://" in refused("latest", grid, "--url", "gateway")
+    assert "TDOPF_URL" in run_tdopf("latest", grid, expected_status=2)
+    assert "30d" in refused("grid", "policy", grid, "--retention", "30")
+    assert "grid.toml" in refused("grid", "add", tmp_path)
+    assert "400:3000" in refused("generate", tmp_path / "generated", "--nodes", "many")
+    assert "load.missing" in refused("solve", tmp_path / "grid", "--forecast", forecast_path, "--output", tmp_path)
+
+
+def test_unreachable_gateway_exits_with_1(cluster, tdopf):
+    cluster.stop_node("gateway-1")
+    try:
+        assert cluster.urls[1] in tdopf("grid", "list", "--url", cluster.urls[1], expected_status=1)
+        assert "gateway-1 is not serving" in tdopf("health", expected_status=1)
+    finally:
+        cluster.start_node("gateway-1")
+
+
+def test_policy_changes_only_the_given_settings(tdopf, grid):
+    tdopf("grid", "policy", grid, "--no-priority", "--retention", "30d", "--nodes-retention", "1.5h")
+    assert tdopf("grid", "policy", grid, "--retention", "forever", "--json")["policy"] == {
+        "is_priority": False,
+        "interval_seconds": 300,
+        "result_retention_seconds": None,
+        "nodes_retention_seconds": 5400,
+    }
+
+
+def test_infeasible_feeder_is_named_by_check_and_by_solve(tmp_path):
+    directory = write_grid(tmp_path / "grid", "overloaded", [FEEDER_ROWS[0] | {"ampacity_scale": 0.05}, FEEDER_ROWS[1]])
+    (finding,) = run_tdopf("grid", "check", directory, "--json", expected_status=1)["findings"]
+    assert finding["feeder"] == "radial"
+    assert finding["ampacity_scale"] > 0.05
+    outcome = run_tdopf("solve", directory, "--output", tmp_path / "result", "--json", expected_status=1)
+    assert outcome["status"] == "failed"
+    assert "radial" in outcome["reason"]
+    assert not (tmp_path / "result").exists()
+
+
+def test_demo_publishes_every_forecast():
+    outcome = run_tdopf("demo", "--buses", 30, "--feeders", 4, "--nodes", "60:120", "--forecasts", 2, "--json")
+    assert [case["status"] for case in outcome["cases"]] == ["published", "published"]
+    assert outcome["latest"]["forecast_time"] == outcome["cases"][-1]["forecast_time"]

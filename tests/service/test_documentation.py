@@ -1,0 +1,47 @@
+"""Runs the ``sh`` and ``python`` examples of the manual, in order, in one shell."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from tdopf.cli.main import COMMAND_SECTIONS
+from tdopf.cluster.supervisor.local_cluster import stop_cluster
+from tdopf.service.application import ROUTES
+from tdopf.service.limits import GatewaySettings
+from tdopf.service.metrics import GRID_GAUGES
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+
+
+def read_page(name):
+    return (DOCS_DIRECTORY / f"{name}.md").read_text()
+
+
+def read_examples(page_name):
+    blocks = re.findall(r"^```(sh|python)\n(.*?)^```", read_page(page_name), re.MULTILINE | re.DOTALL)
+    assert blocks
+    return [code if language == "sh" else f"python - <<'PYTHON'\n{code}PYTHON\n" for language, code in blocks]
+
+
+def test_examples_run(tmp_path):
+    *quick_start, shutdown = read_examples("quick-start")
+    script = "".join([*quick_start, *read_examples("api"), *read_examples("operations"), shutdown])
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
+    try:
+        process = subprocess.run(["bash", "-euxo", "pipefail", "-c", script], cwd=tmp_path, env=environment)
+    finally:
+        if (tmp_path / "cluster").exists():
+            stop_cluster(tmp_path / "cluster")
+    assert process.returncode == 0
+
+
+def test_manual_lists_every_route_command_metric_and_limit():
+    expected = {
+        "api": [f"`{route.method} {route.path.replace('/v1/grids/{grid}/', '…/')}" for route in ROUTES]
+        + [f"`{name}" for section in COMMAND_SECTIONS.values() for name in section],
+        "operations": [f"`tdopf_{name}`" for name in GRID_GAUGES],
+        "limits": [f"`{name}`" for name in GatewaySettings.__struct_fields__],
+    }
+    assert [text for page, texts in expected.items() for text in texts if text not in read_page(page)] == []
