@@ -5,8 +5,9 @@ PyArrow's own conversions create one Python object per string and import pandas,
 
 import numpy as np
 import pyarrow as pa
+from numba import njit
 
-from tdopf.model.arrays import BoolArray, IndexArray, NameArray
+from tdopf.model.arrays import IndexArray, IntegerArray, NameArray
 
 ARROW_TYPES = {int: pa.int64(), float: pa.float64(), bytes: pa.string()}
 
@@ -20,26 +21,44 @@ def get_string_buffers(strings: pa.Array) -> tuple[IndexArray, np.ndarray]:
     return offsets, data
 
 
-def get_name_bytes(names: NameArray) -> tuple[np.ndarray, IndexArray]:
-    """Return ``names`` as a zero-padded byte matrix with one row per name, and their lengths."""
-    matrix = np.ascontiguousarray(names).view(np.uint8).reshape(len(names), names.itemsize)
-    return matrix, np.strings.str_len(names).astype(np.int32)
+@njit(cache=True, nogil=True)
+def _join_rows(matrix: np.ndarray, lengths: IntegerArray, prefix_size: int, suffix_size: int) -> np.ndarray:
+    data = np.zeros(matrix.size + (prefix_size + suffix_size) * len(matrix), np.uint8)
+    position = 0
+    for row in range(len(matrix)):
+        for k in range(prefix_size):
+            data[position + k] = lengths[row] >> 8 * k & 0xFF
+        for k in range(lengths[row]):
+            data[position + prefix_size + k] = matrix[row, k]
+        position += prefix_size + lengths[row] + suffix_size
+    return data[:position]
 
 
-def build_length_mask(lengths: IndexArray, width: int) -> BoolArray:
-    """Return a matrix of ``width`` columns whose row ``k`` starts with ``lengths[k]`` true entries."""
-    if width > len(lengths):
-        return np.arange(width) < lengths[:, None]
-    return np.tri(width + 1, width, -1, bool).take(lengths, axis=0)  # Several times faster for short rows.
+@njit(cache=True, nogil=True)
+def _pad_strings(offsets: IndexArray, data: np.ndarray) -> np.ndarray:
+    width = 1
+    for row in range(len(offsets) - 1):
+        width = max(width, offsets[row + 1] - offsets[row])
+    matrix = np.zeros((len(offsets) - 1, width), np.uint8)
+    for row in range(len(matrix)):
+        start = offsets[row]
+        for k in range(offsets[row + 1] - start):
+            matrix[row, k] = data[start + k]
+    return matrix
+
+
+def join_names(names: NameArray, *, prefix_size: int = 0, suffix_size: int = 0) -> bytes:
+    """Concatenate ``names``, each after its little-endian length and before zero bytes, of the given sizes."""
+    matrix = np.frombuffer(names.tobytes(), np.uint8).reshape(len(names), names.itemsize)
+    return _join_rows(matrix, np.strings.str_len(names), prefix_size, suffix_size).tobytes()
 
 
 def convert_to_arrow(values: np.ndarray, column_type: type) -> pa.Array:
     if column_type is not bytes:
-        buffers = [np.ascontiguousarray(values, column_type)]
+        buffers: list[np.ndarray | bytes] = [np.ascontiguousarray(values, column_type)]
     else:
-        matrix, lengths = get_name_bytes(values)
-        offsets = np.cumulative_sum(lengths, dtype=np.int32, include_initial=True)
-        buffers = [offsets, matrix[build_length_mask(lengths, matrix.shape[1])]]
+        offsets = np.cumulative_sum(np.strings.str_len(values), dtype=np.int32, include_initial=True)
+        buffers = [offsets, join_names(values)]
     return pa.Array.from_buffers(ARROW_TYPES[column_type], len(values), [None, *map(pa.py_buffer, buffers)])
 
 
@@ -52,9 +71,5 @@ def convert_to_numpy(column: pa.ChunkedArray, column_type: type) -> np.ndarray:
     array = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
     if column_type is not bytes:
         return np.frombuffer(array.buffers()[1], column_type, len(array), 8 * array.offset)
-    offsets, data = get_string_buffers(array)
-    lengths = np.diff(offsets)
-    width = max(int(lengths.max()), 1)
-    matrix = np.zeros((len(array), width), np.uint8)
-    matrix[build_length_mask(lengths, width)] = data[offsets[0] : offsets[-1]]
-    return matrix.view(f"S{width}").ravel()
+    matrix = _pad_strings(*get_string_buffers(array))
+    return matrix.view(f"S{matrix.shape[1]}").ravel()

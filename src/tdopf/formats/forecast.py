@@ -1,27 +1,34 @@
 """Reader of forecast tables: from CSV or Parquet bytes to validated overrides per feeder."""
 
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+from numba import njit
 
 from tdopf.formats.forecast_names import (
     ResolvedRows,
     check_names,
     load_resolution_kernels,
     resolve_rows,
-    split_into_batches,
 )
-from tdopf.formats.forecast_rules import VALUE_COLUMNS, check_cells, check_element_values, check_restored_elements
+from tdopf.formats.forecast_rules import (
+    VALUE_COLUMNS,
+    check_cells,
+    check_element_values,
+    check_restored_elements,
+    find_representative_rows,
+)
 from tdopf.formats.problems import ProblemList
 from tdopf.formats.table import Column, parse_table, read_file
-from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_overrides, override_values
 from tdopf.model.grid import Grid
 from tdopf.model.islands import resolve_islands
-from tdopf.model.name_hashing import build_name_table, hash_names
+from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 
 _THREAD_COUNT = 8
 _COLUMNS = (
@@ -49,16 +56,16 @@ def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> F
     header, problems = index.header, ProblemList(source)
     pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     table = parse_table(data, source, _COLUMNS).data
-    used = [name for name in VALUE_COLUMNS if table[name].null_count < len(table)]
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        converted = executor.map(_convert_cells, [table[name] for name in used])
-        rows = resolve_rows(table, index, executor)
-        cells = dict(zip(used, converted, strict=True))
+    names = [name for name in VALUE_COLUMNS if table[name].null_count < len(table)]
+    with ThreadPoolExecutor(1) as executor:
+        resolution = executor.submit(resolve_rows, table, index)
+        cells, rows = _convert_cells(table.select(names)), resolution.result()
+        gathering = executor.submit(_gather_values, names, cells, rows, index)
         check_names(rows, index, problems)
-        check_cells({name: column[:-1] for name, column in cells.items()}, rows, index, problems, executor)
-        problems.raise_if_any()
-        values, selected_rows = _gather_values(cells, rows, index, executor)
+        check_cells(names, cells, rows, index, problems)
+    problems.raise_if_any()
 
+    values, selected_rows = gathering.result()
     check_element_values(values, selected_rows, rows, index, problems)
     transmission_values = {name: column[index.transmission_start :] for name, column in values.items()}
     network = apply_transmission_overrides(header.transmission, transmission_values)
@@ -70,37 +77,59 @@ def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> F
     return Forecast(network, _split_by_feeder(values, index))
 
 
-def _convert_cells(column: pa.ChunkedArray) -> FloatArray:
-    """Return the cells with NaN for null, and one more NaN that the row index ``NOT_FOUND`` selects."""
-    cells = np.empty(len(column) + 1)
-    cells[-1] = np.nan
-    for batch in split_into_batches(len(column)):
-        cells[batch] = column[batch].cast(pa.float64()).to_numpy()
+@njit(cache=True, nogil=True)
+def _copy_cells(values: FloatArray, validity: np.ndarray, offset: int, cells: FloatArray, column: int) -> None:
+    for row in range(len(cells)):
+        position = offset + row
+        is_valid = len(validity) == 0 or validity[position >> 3] >> (position & 7) & 1 == 1
+        cells[row, column] = values[position] if is_valid else np.nan
+
+
+@njit(cache=True, nogil=True)
+def _find_rows_with_values(cells: FloatArray, columns: IntegerArray) -> BoolArray:
+    has_value = np.zeros(len(cells), np.bool_)
+    for row in range(len(cells)):
+        for position in range(len(columns)):
+            has_value[row] |= not np.isnan(cells[row, columns[position]])
+    return has_value
+
+
+@njit(cache=True, nogil=True)
+def _gather_cells(cells: FloatArray, columns: IntegerArray, rows: IndexArray, values: FloatArray, part: int) -> None:
+    for k in range(len(rows) * part // _THREAD_COUNT, len(rows) * (part + 1) // _THREAD_COUNT):
+        for position in range(len(columns)):
+            values[position, k] = np.nan if rows[k] == NOT_FOUND else cells[rows[k], columns[position]]
+
+
+def _convert_cells(table: pa.Table) -> FloatArray:
+    """Return [row, column], with NaN for null. Gathering a row in any order then costs one cache miss."""
+    cells = np.empty(table.shape)
+    for column_index, column in enumerate(table.columns):
+        start = 0
+        for chunk in filter(len, column.cast(pa.float64()).chunks):
+            validity, values = (memoryview(buffer or b"").toreadonly() for buffer in chunk.buffers())
+            arrays = np.frombuffer(values, float, chunk.offset + len(chunk)), np.frombuffer(validity, np.uint8)
+            _copy_cells(*arrays, chunk.offset, cells[start : start + len(chunk)], column_index)
+            start += len(chunk)
     return cells
 
 
 def _gather_values(
-    cells: dict[str, FloatArray], rows: ResolvedRows, index: GridIndex, executor: Executor
+    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex
 ) -> tuple[dict[str, FloatArray], dict[str, IndexArray]]:
     """Return each column's value per target, and each column group's row per target."""
-    if "cost_per_mwh" in cells:
-        zeros = np.where(np.isnan(cells["cost_per_mwh"]), np.nan, 0.0)
-        cells = cells | {"cost_per_mw2h": override_values(zeros, cells.get("cost_per_mw2h"))}
-    target_count = len(index.element_class)
-    has_value: dict[str, BoolArray] = {}
-    for name, column in cells.items():
-        group = VALUE_COLUMNS[name].group
-        has_value[group] = ~np.isnan(column) | has_value.get(group, False)
-    values = {name: np.empty(target_count) for name in cells}
-    selected_rows = {group: np.empty(target_count, np.int32) for group in has_value}
-
-    def gather_batch(targets: slice) -> None:
-        for group, selected in selected_rows.items():
-            selected[targets] = rows.select_rows(index, has_value[group], targets)
-        for name, column in cells.items():
-            column.take(selected_rows[VALUE_COLUMNS[name].group][targets], out=values[name][targets], mode="wrap")
-
-    list(executor.map(gather_batch, split_into_batches(target_count)))
+    values, selected_rows = {}, {}
+    for group in dict.fromkeys(VALUE_COLUMNS[name].group for name in names):
+        columns = np.flatnonzero([VALUE_COLUMNS[name].group == group for name in names])
+        selected_rows[group] = rows.select_rows(index, _find_rows_with_values(cells, columns))
+        gathered = np.empty((len(columns), len(index.target_kind)))
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            gather_part = partial(_gather_cells, cells, columns, selected_rows[group], gathered)
+            list(executor.map(gather_part, range(_THREAD_COUNT)))
+        values.update({names[column]: gathered[position] for position, column in enumerate(columns)})
+    if "cost_per_mwh" in values:  # An offer without a quadratic term is linear.
+        zeros = np.where(np.isnan(values["cost_per_mwh"]), np.nan, 0.0)
+        values["cost_per_mw2h"] = override_values(zeros, values.get("cost_per_mw2h"))
     return values, selected_rows
 
 
@@ -121,4 +150,7 @@ def load_forecast_kernels() -> None:
     hashes = hash_names(np.empty(0, "S1"))
     build_name_table(hashes).find_entries(hashes)
     load_resolution_kernels()
-    pa.array([0.0]).to_numpy()  # PyArrow's first conversion imports pandas.
+    cells, columns = _convert_cells(pa.table({"scale": [1.0]})), np.zeros(1, np.int64)
+    _find_rows_with_values(cells, columns)
+    _gather_cells(cells, columns, np.zeros(1, np.int32), cells, 0)
+    find_representative_rows(cells, np.zeros(1, np.int32), np.zeros(1, np.uint8))

@@ -1,6 +1,6 @@
 """Resolution of a table's ``feeder`` and ``element`` columns to the targets of a ``GridIndex``."""
 
-from concurrent.futures import Executor
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,7 +13,8 @@ from tdopf.model.arrays import BoolArray, IndexArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
 
-_BATCH_ROW_COUNT = 1 << 16
+_BATCH_ROW_COUNT = 1 << 18
+_THREAD_COUNT = 8
 _QUOTED_LENGTH = 100
 
 
@@ -30,25 +31,20 @@ class ResolvedRows:
         feeder, element = ((column[row].as_py() or "").strip()[:_QUOTED_LENGTH] for column in self.names.columns)
         return f"data row {row + 1} ({f'feeder {feeder!r}, ' if feeder else ''}element {element!r})"
 
-    def select_rows(self, index: GridIndex, has_value: BoolArray, targets: slice) -> IndexArray:
-        """Return, for each of ``targets``, the most specific row that ``has_value``, or ``NOT_FOUND``."""
-        return _select_rows(self.own_row, self.wildcard_row, index.class_target, has_value, targets.start, targets.stop)
-
-
-def split_into_batches(count: int) -> list[slice]:
-    """Return slices that are small enough for their temporary arrays to stay in cache."""
-    return [slice(start, min(start + _BATCH_ROW_COUNT, count)) for start in range(0, count, _BATCH_ROW_COUNT)]
+    def select_rows(self, index: GridIndex, has_value: BoolArray) -> IndexArray:
+        """Return, per target, the most specific row that ``has_value``, or ``NOT_FOUND``."""
+        return _select_rows(self.own_row, self.wildcard_row, index.class_target, has_value)
 
 
 @njit(cache=True, nogil=True)
 def _select_rows(
-    own_row: IndexArray, wildcard_row: IndexArray, class_target: IndexArray, has_value: BoolArray, start: int, stop: int
+    own_row: IndexArray, wildcard_row: IndexArray, class_target: IndexArray, has_value: BoolArray
 ) -> IndexArray:
-    selected = np.full(stop - start, NOT_FOUND, np.int32)
-    for k in range(start, stop):
+    selected = np.full(len(own_row), NOT_FOUND, np.int32)
+    for k in range(len(own_row)):
         for row in (own_row[k], wildcard_row[k], own_row[class_target[k]], wildcard_row[class_target[k]]):
             if row != NOT_FOUND and has_value[row]:
-                selected[k - start] = row
+                selected[k] = row
                 break
     return selected
 
@@ -68,7 +64,7 @@ def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, 
 
 def load_resolution_kernels() -> None:
     own_row, _ = _invert_targets(np.empty(0, np.int32), 0)
-    _select_rows(own_row, own_row, own_row, np.empty(0, bool), 0, 0)
+    _select_rows(own_row, own_row, own_row, np.empty(0, bool))
 
 
 def _hash_cells(cells: pa.Array) -> HashArray:
@@ -91,7 +87,7 @@ def _find_targets(index: GridIndex, feeders: pa.Array, elements: pa.Array) -> tu
     return owner, index.targets.find_entries(element_hashes, owner), element_hashes
 
 
-def resolve_rows(table: pa.Table, index: GridIndex, executor: Executor) -> ResolvedRows:
+def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
     """Look up every row of ``table``, in parallel batches."""
     names = table.select(["feeder", "element"])
     wildcard_owner = len(index.header.feeder_names) + 1
@@ -106,9 +102,10 @@ def resolve_rows(table: pa.Table, index: GridIndex, executor: Executor) -> Resol
         return hashes[owners == wildcard_owner]
 
     batches = names.to_batches(_BATCH_ROW_COUNT)
-    batch_hashes = executor.map(resolve_batch, batches, np.cumsum([0, *map(len, batches)]))
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        batch_hashes = executor.map(resolve_batch, batches, np.cumsum([0, *map(len, batches)]))
     wildcard_hashes = np.concatenate([np.empty(0, np.uint64), *batch_hashes])
-    own_row, first_row = _invert_targets(target, len(index.element_class))
+    own_row, first_row = _invert_targets(target, len(index.target_kind))
     wildcard_row = np.full(len(own_row), NOT_FOUND, np.int32)
     if len(wildcard_hashes):
         rows, wildcards = np.flatnonzero(owner == wildcard_owner), build_name_table(wildcard_hashes)

@@ -1,16 +1,16 @@
 """The value columns of a forecast, and the rules that their cells must satisfy."""
 
 from collections.abc import Iterator
-from concurrent.futures import Executor
 from dataclasses import dataclass
 
 import numpy as np
+from numba import njit
 
-from tdopf.formats.forecast_names import ResolvedRows, split_into_batches
+from tdopf.formats.forecast_names import ResolvedRows
 from tdopf.formats.problems import ProblemList
 from tdopf.formats.table import ColumnKind
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
-from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, ElementClass, GridIndex
+from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.forecast import override_values
 from tdopf.model.name_hashing import NOT_FOUND
 from tdopf.model.transmission import TransmissionNetwork
@@ -48,25 +48,47 @@ VALUE_COLUMNS = {
 
 
 def check_cells(
-    cells: dict[str, FloatArray], rows: ResolvedRows, index: GridIndex, problems: ProblemList, executor: Executor
+    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex, problems: ProblemList
 ) -> None:
-    """Check each row by itself. ``cells`` has the columns in use, with NaN for an empty cell."""
+    """Check each row by itself. ``cells`` is [row, column] for the columns ``names``, with NaN for an empty cell."""
 
-    def has_problem(batch: slice) -> bool:
-        batch_cells = {name: values[batch] for name, values in cells.items()}
-        return any(is_invalid.any() for is_invalid, _ in _apply_rules(batch_cells, rows.target[batch], index))
+    def apply_rules(selection: slice | list[int]) -> Iterator[tuple[BoolArray, str]]:
+        return _apply_rules(dict(zip(names, cells[selection].T, strict=True)), rows.target[selection], index)
 
     def describe_problem(row: int, template: str) -> str:
-        return f"{rows.describe_row(row)}: " + template.format(**{name: cells[name][row] for name in cells})
+        return f"{rows.describe_row(row)}: " + template.format(**dict(zip(names, cells[row], strict=True)))
 
-    if any(executor.map(has_problem, split_into_batches(len(rows.target)))):
-        for is_invalid, template in _apply_rules(cells, rows.target, index):
+    representatives = find_representative_rows(cells, rows.target, index.target_kind)
+    if any(is_invalid.any() for is_invalid, _ in apply_rules(representatives)):
+        for is_invalid, template in apply_rules(slice(None)):
             problems.add_where(is_invalid & (rows.target != NOT_FOUND), describe_problem, template)
+
+
+@njit(cache=True, nogil=True)
+def find_representative_rows(cells: FloatArray, target: IndexArray, target_kind: np.ndarray) -> list[int]:
+    """Return one row for each combination of the properties that ``_apply_rules`` may depend on.
+
+    Those are the kind of target, and whether each cell is empty, negative, zero, positive or too large.
+    """
+    kinds = target_kind[target]
+    representatives, previous = [], -1
+    signatures = {previous}
+    for row in range(len(target)):
+        signature = int(np.int64(kinds[row]))
+        for column in range(cells.shape[1]):
+            value = cells[row, column]
+            signature = signature * 8 + (value <= 0) + 2 * (value >= 0) + 4 * (abs(value) > _MAX_MAGNITUDE)
+        if signature != previous and signature not in signatures:
+            signatures.add(signature)
+            representatives.append(row)
+        previous = signature
+    return representatives
 
 
 def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIndex) -> Iterator[tuple[BoolArray, str]]:
     """Yield, per rule, the rows that break it and a message template whose fields are column names."""
-    class_bit = np.uint16(1) << index.element_class.take(target)
+    kind = index.target_kind[target]
+    is_class, class_bit = kind >= WHOLE_CLASS, np.uint16(1) << kind % WHOLE_CLASS
     is_given = dict.fromkeys(VALUE_COLUMNS, np.zeros(len(target), bool))
     is_given.update((name, ~np.isnan(values)) for name, values in cells.items())
 
@@ -83,10 +105,8 @@ def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIn
         yield (values < 0) & has_class(column.non_negative_classes), f"{cell}; it must not be negative"
 
     is_absolute = is_given["p_mw"] | is_given["q_mvar"]
-    if is_absolute.any():
-        yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
-        is_class = index.class_target.take(target) == target
-        yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
+    yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
+    yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
     yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"
     has_value = np.logical_or.reduce([is_absolute, *(is_given[name] for name in cells)])
     yield ~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}"

@@ -4,7 +4,6 @@ A result stores its initial state as a table, so that the case can be verified a
 """
 
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -51,8 +50,7 @@ def apply_initial_state(forecast: Forecast, index: GridIndex, initial_state: byt
     another bus, or its setting is not a whole position of the device.
     """
     table = parse_table(initial_state, INITIAL_STATE_FILE, _COLUMNS).data
-    with ThreadPoolExecutor(1) as executor:
-        own_row = resolve_rows(table, index, executor).own_row
+    own_row = resolve_rows(table, index).own_row
 
     def gather_column(name: str, targets: np.ndarray) -> np.ndarray:
         return np.append(convert_to_numpy(table[name], float), np.nan)[own_row[targets]]

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tdopf.formats.arrow_arrays import convert_to_arrow
+from tdopf.formats.arrow_arrays import convert_to_arrow, join_names
 from tdopf.formats.result import decode_table
 from tdopf.model.result import TRANSMISSION_SCHEMAS, Columns, Schema, Tables, encode_names
 
@@ -25,7 +25,7 @@ _ROW_GROUP_ROW_COUNT = 1 << 15  # Bounds what a reader of one feeder decodes.
 
 def pack_columns(columns: Columns, schema: Schema) -> PackedColumns:
     return tuple(
-        b"\0".join([*columns[name].tolist(), b""])
+        join_names(columns[name], suffix_size=1)
         if column_type is bytes
         else np.asarray(columns[name], _NUMBER_FORMATS[column_type]).tobytes()
         for name, column_type in schema.items()

@@ -16,7 +16,7 @@ from functools import cache
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.arrow_arrays import build_length_mask, get_name_bytes
+from tdopf.formats.arrow_arrays import join_names
 from tdopf.formats.thrift import (
     BINARY,
     I32,
@@ -28,7 +28,7 @@ from tdopf.formats.thrift import (
     encode_list,
     encode_struct,
 )
-from tdopf.model.arrays import FloatArray, NameArray
+from tdopf.model.arrays import FloatArray
 from tdopf.model.result import FEEDER_SCHEMAS, Columns, Schema
 
 _SCHEMA: Schema = {"feeder": bytes, **FEEDER_SCHEMAS["nodes"]}
@@ -60,7 +60,7 @@ def encode_node_part(feeder_name: str, nodes: Columns) -> tuple[bytes, PartLayou
         raise ValueError(f"feeder {feeder_name}: expected {row_count} values in every column of nodes")
     pages = (
         (len(name).to_bytes(_LENGTH_BYTES, "little") + name) * row_count,
-        _encode_plain_text(nodes["node"]),
+        join_names(nodes["node"], prefix_size=_LENGTH_BYTES),
         _split_byte_streams(nodes["vm_pu"]),
         _split_byte_streams(nodes["va_deg"]),
     )
@@ -127,12 +127,6 @@ def _encode_schema() -> Value:
         fields = {1: _PHYSICAL_TYPES[column_type], 3: _REQUIRED, 4: encode_binary(column.encode())}
         elements.append(encode_struct(fields | {6: _UTF8} if column_type is bytes else fields))
     return encode_list(STRUCT, elements)
-
-
-def _encode_plain_text(names: NameArray) -> bytes:
-    matrix, lengths = get_name_bytes(names)
-    prefixed = np.hstack((lengths.astype("<i4").view(np.uint8).reshape(-1, _LENGTH_BYTES), matrix))
-    return prefixed[build_length_mask(lengths + _LENGTH_BYTES, prefixed.shape[1])].tobytes()
 
 
 def _split_byte_streams(values: FloatArray) -> bytes:

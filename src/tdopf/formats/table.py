@@ -30,6 +30,7 @@ MAX_UNCOMPRESSED_BYTES = 4 << 30
 _PARQUET_MAGIC = b"PAR1"
 _DICTIONARY_BYTES_PER_ROW = 4
 _DELIMITERS = ",;\t|"
+_CSV_BLOCK_BYTES = 4 << 20
 _HEADER_SEARCH_BYTES = 1 << 16
 
 
@@ -129,6 +130,7 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
     body = pa.py_buffer(data).slice(body_offset)
     number_types = {column.name: pa.float64() for column in matched.values() if column.kind is ColumnKind.NUMBER}
     has_decimal_comma = delimiter == ";" and b"," in data[body_offset : body_offset + _HEADER_SEARCH_BYTES]
+    read_options = arrow_csv.ReadOptions(column_names=names, block_size=_CSV_BLOCK_BYTES)
     parse_options = arrow_csv.ParseOptions(delimiter=delimiter, newlines_in_values=b'"' in data)
 
     def read_cells(buffer: pa.Buffer, types: dict[str, pa.DataType]) -> pa.Table:
@@ -138,7 +140,7 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
             null_values=[""],
             decimal_point="," if has_decimal_comma else ".",
         )
-        return arrow_csv.read_csv(buffer, arrow_csv.ReadOptions(column_names=names), parse_options, convert_options)
+        return arrow_csv.read_csv(buffer, read_options, parse_options, convert_options)
 
     try:
         return read_cells(body, text_types | number_types), delimiter

@@ -35,6 +35,9 @@ class ElementClass(IntEnum):
     BRANCH = 9
 
 
+WHOLE_CLASS = 16
+LOAD_SECTION, DER_SECTION, DEVICE_SECTION, LIMITS_SECTION = range(4)
+
 _FEEDER_CLASSES, _TRANSMISSION_CLASSES = list(ElementClass)[: ElementClass.BUS], list(ElementClass)[ElementClass.BUS :]
 
 
@@ -55,7 +58,7 @@ class GridIndex:
     header: GridHeader
     owners: NameTable  # The feeder names, then "" for the transmission network, then "*".
     targets: NameTable  # One group per owner.
-    element_class: NDArray[np.uint8]  # Per target.
+    target_kind: NDArray[np.uint8]  # Per target: its ElementClass, plus WHOLE_CLASS if it names the class.
     class_target: IndexArray  # Per target: its owner's target for the whole class.
     sections: IntegerArray  # [feeder, 5]: the first target of the loads, DERs, devices, limits and classes.
     transmission_start: int  # The first of the buses, which the generators and the branches follow.
@@ -67,9 +70,6 @@ class GridIndex:
         """Return every feeder's targets in the given column of ``sections``."""
         start, end = self.sections[:, section], self.sections[:, section + 1]
         return np.repeat(end - np.cumsum(end - start), end - start) + np.arange((end - start).sum())
-
-
-LOAD_SECTION, DER_SECTION, DEVICE_SECTION, LIMITS_SECTION = range(4)
 
 
 def _list_targets(
@@ -124,12 +124,14 @@ def build_grid_index(header: GridHeader, feeder_indexes: Sequence[FeederIndex]) 
     offsets = np.cumsum([0, *(len(owner_hashes) for owner_hashes, _ in owners)])
     class_base = offsets[1:] - ([len(_FEEDER_CLASSES)] * len(feeder_indexes) + [len(ElementClass)])
     counts = [(0, item.load_count, len(item.capacity_kwh), len(item.device_range), 1) for item in feeder_indexes]
+    class_target = np.repeat(class_base.astype(np.int32), np.diff(offsets)) + element_class
+    element_class[class_target] |= WHOLE_CLASS
     return GridIndex(
         header=header,
         owners=build_name_table(hash_names(encode_names([*header.feeder_names, "", "*"]))),
         targets=build_name_table(hashes, offsets),
-        element_class=element_class,
-        class_target=np.repeat(class_base.astype(np.int32), np.diff(offsets)) + element_class,
+        target_kind=element_class,
+        class_target=class_target,
         sections=offsets[:-2, None] + np.array(counts, np.int64).reshape(-1, 5).cumsum(axis=1),
         transmission_start=int(offsets[-2]),
         capacity_kwh=np.concatenate([np.empty(0), *(item.capacity_kwh for item in feeder_indexes)]),

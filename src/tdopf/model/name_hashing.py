@@ -49,21 +49,20 @@ def hash_names(names: NameArray) -> HashArray:
     return hash_strings(offsets, np.frombuffer(names.tobytes(), np.uint8))
 
 
-@njit(inline="always")
-def _probe_buckets(buckets: IndexArray, start: int, end: int, hashes: HashArray, value: np.uint64) -> int:
-    """Return the bucket from ``start`` to ``end`` that holds ``value``, or the empty one where it belongs."""
+@njit(cache=True)
+def _compute_home_bucket(value: np.uint64, start: int, end: int) -> int:
     fraction = (value * _FIBONACCI_MULTIPLIER) >> np.uint64(32)
-    bucket = start + (np.int64(fraction) * (end - start) >> 32)
-    while buckets[bucket] != NOT_FOUND and hashes[buckets[bucket]] != value:
-        bucket = bucket + 1 if bucket + 1 < end else np.int64(start)
-    return int(bucket)
+    return start + int(np.int64(fraction) * (end - start) >> 32)
 
 
 @njit(cache=True, nogil=True)
 def _fill_buckets(hashes: HashArray, offsets: IntegerArray, bucket_offsets: IntegerArray, buckets: IndexArray) -> None:
     for group in range(len(offsets) - 1):
+        start, end = bucket_offsets[group], bucket_offsets[group + 1]
         for entry in range(offsets[group + 1] - 1, offsets[group] - 1, -1):  # The first of equal hashes remains.
-            bucket = _probe_buckets(buckets, bucket_offsets[group], bucket_offsets[group + 1], hashes, hashes[entry])
+            bucket = _compute_home_bucket(hashes[entry], start, end)
+            while buckets[bucket] != NOT_FOUND and hashes[buckets[bucket]] != hashes[entry]:
+                bucket = bucket + 1 if bucket + 1 < end else start
             buckets[bucket] = entry
 
 
@@ -71,11 +70,21 @@ def _fill_buckets(hashes: HashArray, offsets: IntegerArray, bucket_offsets: Inte
 def _find_entries(
     hashes: HashArray, bucket_offsets: IntegerArray, buckets: IndexArray, values: HashArray, groups: IndexArray
 ) -> IndexArray:
+    # No branch in the first two loops depends on a cache miss, so the processor overlaps the misses.
     entries = np.full(len(values), NOT_FOUND, np.int32)
     for k in range(len(values)):
         if 0 <= groups[k] < len(bucket_offsets) - 1:
             start, end = bucket_offsets[groups[k]], bucket_offsets[groups[k] + 1]
-            entries[k] = buckets[_probe_buckets(buckets, start, end, hashes, values[k])]
+            entries[k] = buckets[_compute_home_bucket(values[k], start, end)]
+    has_collided = np.empty(len(values), np.bool_)
+    for k in range(len(values)):
+        has_collided[k] = entries[k] != NOT_FOUND and hashes[entries[k]] != values[k]
+    for collided in np.flatnonzero(has_collided):
+        value, start, end = values[collided], bucket_offsets[groups[collided]], bucket_offsets[groups[collided] + 1]
+        bucket = _compute_home_bucket(value, start, end)
+        while buckets[bucket] != NOT_FOUND and hashes[buckets[bucket]] != value:
+            bucket = bucket + 1 if bucket + 1 < end else start
+        entries[collided] = buckets[bucket]
     return entries
 
 
