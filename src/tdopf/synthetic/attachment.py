@@ -2,20 +2,15 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
+from functools import partial
 
 import numpy as np
 
-from tdopf.formats.matpower import read_matpower
-from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.model.errors import InputError
+from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork
-from tdopf.solver.interface import SolveError
-from tdopf.solver.transmission.opf import solve_opf
-from tdopf.solver.transmission.problem import MasterProblem
-from tdopf.synthetic.envelope import HOST_WINDOW
 from tdopf.synthetic.feeder import GeneratedFeeder
 from tdopf.synthetic.forecast_basis import TransmissionBasis
+from tdopf.synthetic.given_case import GivenCase
 from tdopf.synthetic.hosting import FeederDemand, choose_host_buses
 from tdopf.synthetic.transmission import build_network, draw_bus_loads_mw
 from tdopf.synthetic.transmission_topology import build_topology
@@ -30,12 +25,6 @@ class Attachment:
     demand: FeederDemand
     central_voltage_pu: FloatArray  # Per bus. The witness stays within HOST_WINDOW of it at buses with feeders.
     basis: TransmissionBasis
-
-
-@dataclass(frozen=True, slots=True)
-class GivenCase:
-    network: TransmissionNetwork
-    optimal_voltage_pu: FloatArray
 
 
 def attach_to_generated_network(
@@ -56,16 +45,6 @@ def attach_to_generated_network(
     return Attachment(network, demand, central_voltage_pu, basis)
 
 
-def solve_given_case(path: Path) -> GivenCase:
-    network = read_matpower(path)
-    if not (network.buses.load_mw[network.buses.in_service] > 0).any():
-        raise InputError(f"{path}: no bus in service has a positive Pd to move into feeders")
-    try:
-        return GivenCase(network, _solve_voltages(network))
-    except SolveError as error:
-        raise InputError(f"{path}: the case has no solution without feeders: {error}") from error
-
-
 def attach_to_given_case(case: GivenCase, feeders: Sequence[GeneratedFeeder], rng: np.random.Generator) -> Attachment:
     """Subtract each feeder's witness draw from its bus's load, so that the case's own optimum stays feasible.
 
@@ -74,11 +53,10 @@ def attach_to_given_case(case: GivenCase, feeders: Sequence[GeneratedFeeder], rn
     """
     network, buses, generators = case.network, case.network.buses, case.network.generators
     demand = _assign_feeders(buses.load_mw * buses.in_service, feeders, rng)
-    windowed = _restrict_voltages(network, demand.bus_index, case.optimal_voltage_pu)
-    swing = next((each for each in _LOAD_SWINGS if _is_solvable(windowed, [1 - each, 1 - each / 2])), 0.0)
+    is_solvable = partial(case.is_solvable, demand.bus_index)
+    swing = next((each for each in _LOAD_SWINGS if is_solvable(1 - each) and is_solvable(1 - each / 2)), 0.0)
     largest = int(np.where(generators.in_service, generators.p_max_mw, -np.inf).argmax())
-    survivors = replace(generators, in_service=generators.in_service & (np.arange(len(generators.p_max_mw)) != largest))
-    survives_loss = _is_solvable(replace(windowed, generators=survivors), [1, 1 - swing])
+    survives_loss = is_solvable(1, largest) and is_solvable(1 - swing, largest)
 
     load_mva = buses.load_mw + 1j * buses.load_mvar
     own_mva = load_mva - demand.sum_draw_mva(1.0, len(load_mva))
@@ -94,25 +72,3 @@ def _assign_feeders(load_mw: FloatArray, feeders: Sequence[GeneratedFeeder], rng
         volatility=np.array([feeder.plan.volatility for feeder in feeders]),
         draw_polynomial_mva=np.array([feeder.draw_polynomial_mva for feeder in feeders], complex).reshape(-1, 3),
     )
-
-
-def _restrict_voltages(network: TransmissionNetwork, hosts: IndexArray, central_pu: FloatArray) -> TransmissionNetwork:
-    low, high = network.buses.voltage_min_pu.copy(), network.buses.voltage_max_pu.copy()
-    low[hosts] = np.maximum(low, central_pu * (1 - HOST_WINDOW))[hosts]
-    high[hosts] = np.minimum(high, central_pu * (1 + HOST_WINDOW))[hosts]
-    return replace(network, buses=replace(network.buses, voltage_min_pu=low, voltage_max_pu=high))
-
-
-def _is_solvable(network: TransmissionNetwork, load_scales: list[float]) -> bool:
-    buses = network.buses
-    try:
-        for scale in load_scales:
-            scaled = replace(buses, load_mw=scale * buses.load_mw, load_mvar=scale * buses.load_mvar)
-            _solve_voltages(replace(network, buses=scaled))
-    except SolveError:
-        return False
-    return True
-
-
-def _solve_voltages(network: TransmissionNetwork) -> FloatArray:
-    return solve_opf(MasterProblem(network)).point.iterate.voltage.copy()

@@ -9,8 +9,10 @@ from tdopf.synthetic.feeder_layout import FeederLayout
 from tdopf.synthetic.feeder_plan import FeederPlan
 from tdopf.synthetic.feeder_script import Element, Properties, describe_connection
 
+SUPPORT_NAME = "generator.support"
+SUPPORT_KVAR_PER_KW = 0.25
+SUPPORT_HEADROOM = 1.05  # Its rating, over the most that the witness asks of it.
 _SUPPORT_SHARE = 0.8  # Of the load downstream of the support generator.
-_SUPPORT_KVAR_PER_KW = 0.25
 _CONSTANT_POWER_BAND: Properties = {"vminpu": 0.7, "vmaxpu": 1.3}
 
 
@@ -31,9 +33,11 @@ class DerFleet:
         self._add_element(f"pvsystem.pv{self.pv_count}", connection | ratings | {"%cutin": 0, "%cutout": 0})
         self.pv_count += 1
 
-    def add_generator(self, rng: np.random.Generator, connection: Properties, kw: float, price: float) -> Element:
+    def add_generator(
+        self, rng: np.random.Generator, name: str, connection: Properties, kw: float, price: float
+    ) -> Element:
         ratings: Properties = {"kw": kw, "pf": 1, "maxkvar": 0.5 * kw, "minkvar": -0.3 * kw}
-        element = self._add_element(f"generator.dg{len(self.elements)}", connection | ratings)
+        element = self._add_element(name, connection | ratings)
         self._add_offer(rng, element, kw, price)
         return element
 
@@ -78,7 +82,7 @@ def create_ders(plan: FeederPlan, layout: FeederLayout, rng: np.random.Generator
         elif rng.random() < 0.6:
             fleet.add_storage(rng, connection, kw)
         else:
-            fleet.add_generator(rng, connection, kw, rng.uniform(15, 80))
+            fleet.add_generator(rng, f"generator.dg{len(fleet.elements)}", connection, kw, rng.uniform(15, 80))
 
     plant_total_kw = max(0.05 * plan.peak_kw, plan.pv_penetration * plan.peak_kw - customer_pv_kw)
     for kw in plant_total_kw * rng.dirichlet(np.full(pv_plant_count, 3)):
@@ -97,8 +101,8 @@ def _add_support_generator(fleet: DerFleet, plan: FeederPlan, layout: FeederLayo
     """Add an expensive generator on the trunk, and rate the line upstream of it only for the load that it leaves."""
     bus = int(layout.trunk_bus_count * rng.uniform(0.5, 0.7))
     kw = max(_SUPPORT_SHARE * layout.sum_downstream_kw()[bus].sum(), 0.01 * plan.peak_kw)
-    rated_kw = 1.05 * kw * LEVEL_MAX * (1 + plan.volatility)
+    rated_kw = SUPPORT_HEADROOM * kw * LEVEL_MAX * (1 + plan.volatility)
     connection = _describe_plant_connection(layout, bus)
-    fleet.support_generator = fleet.add_generator(rng, connection, rated_kw, rng.uniform(70, 160))
-    fleet.support_kva = kw * complex(1, _SUPPORT_KVAR_PER_KW)
+    fleet.support_generator = fleet.add_generator(rng, SUPPORT_NAME, connection, rated_kw, rng.uniform(70, 160))
+    fleet.support_kva = kw * complex(1, SUPPORT_KVAR_PER_KW)
     fleet.line_ratings[f"line.l{bus}"] = 1.0

@@ -9,11 +9,12 @@ from functools import partial
 from pathlib import Path
 
 from tdopf.model.errors import InputError
-from tdopf.synthetic.attachment import attach_to_generated_network, attach_to_given_case, solve_given_case
+from tdopf.synthetic.attachment import attach_to_generated_network, attach_to_given_case
 from tdopf.synthetic.envelope import RandomStream, create_rng
 from tdopf.synthetic.feeder import GeneratedFeeder, generate_feeder
 from tdopf.synthetic.feeder_plan import NODE_COUNT_MIN, FeederPlan, plan_feeders
 from tdopf.synthetic.forecasts import DEFAULT_SCHEDULE, ForecastFormat, ForecastSchedule, ForecastSeries
+from tdopf.synthetic.given_case import GivenCase
 from tdopf.synthetic.grid_files import write_grid_files
 from tdopf.synthetic.transmission_topology import BUS_COUNT_MIN
 
@@ -52,7 +53,7 @@ def generate_grid(
     ``report_progress`` receives the completed and total counts of feeders and forecasts.
     """
     _validate_arguments(directory, bus_count, feeder_count, node_range, forecast_count, seed)
-    given_case = solve_given_case(transmission) if transmission else None
+    given_case = GivenCase(transmission) if transmission else None
     report_progress = report_progress or (lambda completed_count, total_count: None)
     directory.mkdir(parents=True, exist_ok=True)
 

@@ -14,7 +14,7 @@ from tdopf.synthetic.envelope import BUS_NOISE, HOST_WINDOW, LEVEL_MAX, LEVEL_MI
 from tdopf.synthetic.hosting import FeederDemand
 from tdopf.synthetic.power_flow import OperatingPoint, PowerFlow, VoltageCollapseError
 
-_SETPOINT_PU = 1.02
+SETPOINT_PU = 1.02
 _LEVELS = np.linspace(LEVEL_MIN, LEVEL_MAX, 3)
 _NOISE_SAMPLE_COUNT = 6
 # Times the RMS effect of noise drawn at its bounds, which is over twice the standard deviation of a forecast's noise.
@@ -81,7 +81,7 @@ class _Witness:
 
         self._points: list[OperatingPoint] = []
         for capacity in (capacity_mw, firm_capacity_mw):
-            start: tuple[FloatArray, FloatArray] = (np.full(bus_count, _SETPOINT_PU), np.zeros(bus_count))
+            start: tuple[FloatArray, FloatArray] = (np.full(bus_count, SETPOINT_PU), np.zeros(bus_count))
             for level in _LEVELS:
                 self._points.append(power_flow.solve(compute_demand(level, 0), capacity, is_regulated, *start))
                 start = (self._points[-1].voltage_pu, self._points[-1].angle_rad)
