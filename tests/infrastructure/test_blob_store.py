@@ -4,6 +4,7 @@ import os
 import random
 import stat
 import time
+import uuid
 
 import pytest
 from hypothesis import given, settings
@@ -126,3 +127,26 @@ def test_replica_without_marks_consults_a_peer_of_every_majority(replica_count):
     peers = range(replica_count - 1)
     for consulted in itertools.combinations(peers, count_required_peers(replica_count, has_own_marks=False)):
         assert all(set(consulted) & set(holders) for holders in itertools.combinations(peers, replica_count // 2))
+
+
+def test_multipart_upload_is_visible_only_when_complete_verified_and_synced(tmp_path, monkeypatch):
+    store, upload_id, synced = BlobStore(tmp_path), uuid.uuid4(), []
+    path = store.get_path(REF)
+    store.write_part(upload_id, 1000, DATA[1000:])
+    with pytest.raises(CorruptBlobError):
+        store.complete_upload(upload_id, REF)
+    assert not path.exists()
+    store.write_part(upload_id, 0, DATA[:1000])
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append((os.fstat(descriptor).st_ino, path.exists())))
+    store.complete_upload(upload_id, REF)
+    assert synced == [(path.stat().st_ino, False), (path.parent.stat().st_ino, True)]
+    assert store.is_intact(REF)
+
+
+def test_only_abandoned_uploads_are_removed(tmp_path):
+    store = BlobStore(tmp_path)
+    store.write_part(uuid.uuid4(), 0, b"abandoned")
+    os.utime(next(tmp_path.glob("uploads/*")), (0, 0))
+    store.write_part(uuid.uuid4(), 0, b"active")
+    store.remove_abandoned_uploads()
+    assert [path.read_bytes() for path in tmp_path.glob("uploads/*")] == [b"active"]

@@ -164,7 +164,7 @@ class RunningCluster:
         wait_until(lambda: all(map(has_exited, processes)))
 
     def start(self, **options):
-        return run_in_thread(start_local_cluster, self.path, **options)
+        return run_in_thread(start_local_cluster, self.path, stop_with_caller=True, **options)
 
     def stop(self):
         stop_supervisor(self.directory)

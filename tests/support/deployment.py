@@ -17,7 +17,7 @@ class RunningDeployment(RunningCluster):
         return RunningCluster(self.path / "hosts" / name)
 
     def start_host(self, name):
-        spawn_supervisor(self.get_host(name).directory)
+        spawn_supervisor(self.get_host(name).directory, stop_with_caller=True)
 
     def destroy(self):
         for path in self.path.glob("hosts/*"):

@@ -52,9 +52,12 @@ def initialize_cluster(
     from tdopf.cluster.config import layout
     from tdopf.cluster.config.directory import ClusterDirectory
     from tdopf.cluster.config.provisioning import initialize_deployment
+    from tdopf.cluster.runtime.settings import validate_settings
 
     config = layout.plan_deployment([layout.parse_host(host, listen_host) for host in hosts], worker_count, **options)
-    paths = initialize_deployment(ClusterDirectory(data_directory), layout.merge_settings(config, settings))
+    config = layout.merge_settings(config, settings)
+    validate_settings(config)
+    paths = initialize_deployment(ClusterDirectory(data_directory), config)
     _print_host_directories(paths, as_json)
 
 

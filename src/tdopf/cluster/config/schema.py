@@ -56,6 +56,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     hostname: Hostname
     port: Port
     peer_port: Port | None = None  # etcd members only.
+    https: bool = False  # Makes a gateway use HTTPS on loopback too, as it always does elsewhere.
     draining: bool = False  # A draining worker is assigned no feeders.
 
     @property
@@ -92,7 +93,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
         return self.get_host(node.host).listen_host or node.hostname
 
     def uses_https(self, gateway: NodeConfig) -> bool:
-        return not is_loopback(self.get_listen_host(gateway))
+        return gateway.https or not is_loopback(self.get_listen_host(gateway))
 
     def get_gateway_url(self, gateway: NodeConfig) -> str:
         return f"{'https' if self.uses_https(gateway) else 'http'}://{gateway.address}"

@@ -39,7 +39,8 @@ logger = logging.getLogger(__name__)
 DEFAULT_TIMEOUT = 5.0
 _READ_HEDGE_SECONDS = 0.1
 _WRITE_HEDGE_SECONDS = 0.3
-_WATCH_PROBE_SECONDS = 1.0
+_WATCH_CHECK_SECONDS = 0.5
+_WATCH_SILENCE_SECONDS = 2.5
 _WATCH_RETRY_SECONDS = 0.1
 
 # A new etcd 3.4 leader drops read-index requests until its first commit, which blocks every linearizable read of the
@@ -183,15 +184,25 @@ class EtcdClient:
                 address = self.endpoints.get_addresses()[0]
                 stream = asyncio.create_task(self._apply_events(address, prefix, initial, publish_snapshot))
                 try:
-                    # A paused or partitioned member keeps the stream open and sends nothing.
-                    while not stream.done() and await self.is_member_serving(address, timeout=_WATCH_PROBE_SECONDS):
-                        await asyncio.wait([stream], timeout=_WATCH_PROBE_SECONDS)
+                    while not stream.done() and await self._is_watch_current(address):
+                        await asyncio.wait([stream], timeout=_WATCH_CHECK_SECONDS)
                 finally:
                     await cancel_tasks([stream])
                 logger.info("restarting a watch", extra={"prefix": prefix, "member": str(address)})
             except EtcdError as error:
                 logger.warning("watch is waiting for etcd", extra={"prefix": prefix, "error": str(error)})
             await asyncio.sleep(_WATCH_RETRY_SECONDS)
+
+    async def _is_watch_current(self, address: Address) -> bool:
+        """Detect a paused or partitioned member, which keeps a stream open and sends nothing.
+
+        A watch moves with the client's other requests, so it needs a probe only when there have been none lately.
+        """
+        if address != self.endpoints.get_addresses()[0]:
+            return False
+        if time.monotonic() - self.endpoints.response_times.get(address, 0.0) < _WATCH_SILENCE_SECONDS:
+            return True
+        return await self.is_member_serving(address, timeout=_WATCH_CHECK_SECONDS)
 
     async def _apply_events(
         self, address: Address, prefix: str, initial: RangeResult, publish_snapshot: Callable[[Snapshot], None]

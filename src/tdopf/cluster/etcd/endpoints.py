@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from functools import cached_property, partial
 
@@ -28,6 +29,7 @@ class EtcdEndpoints:
         self._get_addresses = get_addresses
         self._tls_context = tls_context
         self._last_responder: Address | None = None
+        self.response_times: dict[Address, float] = {}
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
@@ -42,9 +44,11 @@ class EtcdEndpoints:
         """Send one request to one member. The caller sets the timeout."""
         try:
             async with self._session.post(f"https://{address}/v3/{path}", data=msgspec.json.encode(body)) as response:
-                return _decode_response(address, await response.read())
+                result = _decode_response(address, await response.read())
         except _CONNECTION_ERRORS as error:
             raise EtcdUnavailableError(f"etcd member {address}: {type(error).__name__}") from error
+        self.response_times[address] = time.monotonic()
+        return result
 
     async def post(self, path: str, body: Json, *, hedge_delay: float, timeout: float) -> tuple[Json, int]:
         """Return the first response of any member, and the number of attempts that were started."""

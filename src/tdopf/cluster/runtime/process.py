@@ -14,6 +14,7 @@ import msgspec
 logger = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
 _LIBC = ctypes.CDLL(None)
 _MIN_RESTART_DELAY_SECONDS = 0.1
 _MAX_RESTART_DELAY_SECONDS = 5.0
@@ -73,6 +74,11 @@ def exit_with_parent(parent_pid: int) -> None:
     _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def set_process_name(name: str) -> None:
+    """Set the name that ``top`` and ``ps -o comm`` show; forked nodes all have the same command line."""
+    _LIBC.prctl(_PR_SET_NAME, name.encode())
 
 
 async def run_until_terminated(coroutine: Coroutine[Any, Any, None]) -> None:

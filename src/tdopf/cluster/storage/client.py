@@ -2,51 +2,59 @@
 
 import asyncio
 import logging
-import time
+import uuid
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import TypeVar
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.storage import messages
-from tdopf.cluster.storage.digest import BlobRef, Buffer, CorruptBlobError, align_range, compute_blob_ref, verify_chunks
+from tdopf.cluster.storage.digest import BlobRef, Buffer, compute_blob_ref
 from tdopf.cluster.storage.messages import (
     BULK_CHANNEL,
+    PART_BYTES,
     REQUEST_TIMEOUT_SECONDS,
-    BlobNotFoundError,
     NodeTime,
     StorageUnavailableError,
     compute_transfer_timeout,
     get_bucket,
 )
+from tdopf.cluster.storage.reader import BlobReader
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request, RpcError
-from tdopf.cluster.transport.tasks import AttemptsFailedError, gather_quorum, map_concurrently, run_hedged
+from tdopf.cluster.transport.tasks import (
+    AttemptsFailedError,
+    BackgroundTasks,
+    gather_quorum,
+    map_concurrently,
+)
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 _CONCURRENT_TRANSFERS = 32
-# Hashing less than this takes less time than a transfer to a thread and back.
-_INLINE_HASH_BYTES = 1 << 20
-_HEDGE_SECONDS = 0.15
-_HEDGE_BYTES_PER_SECOND = 100e6
-# How long a replica that failed or was outrun is tried last.
-_DEMOTION_SECONDS = 5.0
 
 
 class BlobClient:
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], rpc: RpcClient) -> None:
         self._get_addresses = get_addresses
         self._rpc = rpc
-        self._demoted_until: dict[Address, float] = {}
+        self._reader = BlobReader(get_addresses, rpc)
+        self._uploads = BackgroundTasks()
 
     async def put(self, data: Buffer) -> BlobRef:
         """Return once a majority has verified and fsynced ``data``. The transfer to the other replicas continues."""
-        ref, request = await _run_hashing(partial(_encode_write, data), len(data))
-        await self._call_majority(messages.WRITE_BLOB, request, compute_transfer_timeout(ref.size), BULK_CHANNEL)
-        return ref
+        view = memoryview(data).cast("B")
+        if len(view) <= 2 * PART_BYTES:
+            ref = compute_blob_ref(view)
+            request = messages.WRITE_BLOB.encode_bulk_request(messages.WriteRequest(ref, memoryview(b"")), view)
+            await self._call_majority(messages.WRITE_BLOB, request, compute_transfer_timeout(ref.size), BULK_CHANNEL)
+            return ref
+        hashing = self._uploads.start(asyncio.to_thread(compute_blob_ref, view))
+        uploads = [self._upload_parts(address, view, hashing) for address in self._get_addresses()]
+        await _gather_majority([self._uploads.start(upload, log_failure=False) for upload in uploads])
+        return await hashing
 
     async def put_many(self, blobs: Iterable[Buffer]) -> list[BlobRef]:
         return await map_concurrently(self.put, blobs, _CONCURRENT_TRANSFERS)
@@ -58,21 +66,8 @@ class BlobClient:
         return await map_concurrently(self.get, refs, _CONCURRENT_TRANSFERS)
 
     async def get_range(self, ref: BlobRef, offset: int, length: int) -> bytes:
-        """Return ``length`` bytes at ``offset`` from the first replica whose reply matches the digest."""
-        if not 0 <= offset <= offset + length <= ref.size:
-            raise ValueError(f"offset {offset} and length {length} are outside a blob of {ref.size} bytes")
-        request = messages.ReadRequest(ref, *align_range(ref, offset, length))
-        damaged: list[Address] = []
-        attempts = [partial(self._read_replica, address, request, damaged) for address in self._rank_replicas(request)]
-        hedge_delay = _HEDGE_SECONDS + length / _HEDGE_BYTES_PER_SECOND
-        try:
-            chunks = await run_hedged(attempts, hedge_delay, (RpcError, CorruptBlobError))
-        except AttemptsFailedError as error:
-            error_type = BlobNotFoundError if len(damaged) == len(attempts) else StorageUnavailableError
-            raise error_type(f"cannot read blob {ref.digest}: {error}") from error
-        for address in damaged:
-            self._rpc.call(address, messages.REPAIR_BLOB, ref, timeout=REQUEST_TIMEOUT_SECONDS)
-        return bytes(chunks[offset - request.start :][:length])
+        """Return ``length`` bytes at ``offset``, verified against the digest."""
+        return await self._reader.read_range(ref, offset, length)
 
     async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
         """Restart the garbage collection grace period of ``refs``; return those that must be put again."""
@@ -135,34 +130,19 @@ class BlobClient:
     ) -> list[Reply]:
         return await _gather_majority(self._call_all(method, request, timeout, channel))
 
-    def _rank_replicas(self, request: messages.ReadRequest) -> list[Address]:
-        """Spread ranges evenly over the replicas, with recently slow replicas last."""
-        now = time.monotonic()
-        return sorted(
-            self._get_addresses(),
-            key=lambda address: (self._demoted_until.get(address, 0.0) > now, hash(f"{address}{request}")),
-        )
+    async def _upload_parts(self, address: Address, data: memoryview, ref: asyncio.Future[BlobRef]) -> None:
+        """Upload in parts, so that hashing, encryption and the replica's disk writes overlap."""
+        upload_id = uuid.uuid4()
+        call = partial(self._rpc.call, address, timeout=compute_transfer_timeout(len(data)), channel=BULK_CHANNEL)
 
-    async def _read_replica(
-        self, address: Address, request: messages.ReadRequest, damaged: list[Address]
-    ) -> memoryview:
-        """Return the verified range. Append ``address`` to ``damaged`` if its copy is missing or corrupt."""
-        ref, start, end = request.ref, request.start, request.end
-        timeout = compute_transfer_timeout(end - start)
-        channel = BULK_CHANNEL if end - start > _INLINE_HASH_BYTES else ""
-        try:
-            reply = await self._rpc.call(address, messages.READ_BLOB, request, timeout=timeout, channel=channel)
-        except (RpcError, asyncio.CancelledError):
-            self._demoted_until[address] = time.monotonic() + _DEMOTION_SECONDS
-            raise
-        try:
-            if reply.hash_list is None:
-                raise CorruptBlobError(f"storage node {address} has no copy")
-            await _run_hashing(partial(verify_chunks, ref, reply.hash_list, start, end, reply.data), end - start)
-        except CorruptBlobError:
-            damaged.append(address)
-            raise
-        return reply.data
+        def write_part(offset: int) -> Awaitable[None]:
+            request = messages.PartRequest(upload_id, offset, memoryview(b""))
+            return call(
+                messages.WRITE_PART, messages.WRITE_PART.encode_bulk_request(request, data[offset:][:PART_BYTES])
+            )
+
+        await map_concurrently(write_part, range(0, len(data), PART_BYTES), _CONCURRENT_TRANSFERS)
+        await call(messages.COMPLETE_UPLOAD, messages.CompletionRequest(upload_id, await ref))
 
     async def _sweep_replica(self, address: Address, buckets: list[set[str]], cutoff: NodeTime) -> list[str]:
         deleted: list[str] = []
@@ -173,15 +153,6 @@ class BlobClient:
         except RpcError as error:
             logger.warning("garbage collection of a replica was interrupted", extra={"error": str(error)})
         return deleted
-
-
-def _encode_write(data: Buffer) -> tuple[BlobRef, EncodedRequest[messages.WriteRequest]]:
-    ref = compute_blob_ref(data)
-    return ref, messages.WRITE_BLOB.encode_request(messages.WriteRequest(ref, memoryview(data)))
-
-
-async def _run_hashing(function: Callable[[], T], size: int) -> T:
-    return function() if size <= _INLINE_HASH_BYTES else await asyncio.to_thread(function)
 
 
 async def _gather_majority(calls: list[asyncio.Future[T]]) -> list[T]:

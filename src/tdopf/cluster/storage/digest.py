@@ -4,6 +4,7 @@ The *hash list* is the concatenated hashes of the blob's ``CHUNK_BYTES`` chunks.
 size and its hash list.
 """
 
+from mmap import mmap
 from typing import Annotated
 
 import msgspec
@@ -12,7 +13,7 @@ from blake3 import blake3
 CHUNK_BYTES = 1 << 18
 HASH_BYTES = 32
 
-Buffer = bytes | bytearray | memoryview
+Buffer = bytes | bytearray | memoryview | mmap
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 
 
@@ -37,6 +38,14 @@ def compute_digest(size: int, hash_list: bytes) -> str:
 def compute_blob_ref(data: Buffer) -> BlobRef:
     view = memoryview(data).cast("B")
     return BlobRef(compute_digest(len(view), compute_hash_list(view)), len(view))
+
+
+def verify_blob(ref: BlobRef, data: Buffer) -> bytes:
+    """Return the hash list of ``data``; raise ``CorruptBlobError`` unless it is the blob."""
+    hash_list = compute_hash_list(data)
+    if BlobRef(compute_digest(len(data), hash_list), len(data)) != ref:
+        raise CorruptBlobError(f"the {len(data)} bytes received do not match blob {ref.digest}")
+    return hash_list
 
 
 def align_range(ref: BlobRef, offset: int, length: int) -> tuple[int, int]:

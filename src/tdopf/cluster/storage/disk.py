@@ -5,6 +5,7 @@ system is the only index, so memory does not grow with the blob count and a dele
 """
 
 import errno
+import mmap
 import os
 import re
 import shutil
@@ -15,13 +16,15 @@ from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
+from uuid import UUID
 
 from tdopf.cluster.config.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
-from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, compute_digest, compute_hash_list, verify_chunks
+from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, verify_blob, verify_chunks
 from tdopf.cluster.storage.messages import BUCKET_COUNT, get_bucket
 
 _FILE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)")
 _MAX_USE_TIMES = 100_000
+_UPLOAD_TIMEOUT_SECONDS = 600.0
 
 
 class BucketSummary(NamedTuple):
@@ -33,6 +36,7 @@ class BucketSummary(NamedTuple):
 class BlobStore:
     def __init__(self, directory: Path, min_free_bytes: int = 0) -> None:
         self._bucket_directories = [directory / f"{bucket:02x}" for bucket in range(BUCKET_COUNT)]
+        self._upload_directory = directory / "uploads"
         self._min_free_bytes = min_free_bytes
         self._lock = threading.Lock()
         # When each blob was last written or retained, oldest first. Any other blob was last used no later than
@@ -48,21 +52,45 @@ class BlobStore:
     def get_path(self, ref: BlobRef) -> Path:
         return self._bucket_directories[get_bucket(ref.digest)] / f"{ref.digest}-{ref.size}"
 
+    def check_free_space(self, ref: BlobRef) -> None:
+        self._prepare_write(self.get_path(ref), ref.size)
+
     def write_blob(self, ref: BlobRef, data: bytes | memoryview) -> None:
         """Verify ``data`` and store it durably, replacing any existing copy."""
-        hash_list = compute_hash_list(data)
-        if BlobRef(compute_digest(len(data), hash_list), len(data)) != ref:
-            raise CorruptBlobError(f"the {len(data)} bytes received do not match blob {ref.digest}")
-        path = self.get_path(ref)
-        with self._lock:
-            if not path.parent.is_dir():
-                create_directory(path.parent)
-        free_bytes = shutil.disk_usage(path.parent).free
-        if free_bytes - ref.size < self._min_free_bytes:
-            raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {self._min_free_bytes} reserved")
-        write_durably(path, data, hash_list)
-        with self._lock:
-            self._change_counts[get_bucket(ref.digest)] += 1
+        self.check_free_space(ref)
+        write_durably(self.get_path(ref), data, verify_blob(ref, data))
+        self._record_change(ref)
+
+    def write_part(self, upload_id: UUID, offset: int, data: bytes | memoryview) -> None:
+        path = self._upload_directory / f"{upload_id}{TEMPORARY_SUFFIX}"
+        self._prepare_write(path, len(data))
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.seek(offset)
+            file.write(data)
+            file.flush()
+            os.fdatasync(file.fileno())
+
+    def complete_upload(self, upload_id: UUID, ref: BlobRef) -> None:
+        """Verify the uploaded parts and make them the durable copy of ``ref``."""
+        upload_path, path = self._upload_directory / f"{upload_id}{TEMPORARY_SUFFIX}", self.get_path(ref)
+        self._prepare_write(path, 0)
+        with upload_path.open("r+b") as file:
+            with mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ) as data:
+                hash_list = verify_blob(ref, data)
+            file.seek(ref.size)
+            file.write(hash_list)
+            file.flush()
+            os.fsync(file.fileno())
+        upload_path.replace(path)
+        sync_directory(path.parent)
+        self._record_change(ref)
+
+    def remove_abandoned_uploads(self) -> None:
+        """Delete the uploads to which no part has been written for ``_UPLOAD_TIMEOUT_SECONDS``."""
+        for path in self._upload_directory.glob("*"):
+            with suppress(FileNotFoundError):
+                if abs(time.time() - path.stat().st_mtime) > _UPLOAD_TIMEOUT_SECONDS:
+                    path.unlink()
 
     def read_range(self, ref: BlobRef, start: int, end: int) -> tuple[bytes, bytes]:
         """Return the hash list and the bytes [``start``, ``end``), both unverified."""
@@ -118,6 +146,18 @@ class BlobStore:
                         self._change_counts[bucket] += 1
                         deleted.append(ref.digest)
         return deleted
+
+    def _prepare_write(self, path: Path, size: int) -> None:
+        with self._lock:
+            if not path.parent.is_dir():
+                create_directory(path.parent)
+        free_bytes = shutil.disk_usage(path.parent).free
+        if free_bytes - size < self._min_free_bytes:
+            raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {self._min_free_bytes} reserved")
+
+    def _record_change(self, ref: BlobRef) -> None:
+        with self._lock:
+            self._change_counts[get_bucket(ref.digest)] += 1
 
     def _summarize_bucket(self, bucket: int) -> BucketSummary:
         try:

@@ -2,14 +2,16 @@
 
 from types import NoneType
 from typing import Annotated
+from uuid import UUID
 
 import msgspec
 
-from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.digest import CHUNK_BYTES, BlobRef
 from tdopf.cluster.transport.method import Method
 
 # Blobs are partitioned by the first byte of their digest, for directories, repair and garbage collection.
 BUCKET_COUNT = 256
+PART_BYTES = 8 * CHUNK_BYTES
 BULK_CHANNEL = "bulk"
 REQUEST_TIMEOUT_SECONDS = 10.0
 _MIN_BYTES_PER_SECOND = 2e6
@@ -48,6 +50,19 @@ class WriteRequest(msgspec.Struct, frozen=True):
     data: memoryview
 
 
+class PartRequest(msgspec.Struct, frozen=True):
+    """Bytes at ``offset`` of a multipart upload, which becomes a blob when it is completed."""
+
+    upload_id: UUID
+    offset: int
+    data: memoryview
+
+
+class CompletionRequest(msgspec.Struct, frozen=True):
+    upload_id: UUID
+    ref: BlobRef
+
+
 class ReadRequest(msgspec.Struct, frozen=True):
     """The chunk-aligned range [``start``, ``end``) of a blob."""
 
@@ -79,6 +94,8 @@ class SweepRequest(msgspec.Struct, frozen=True):
 
 
 WRITE_BLOB = Method("storage.write_blob", WriteRequest, NoneType)
+WRITE_PART = Method("storage.write_part", PartRequest, NoneType)
+COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])

@@ -3,7 +3,9 @@
 import asyncio
 import time
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
@@ -43,6 +45,8 @@ class StorageNode:
     def get_handlers(self) -> Handlers:
         return {
             messages.WRITE_BLOB: self._write_blob,
+            messages.WRITE_PART: self._write_part,
+            messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
             messages.REPAIR_BLOB: self._repairer.request_repair,
             messages.RETAIN_BLOBS: self._retain_blobs,
@@ -70,13 +74,24 @@ class StorageNode:
             self._store.record_use(request.ref)
             self._store.write_blob(request.ref, request.data)
 
+        await self._run_write(write_blob, len(request.data))
+
+    async def _write_part(self, request: messages.PartRequest) -> None:
+        write_part = partial(self._store.write_part, request.upload_id, request.offset, request.data)
+        await self._run_write(write_part, len(request.data))
+
+    def _complete_upload(self, request: messages.CompletionRequest) -> None:
+        self._store.record_use(request.ref)
+        self._store.complete_upload(request.upload_id, request.ref)
+
+    async def _run_write(self, write: Callable[[], None], size: int) -> None:
         if self._pending_write_bytes > _MAX_PENDING_WRITE_BYTES:
             raise RefusedError(f"{self._pending_write_bytes} bytes are already waiting for the disk")
-        self._pending_write_bytes += len(request.data)
+        self._pending_write_bytes += size
         try:
-            await asyncio.to_thread(write_blob)
+            await asyncio.to_thread(write)
         finally:
-            self._pending_write_bytes -= len(request.data)
+            self._pending_write_bytes -= size
 
     async def _read_blob(self, request: messages.ReadRequest) -> messages.ReadReply:
         try:

@@ -82,6 +82,7 @@ class Repairer:
         while True:
             self._is_requested.clear()
             try:
+                await asyncio.to_thread(self._store.remove_abandoned_uploads)
                 self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
                 await asyncio.gather(*map(self._find_missing_blobs, self._get_peers()))
                 if self.suspect_blobs:
@@ -119,6 +120,7 @@ class Repairer:
     async def _repair_blob(self, ref: BlobRef) -> None:
         if not await asyncio.to_thread(self._store.is_intact, ref):
             try:
+                await asyncio.to_thread(self._store.check_free_space, ref)
                 await asyncio.to_thread(self._store.write_blob, ref, await self._peer_blobs.get(ref))
                 self.repaired_count += 1
             except BlobNotFoundError:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION
 from tdopf.cluster.transport.method import RpcError
 from tdopf.model.errors import InputError
@@ -75,6 +76,7 @@ def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
 
 async def _distribute_config(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> list[str]:
     check_transition(current, updated)
+    validate_settings(updated)
     updated = replace(updated, revision=current.revision + 1)
     context.directory.write_config(updated)
     addresses = {host.name: host.address for host in (*current.hosts, *updated.hosts)}

@@ -14,6 +14,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
+
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.files import create_directory
 from tdopf.cluster.runtime.context import ClusterContext
@@ -52,12 +54,15 @@ def run_supervisor(directory: ClusterDirectory) -> None:
         asyncio.run(run_until_terminated(supervise_host()))
 
 
-def spawn_supervisor(directory: ClusterDirectory, inherited_descriptors: Sequence[int] = ()) -> None:
+def spawn_supervisor(
+    directory: ClusterDirectory, inherited_descriptors: Sequence[int] = (), *, stop_with_caller: bool = False
+) -> None:
     """Start a supervisor in its own session; return once it holds the directory's lock or has exited."""
     create_directory(directory.log_directory)
+    arguments = [str(directory.path), *([str(os.getpid())] if stop_with_caller else [])]
     with directory.get_log_path(SUPERVISOR_NAME).open("ab") as log_file:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "tdopf.cluster.supervisor.daemon", directory.path],
+            [sys.executable, "-P", "-m", "tdopf.cluster.supervisor.daemon", *arguments],
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
@@ -89,15 +94,25 @@ def stop_supervisor(directory: ClusterDirectory) -> bool:
     if pid is None:
         return False
     deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
-    with suppress(ProcessLookupError):
-        os.kill(pid, signal.SIGTERM)
-        os.kill(pid, signal.SIGCONT)
-        while get_supervisor_pid(directory) == pid:
+    with suppress(psutil.NoSuchProcess):
+        process = psutil.Process(pid)
+        process.terminate()
+        process.resume()
+        while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
             if time.monotonic() > deadline:
-                os.kill(pid, signal.SIGKILL)
+                process.kill()
             time.sleep(_POLL_SECONDS)
     return True
 
 
+def _terminate_after_parent(parent_pid: int) -> None:
+    # The kernel's parent-death signal would arrive as soon as the spawning thread ends.
+    while os.getppid() == parent_pid:
+        time.sleep(1.0)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
 if __name__ == "__main__":
+    if len(sys.argv) > 2:
+        threading.Thread(target=_terminate_after_parent, args=(int(sys.argv[2]),), daemon=True).start()
     run_supervisor(ClusterDirectory(Path(sys.argv[1])))

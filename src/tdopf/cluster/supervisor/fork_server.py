@@ -22,7 +22,7 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.files import create_directory
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.runtime.logs import configure_logging
-from tdopf.cluster.runtime.process import exit_with_parent, run_until_terminated
+from tdopf.cluster.runtime.process import exit_with_parent, run_until_terminated, set_process_name
 from tdopf.cluster.runtime.roles import ENTRY_POINTS
 from tdopf.cluster.supervisor.messages import ForkEvent
 
@@ -97,6 +97,7 @@ class ForkServer:
             with Path(os.devnull).open("rb") as null, self._directory.get_log_path(node_name).open("ab") as log_file:
                 for source, target in ((null, sys.stdin), (log_file, sys.stdout), (log_file, sys.stderr)):
                     os.dup2(source.fileno(), target.fileno())
+            set_process_name(node_name)
             configure_logging(node_name)
             # Unlike asyncio.run, this does not wait for threads that are still computing.
             asyncio.Runner().run(run_until_terminated(_run_node(self._directory, node_name)))

@@ -17,6 +17,7 @@ from tdopf.cluster.config.provisioning import initialize_single_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.etcd.binary import find_etcd
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
 from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
@@ -49,12 +50,14 @@ def start_local_cluster(
     use_relays: bool | None = None,
     settings: dict[str, dict[str, Any]] | None = None,
     roles: Collection[Role] = tuple(Role),
+    stop_with_caller: bool = False,
     timeout: float = READY_TIMEOUT_SECONDS,
 ) -> ClusterStatus:
     """Create or restart the cluster in ``path``, and return when every node serves.
 
     An option that is None keeps an existing cluster's value; ``replica_count`` and ``roles`` apply to a new one only.
-    A running cluster is left running, unless the options change its configuration.
+    A running cluster is left running, unless the options change its configuration. With ``stop_with_caller``, the
+    cluster stops when the calling process exits, even if it is killed.
     """
     directory = ClusterDirectory(path)
     find_etcd()
@@ -75,11 +78,12 @@ def start_local_cluster(
             config = layout.merge_settings(_plan_workers(config, worker_count, domains, use_relays), settings or {})
             if existing is None:
                 config = layout.remove_nodes(config, {node.name for node in config.nodes if node.role not in roles})
+            validate_settings(config)
             has_new_port = any(port not in (None, node.port) for node in config.get_nodes(Role.GATEWAY)[:1])
             if config != existing or has_new_port or get_supervisor_pid(directory) is None:
                 stop_supervisor(directory)
                 on_failure.callback(stop_supervisor, directory)
-                _launch_cluster(directory, config, port)
+                _launch_cluster(directory, config, port, stop_with_caller)
         run_with_context(path, lambda context: wait_until_ready(context, context.config.nodes, timeout))
         on_failure.pop_all()
     return read_cluster_status(path)
@@ -126,15 +130,18 @@ def _plan_workers(
     return layout.assign_relays(config, use_relays, ports.is_port_free)
 
 
-def _launch_cluster(directory: ClusterDirectory, config: ClusterConfig, first_port: int | None) -> None:
+def _launch_cluster(
+    directory: ClusterDirectory, config: ClusterConfig, first_port: int | None, stop_with_caller: bool
+) -> None:
     """Assign the gateways' ports, store ``config``, and start a supervisor that inherits the ports' locks."""
     is_new = not directory.config_path.exists()
     with ExitStack() as locks:
         descriptors = []
         for index, gateway in enumerate(config.get_nodes(Role.GATEWAY)):
-            candidates = [min(first_port + index, 65535)] if first_port else [] if is_new else [gateway.port]
-            if index > 0 or not first_port:
-                candidates += ports.sample_gateway_ports()
+            if first_port is None:
+                candidates = ports.sample_gateway_ports() if is_new else [gateway.port]
+            else:
+                candidates = [min(first_port + index, 65535), *(ports.sample_gateway_ports() if index else ())]
             port, lock = ports.reserve_gateway_port(candidates)
             descriptors.append(locks.enter_context(lock).fileno())
             config = layout.replace_nodes(config, [replace(gateway, hostname=ports.GATEWAY_HOSTNAME, port=port)])
@@ -142,4 +149,4 @@ def _launch_cluster(directory: ClusterDirectory, config: ClusterConfig, first_po
             initialize_single_host(directory, config)
         elif config != directory.read_config():
             directory.write_config(replace(config, revision=config.revision + 1))
-        spawn_supervisor(directory, descriptors)
+        spawn_supervisor(directory, descriptors, stop_with_caller=stop_with_caller)

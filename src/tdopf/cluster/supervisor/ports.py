@@ -48,4 +48,4 @@ def reserve_gateway_port(candidates: Iterable[int]) -> tuple[int, socket.socket]
                 continue
             return port, lock
     lock.close()
-    raise InputError(f"port {port} is not available on {GATEWAY_HOSTNAME}")
+    raise InputError(f"port {port} is not available on {GATEWAY_HOSTNAME}: free it, or choose another with --port")

@@ -12,7 +12,7 @@ import msgspec
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import EncodedRequest, Method, RemoteError, Reply, Request, UnavailableError
-from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.codec import decode_value
 
 # TCP retransmits with exponential backoff, so a connection can stay silent long after a partition has healed. One
 # that has left a call unanswered for this long, and has received nothing since, takes no new calls.
@@ -50,14 +50,16 @@ class _Channel:
             self._close_if_drained()
         return not (self._is_retired or self.connection.is_closed)
 
-    def start_call(self, method: Method[Any, Reply], body: bytes, timeout: float) -> asyncio.Future[Reply]:
+    def start_call(
+        self, method: Method[Any, Reply], request: EncodedRequest[Any], timeout: float
+    ) -> asyncio.Future[Reply]:
         future: asyncio.Future[Reply] = self._loop.create_future()
         call_id = next(self._call_ids)
         timer = self._loop.call_later(timeout, self._expire_call, call_id, timeout)
         self._calls[call_id] = _PendingCall(future, method, timer, self._loop.time())
         future.add_done_callback(partial(self._release_call, call_id))
         try:
-            self.connection.send_frame(FrameKind.REQUEST, call_id, method.name.encode(), body)
+            self.connection.send_frame(FrameKind.REQUEST, call_id, method.name.encode(), request.head, request.tail)
         except FrameLimitError as error:
             self._fail_call(call_id, str(error))
         return future
@@ -135,12 +137,12 @@ class RpcClient:
         Each ``channel`` name has its own connection, so that bulk transfers do not delay small calls. A request that
         is cancelled or times out before its transmission begins is never sent.
         """
-        body = request.body if isinstance(request, EncodedRequest) else encode_value(request)
+        encoded = request if isinstance(request, EncodedRequest) else method.encode_request(request)
         current = self._current_channels.get((address, channel))
         if current is None or not current.accepts_calls():
             current = _Channel(address, self._tls_context, self._open_channels)
             self._current_channels[address, channel] = current
-        return current.start_call(method, body, timeout)
+        return current.start_call(method, encoded, timeout)
 
     def close(self) -> None:
         for channel in list(self._open_channels):

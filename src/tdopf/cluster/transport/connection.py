@@ -55,8 +55,8 @@ class Connection:
         self._socket: ssl.SSLSocket | None = None
         self.is_closed = False
         self.last_receive_time = self._loop.time()
-        # Frames of which no byte has been written, by call id. Invariant: _queued_bytes is their total size.
-        self._queued_frames: OrderedDict[int, tuple[bytes, bytes]] = OrderedDict()
+        # Frames of which no byte has been written, by call id. Invariant: _queued_bytes is their bodies' size.
+        self._queued_frames: OrderedDict[int, tuple[bytes, bytes, bytes | memoryview]] = OrderedDict()
         self._queued_bytes = 0
         self._unsent_parts: deque[bytes | memoryview] = deque()
         self._is_polling_write = False
@@ -85,21 +85,24 @@ class Connection:
         self._loop.add_reader(tls_socket.fileno(), self._receive_frames)
         self._send_queued_frames()
 
-    def send_frame(self, kind: FrameKind, call_id: int, method_name: bytes, body: bytes) -> None:
-        if len(body) > MAX_FRAME_BYTES:
-            raise FrameLimitError(f"frame of {len(body)} bytes exceeds the limit of {MAX_FRAME_BYTES} bytes")
-        if self._queued_bytes + len(body) > MAX_QUEUED_BYTES:
+    def send_frame(
+        self, kind: FrameKind, call_id: int, method_name: bytes, head: bytes, tail: bytes | memoryview = b""
+    ) -> None:
+        """Queue a frame whose body is ``head`` followed by ``tail``."""
+        length = len(head) + len(tail)
+        if length > MAX_FRAME_BYTES:
+            raise FrameLimitError(f"frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES} bytes")
+        if self._queued_bytes + length > MAX_QUEUED_BYTES:
             raise FrameLimitError(f"send queue is full: {self._queued_bytes} of {MAX_QUEUED_BYTES} bytes")
-        header = HEADER.pack(len(body), call_id, kind, len(method_name)) + method_name
-        self._queued_frames[call_id] = (header, body)
-        self._queued_bytes += len(header) + len(body)
+        self._queued_frames[call_id] = (HEADER.pack(length, call_id, kind, len(method_name)) + method_name, head, tail)
+        self._queued_bytes += length
         if not self._is_polling_write:
             self._send_queued_frames()
 
     def discard_frame(self, call_id: int) -> None:
         """Drop the frame of ``call_id`` unless its transmission has begun."""
         if frame := self._queued_frames.pop(call_id, None):
-            self._queued_bytes -= len(frame[0]) + len(frame[1])
+            self._queued_bytes -= len(frame[1]) + len(frame[2])
 
     def close(self, reason: str) -> None:
         if self.is_closed:
@@ -116,12 +119,13 @@ class Connection:
         self._handle_close(reason)
 
     def _dequeue_frame(self) -> None:
-        _, (header, body) = self._queued_frames.popitem(last=False)
-        self._queued_bytes -= len(header) + len(body)
+        _, (header, head, tail) = self._queued_frames.popitem(last=False)
+        self._queued_bytes -= len(head) + len(tail)
         first_length = _TLS_RECORD_BYTES - len(header)
-        self._unsent_parts.append(header + body[:first_length])
-        for start in range(first_length, len(body), _BATCH_BYTES):
-            self._unsent_parts.append(memoryview(body)[start : start + _BATCH_BYTES])
+        self._unsent_parts.append(header + head[:first_length])
+        for view in (memoryview(head)[first_length:], memoryview(tail)):
+            for start in range(0, len(view), _BATCH_BYTES):
+                self._unsent_parts.append(view[start : start + _BATCH_BYTES])
 
     def _send_queued_frames(self) -> None:
         if self._socket is None:

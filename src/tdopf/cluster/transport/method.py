@@ -8,6 +8,9 @@ from tdopf.formats.codec import encode_value
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
+_EMPTY_BINARY = encode_value(b"")
+_BINARY_32_TAG = b"\xc6"
+
 
 class RpcError(Exception):
     """A call did not return a reply."""
@@ -32,7 +35,10 @@ class RemoteError(RpcError):
 
 @dataclass(frozen=True)
 class EncodedRequest(Generic[Request]):
-    body: bytes
+    """The encoding of a request is ``head`` followed by ``tail``."""
+
+    head: bytes
+    tail: bytes | memoryview = b""
 
 
 @dataclass(frozen=True)
@@ -44,3 +50,10 @@ class Method(Generic[Request, Reply]):
     def encode_request(self, request: Request) -> EncodedRequest[Request]:
         """Encode ``request`` once, for calls to several peers that then share one buffer."""
         return EncodedRequest(encode_value(request))
+
+    def encode_bulk_request(self, request: Request, data: memoryview) -> EncodedRequest[Request]:
+        """Encode ``request`` with ``data``, which is not copied, as the value of its last field."""
+        head = encode_value(request)
+        if not head.endswith(_EMPTY_BINARY):
+            raise ValueError(f"the last field of a bulk {self.name} request must be an empty memoryview")
+        return EncodedRequest(head.removesuffix(_EMPTY_BINARY) + _BINARY_32_TAG + len(data).to_bytes(4), data)

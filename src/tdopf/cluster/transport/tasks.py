@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from typing import Any, TypeVar
 
 logger = logging.getLogger(__name__)
@@ -29,16 +30,15 @@ class BackgroundTasks:
         task = asyncio.ensure_future(awaitable)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        if log_failure:
-            task.add_done_callback(_log_failure)
+        task.add_done_callback(partial(_retrieve_failure, log_failure))
         return task
 
     async def cancel_all(self) -> None:
         await cancel_tasks(self._tasks)
 
 
-def _log_failure(task: asyncio.Future[Any]) -> None:
-    if not task.cancelled() and task.exception():
+def _retrieve_failure(log_failure: bool, task: asyncio.Future[Any]) -> None:
+    if not task.cancelled() and task.exception() and log_failure:
         logger.error("background task failed", exc_info=task.exception())
 
 
