@@ -95,9 +95,7 @@ def combine_rows(builder: Any, rows: Sequence[Any], factors: Any, first_lane: in
 
 def define_kernel_function(select_implementation: Callable[..., Any]) -> Any:
     """Turn a function from argument types to an implementation into a function that kernels can call."""
-    overload(select_implementation, strict=False, jit_options={"error_model": "numpy", "forceinline": True})(
-        select_implementation
-    )
+    overload(select_implementation, strict=False, jit_options={"error_model": "numpy"})(select_implementation)
     return select_implementation
 
 
@@ -238,3 +236,52 @@ class _BlockAttributes(AttributeTemplate):
 def _emit_transpose(_: Any, builder: Any, block_type: BlockType, block: Any) -> Any:
     rows, columns = unpack_rows(builder, block), range(block_type.column_count)
     return pack_rows(builder, [pack_lanes(builder, [get_lane(builder, row, k) for row in rows]) for k in columns])
+
+
+@intrinsic
+def _make_constant(_: Any, template: Any, diagonal: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        rows, columns = range(template.row_count), range(template.column_count)
+        values = [[arguments[1] if row == column else _DOUBLE(-0.0) for column in columns] for row in rows]
+        return pack_rows(builder, [pack_lanes(builder, row) for row in values])
+
+    return template(template, types.float64), generate
+
+
+@define_kernel_function
+def make_diagonal(template: Block, diagonal: float) -> Any:
+    """Return a block of the shape of ``template`` with ``diagonal`` on its diagonal and zeros elsewhere."""
+
+    def make_dynamic(template: Block, diagonal: float) -> Block:
+        block = np.zeros(template.shape)
+        for index in range(len(template)):
+            block[index, index] = diagonal
+        return block
+
+    if isinstance(template, BlockType):
+        return lambda template, diagonal: _make_constant(template, diagonal)
+    return make_dynamic
+
+
+@intrinsic
+def _add_to_first_static(_: Any, block: Any, addend: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        rows = unpack_rows(builder, arguments[0])
+        for index, row in enumerate(unpack_rows(builder, arguments[1])):
+            rows[index] = builder.fadd(rows[index], row, flags=FUSED)
+        return pack_rows(builder, rows)
+
+    return block(block, addend), generate
+
+
+@define_kernel_function
+def add_to_first_rows(block: Block, addend: Block) -> Any:
+    """Return ``block`` with ``addend``, which has fewer rows, added to its first rows."""
+
+    def add_dynamic(block: Block, addend: Block) -> Block:
+        total = block.copy()
+        for index in range(addend.size):
+            total.flat[index] += addend.flat[index]
+        return total
+
+    return (lambda block, addend: _add_to_first_static(block, addend)) if isinstance(block, BlockType) else add_dynamic

@@ -1,0 +1,92 @@
+"""Feeders spread over forked processes of one machine."""
+
+import multiprocessing
+import os
+from collections.abc import Sequence
+from multiprocessing.connection import Connection
+from typing import Any, Self, get_type_hints
+
+import numpy as np
+
+from tdopf.formats.codec import decode_value, encode_value
+from tdopf.local.shard import FeederShard
+from tdopf.model.arrays import FloatArray
+from tdopf.model.grid import Grid
+from tdopf.solver.interface import FeederCommand
+
+# With fewer nodes than this, a process costs more in messages than it saves.
+_NODES_PER_PROCESS = 4000
+_METHODS = {name: get_type_hints(method) for name, method in vars(FeederShard).items() if not name.startswith("_")}
+
+
+def _serve_shard(connection: Connection, inherited: Sequence[Connection], grid: Grid, indices: list[int]) -> None:
+    for parent_end in inherited:
+        parent_end.close()
+    try:
+        shard = FeederShard([grid.feeders[index] for index in indices], grid.header.settings)
+        while True:
+            name = connection.recv_bytes().decode()
+            *argument_types, _ = _METHODS[name].values()
+            arguments = [decode_value(connection.recv_bytes(), argument_type) for argument_type in argument_types]
+            connection.send_bytes(encode_value(getattr(shard, name)(*arguments)))
+    except (EOFError, ConnectionError, KeyboardInterrupt):
+        return
+
+
+class LocalPool:
+    """A ``FeederPool``, and a context manager that stops its processes."""
+
+    def __init__(self, grid: Grid, process_count: int | None = None) -> None:
+        sizes = np.array([len(feeder.circuit.nodes.name) for feeder in grid.feeders], np.int64)
+        default_count = min(len(os.sched_getaffinity(0)), 1 + int(sizes.sum()) // _NODES_PER_PROCESS)
+        totals = np.zeros(min(process_count or default_count, len(sizes)))
+        self._feeder_count = len(sizes)
+        self._shards: list[list[int]] = [[] for _ in totals]
+        for index in np.argsort(-sizes, kind="stable").tolist():
+            self._shards[totals.argmin()].append(index)
+            totals[totals.argmin()] += sizes[index]
+        context = multiprocessing.get_context("fork")
+        self._connections: list[Connection] = []
+        self._processes = []
+        for indices in self._shards:
+            parent_end, child_end = context.Pipe()
+            self._connections.append(parent_end)
+            self._processes.append(
+                context.Process(target=_serve_shard, args=(child_end, self._connections, grid, indices), daemon=True)
+            )
+            self._processes[-1].start()
+            child_end.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for connection, process in zip(self._connections, self._processes, strict=True):
+            process.kill()
+            connection.close()
+        for process in self._processes:
+            process.join()
+
+    def call_shards(self, name: str, values: Any, *shared: object) -> list[Any]:
+        """Call a method of ``FeederShard`` with one of ``values`` per feeder; return its results in feeder order."""
+        results: list[Any] = [None] * self._feeder_count
+        for indices, part in zip(self._shards, self._scatter(name, values, shared), strict=True):
+            for index, result in zip(indices, part, strict=True):
+                results[index] = result
+        return results
+
+    def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
+        replies = np.concatenate(self._scatter("execute_command", rows, (command,)))
+        return replies[np.argsort(np.concatenate(self._shards))]
+
+    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
+        descriptions = self.call_shards("describe_violations", np.isin(range(self._feeder_count), feeder_indices))
+        return [descriptions[index] for index in feeder_indices]
+
+    def _scatter(self, name: str, values: Any, shared: Sequence[object]) -> list[Any]:
+        encoded = [encode_value(argument) for argument in shared]
+        for connection, indices in zip(self._connections, self._shards, strict=True):
+            part = values[indices] if isinstance(values, np.ndarray) else [values[index] for index in indices]
+            for message in (name.encode(), encode_value(part), *encoded):
+                connection.send_bytes(message)
+        return [decode_value(connection.recv_bytes(), _METHODS[name]["return"]) for connection in self._connections]

@@ -1,0 +1,165 @@
+"""Condensation of the controls into their clusters, and recovery of their steps."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.feeder.layout import (
+    BALANCE_ROWS,
+    BLOCK_A,
+    BLOCK_D,
+    BLOCK_P,
+    BY_BARRIER,
+    COLUMN_COUNT,
+    CURVATURE,
+    INEQUALITIES_PER_CONTROL,
+    INVERSE_PIVOT,
+    MULTIPLIER,
+    NEWTON,
+    P_MULTIPLIER,
+    RESIDUAL,
+    VOLTAGE,
+    VOLTAGE_ROWS,
+    Record,
+    RecordArray,
+    add_complex,
+    compute_dot,
+    scale_complex,
+)
+from tdopf.solver.feeder.ports import add_port_current, get_port_value
+
+
+@compile_inline
+def get_bound_gradient(controls: RecordArray, terms: FloatArray, row: int, index: int) -> float:
+    first = INEQUALITIES_PER_CONTROL * index
+    return (terms[row, first] - terms[row, first + 1]) / controls[index].scale
+
+
+@compile_inline
+def get_control_curvature(controls: RecordArray, terms: FloatArray, index: int, regularization: float) -> float:
+    control, first = controls[index], INEQUALITIES_PER_CONTROL * index
+    barrier_curvature = terms[CURVATURE, first] + terms[CURVATURE, first + 1] + regularization * control.weight
+    return 2 * control.quadratic_cost + barrier_curvature / control.scale**2
+
+
+@compile_inline
+def condense_control(
+    index: int,
+    location: tuple[int, int, int],
+    couplings: FloatArray,
+    pivots: FloatArray,
+    blocks: FloatArray,
+    vectors: FloatArray,
+) -> None:
+    """Eliminate a control from the cluster whose slot, block offset and size are ``location``."""
+    slot, block, size = location
+    for row in range(size):
+        by_voltage = couplings[index, 0, row] * pivots[index, INVERSE_PIVOT]
+        by_multiplier = couplings[index, 1, row] * pivots[index, INVERSE_PIVOT]
+        for side in (NEWTON, BY_BARRIER):
+            vectors[VOLTAGE_ROWS + side, slot + row] -= by_voltage * pivots[index, side]
+            vectors[BALANCE_ROWS + side, slot + row] -= by_multiplier * pivots[index, side]
+        for column in range(size):
+            entry = block + row * size + column
+            blocks.flat[entry + BLOCK_P * size * size] -= by_voltage * couplings[index, 0, column]
+            blocks.flat[entry + BLOCK_A * size * size] -= by_multiplier * couplings[index, 0, column]
+            blocks.flat[entry + BLOCK_D * size * size] += by_multiplier * couplings[index, 1, column]
+
+
+@compile_inline
+def recover_control(
+    index: int, column: int, slot: int, size: int, couplings: FloatArray, pivots: FloatArray, columns: FloatArray
+) -> float:
+    """Return the step of a condensed control in one sensitivity column."""
+    total = pivots[index, column] if column <= BY_BARRIER else 0.0
+    for row in range(size):
+        total += couplings[index, 0, row] * columns[VOLTAGE, column, slot + row]
+        total += couplings[index, 1, row] * columns[MULTIPLIER, column, slot + row]
+    return -total * pivots[index, INVERSE_PIVOT]
+
+
+@compile_inline
+def _locate_cluster(port: Record) -> tuple[int, int, int]:
+    return port.slot - port.row, port.block - port.row * (port.stride + 1), np.int64(port.stride)
+
+
+@compile_kernel
+def assemble_ders(
+    ports: RecordArray,
+    offset: IndexArray,
+    controls: RecordArray,
+    point: FloatArray,
+    control: FloatArray,
+    regularization: float,
+    terms: FloatArray,
+    couplings: FloatArray,
+    pivots: FloatArray,
+    blocks: FloatArray,
+    vectors: FloatArray,
+) -> tuple[float, float]:
+    """Add and condense the DERs; return their cost and their largest stationarity residual."""
+    cost, dual_error = 0.0, 0.0
+    couplings[:] = 0.0
+    for der in range(len(offset) - 1):
+        p, q = 2 * der, 2 * der + 1
+        share = 1 / (offset[der + 1] - offset[der])
+        circle, circle_scale = INEQUALITIES_PER_CONTROL * p + 2, controls[p].inverse_rating_squared
+        for index in (p, q):
+            for row in (NEWTON, BY_BARRIER, RESIDUAL):
+                pivots[index, row] = get_bound_gradient(controls, terms, row, index)
+                pivots[index, row] -= terms[row, circle] * circle_scale * control[index]
+            cost += (controls[index].linear_cost + controls[index].quadratic_cost * control[index]) * control[index]
+            pivots[index, RESIDUAL] += controls[index].linear_cost + 2 * controls[index].quadratic_cost * control[index]
+        for port_index in range(offset[der], offset[der + 1]):
+            port = ports[port_index]
+            voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
+            # The floor applies only to a first power-flow iterate in which the port has no voltage yet.
+            inverse = 1 / max(compute_dot(voltage, voltage), 1e-2)
+            y = scale_complex(share * inverse, complex(-control[p], control[q]))
+            admittance = (y, scale_complex(-2 * inverse, y), scale_complex(8 * inverse**2, y))
+            add_port_current(blocks, vectors, port, voltage, multiplier, admittance)
+            for index, unit in ((p, complex(-share * inverse, 0.0)), (q, complex(0.0, share * inverse))):
+                gradient = compute_dot(multiplier, unit * voltage)
+                pivots[index, RESIDUAL] += gradient
+                by_voltage = unit.conjugate() * multiplier - scale_complex(2 * inverse * gradient, voltage)
+                for side, value in ((0, by_voltage), (1, unit * voltage)):
+                    entry = (2 * index + side) * couplings.shape[2] + port.row
+                    add_complex(couplings, entry, value)
+                    if port.distance:
+                        add_complex(couplings, entry + port.distance, -value)
+        # Eliminate Q, then P. The circle adds isotropic and radial curvature.
+        isotropic, radial = -terms[RESIDUAL, circle] * circle_scale, terms[CURVATURE, circle] * circle_scale**2
+        for index in (q, p):
+            diagonal = get_control_curvature(controls, terms, index, regularization) + isotropic
+            is_free = controls[index].lower < controls[index].upper
+            dual_error = max(dual_error, is_free * abs(pivots[index, RESIDUAL]))
+            pivots[index, NEWTON] += pivots[index, RESIDUAL]
+            pivots[index, INVERSE_PIVOT] = inverse = 1 / (diagonal + radial * control[index] ** 2) if is_free else 0.0
+            condense_control(index, _locate_cluster(ports[offset[der]]), couplings, pivots, blocks, vectors)
+            pivots[index, P_MULTIPLIER] = factor = radial * control[p] * control[q] * inverse
+            if index == q and is_free:
+                radial *= diagonal * inverse
+                for side in range(2):
+                    pivots[p, side] -= factor * pivots[q, side]
+                    for row in range(couplings.shape[2]):
+                        couplings[p, side, row] -= factor * couplings[q, side, row]
+    return cost, dual_error
+
+
+@compile_kernel
+def recover_ders(
+    ports: RecordArray,
+    offset: IndexArray,
+    couplings: FloatArray,
+    pivots: FloatArray,
+    columns: FloatArray,
+    control_columns: FloatArray,
+) -> None:
+    """Compute the DERs' entries of each sensitivity column."""
+    for der in range(len(offset) - 1):
+        slot, _, size = _locate_cluster(ports[offset[der]])
+        p, q = 2 * der, 2 * der + 1
+        for column in range(COLUMN_COUNT):
+            for index in (p, q):
+                control_columns[column, index] = recover_control(index, column, slot, size, couplings, pivots, columns)
+            control_columns[column, q] -= pivots[q, P_MULTIPLIER] * control_columns[column, p]

@@ -1,0 +1,186 @@
+"""Values and Newton terms of the inequalities ``c + softness * dual = slack``, ``slack * dual = barrier``.
+
+Softness applies to voltage and current limits. It is a quadratic penalty on their violation, so that the barrier
+problem has a solution at every boundary voltage, and it caps the curvature that an active limit adds.
+"""
+
+import numpy as np
+
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
+from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.feeder.layout import (
+    BLOCK_P,
+    BY_BARRIER,
+    CHANGE,
+    CURRENT,
+    CURVATURE,
+    DUAL_STEP,
+    INEQUALITIES_PER_CONTROL,
+    NEWTON,
+    RESIDUAL,
+    SLACK_STEP,
+    VALUE,
+    VOLTAGE,
+    VOLTAGE_ROWS,
+    Iterate,
+    Network,
+    Problem,
+    Record,
+    RecordArray,
+    compute_dot,
+    get_complex,
+    scale_complex,
+)
+from tdopf.solver.feeder.ports import add_port_matrix, add_port_value, get_port_value
+
+
+@compile_inline
+def compute_limited_current(cluster: Record, limit: int, matrices: ComplexArray, point: FloatArray) -> complex:
+    count, total = cluster.conductor_count, 0j
+    start = cluster.limit_matrix + 2 * count * limit
+    for conductor in range(count):
+        slot = cluster.slot + 2 * conductor
+        total += matrices.flat[start + conductor] * get_complex(point, slot)
+        total += matrices.flat[start + count + conductor] * get_complex(point, CURRENT * point.shape[1] + slot)
+    return total
+
+
+@compile_kernel
+def evaluate_inequalities(
+    network: Network,
+    problem: Problem,
+    iterate: Iterate,
+    point_step: FloatArray,
+    control_step: FloatArray,
+    terms: FloatArray,
+) -> None:
+    """Write each inequality's VALUE, and its first-order CHANGE along a step, to ``terms``. An absent one is 1."""
+    value, change, point, controls = terms[VALUE], terms[CHANGE], iterate.point, problem.controls
+    for index in range(len(controls)):
+        control, first = controls[index], INEQUALITIES_PER_CONTROL * index
+        value[first : first + 3], change[first : first + 3] = 1.0, 0.0
+        for position, sign, bound in ((first, 1.0, control.lower), (first + 1, -1.0, control.upper)):
+            if control.lower < control.upper and np.isfinite(bound):
+                value[position] = sign * (iterate.control[index] - bound) / control.scale
+                change[position] = sign * control_step[index] / control.scale
+        if control.inverse_rating_squared:
+            power = get_complex(iterate.control, index)
+            value[first + 2] = (1 - compute_dot(power, power) * control.inverse_rating_squared) / 2
+            change[first + 2] = -compute_dot(power, get_complex(control_step, index)) * control.inverse_rating_squared
+    position, ports, scales = INEQUALITIES_PER_CONTROL * len(controls), network.voltage_ports, problem.voltage_scale
+    for index in range(len(ports)):
+        voltage = get_port_value(point, VOLTAGE, ports[index])
+        squared = scales[index] * compute_dot(voltage, voltage)
+        rise = scales[index] * compute_dot(voltage, get_port_value(point_step, VOLTAGE, ports[index]))
+        value[position], change[position] = (squared - problem.voltage_min**2) / 2, rise
+        value[position + 1], change[position + 1] = (problem.voltage_max**2 - squared) / 2, -rise
+        position += 2
+    scale, clusters, matrices = 1 / problem.ampacity_scale**2, network.clusters, network.limit_matrices
+    for index in iterate.monitored:
+        for limit in range(clusters[index].limit_count):
+            current = compute_limited_current(clusters[index], limit, matrices, point)
+            step = compute_limited_current(clusters[index], limit, matrices, point_step)
+            value[position] = (1 - scale * compute_dot(current, current)) / 2
+            change[position] = -scale * compute_dot(current, step)
+            position += 1
+
+
+@compile_kernel
+def find_loaded_clusters(
+    clusters: RecordArray, point: FloatArray, monitored: IndexArray, loading: float, range_fraction: float
+) -> IndexArray:
+    """Return the unmonitored clusters in which a current may exceed ``loading`` times its rating."""
+    is_loaded = np.zeros(len(clusters), np.bool_)
+    for index in range(len(clusters)):
+        cluster, largest = clusters[index], 0.0
+        for conductor in range(cluster.conductor_count):
+            current = get_complex(point, CURRENT * point.shape[1] + cluster.slot + 2 * conductor)
+            largest = max(largest, compute_dot(current, current))
+        margin = max(loading - cluster.loading_offset - range_fraction * cluster.loading_range, 0.0)
+        is_loaded[index] = cluster.limit_count > 0 and largest * cluster.loading_gain**2 >= margin**2
+    for index in monitored:
+        is_loaded[index] = False
+    found, count = np.empty(len(clusters), np.int32), 0
+    for index in range(len(clusters)):
+        found[count] = index
+        count += is_loaded[index]
+    return found[:count]
+
+
+@compile_kernel
+def condense_inequalities(
+    problem: Problem, slack: FloatArray, dual: FloatArray, barrier: float, softness: float, terms: FloatArray
+) -> tuple[float, float, float, float, float]:
+    """Eliminate the slack and dual steps.
+
+    Return the largest slack residual, the largest violation, the smallest and largest complementarity product,
+    and the barrier and penalty terms of the Lagrangian.
+    """
+    controls = problem.controls
+    hard_count = INEQUALITIES_PER_CONTROL * len(controls)
+    value, newton, by_barrier = terms[VALUE], terms[NEWTON], terms[BY_BARRIER]
+    multiplier, curvature = terms[RESIDUAL], terms[CURVATURE]
+    for index in range(len(controls)):
+        control, first = controls[index], INEQUALITIES_PER_CONTROL * index
+        is_free = control.lower < control.upper
+        multiplier[first] = control.weight * (is_free and np.isfinite(control.lower))
+        multiplier[first + 1] = control.weight * (is_free and np.isfinite(control.upper))
+        multiplier[first + 2] = control.weight * (control.inverse_rating_squared > 0)
+    multiplier[hard_count : len(slack)] = problem.limit_weight
+    residual, violation, smallest, largest, lagrangian, product = 0.0, 0.0, barrier, barrier, 0.0, 1.0
+    for index in range(len(slack)):
+        s, z, weight = slack[index], dual[index], multiplier[index]
+        relaxation = softness * z if index >= hard_count else 0.0
+        inverse = weight / (s + relaxation)
+        newton[index], by_barrier[index] = (z * (value[index] + relaxation) - barrier) * inverse, -inverse
+        multiplier[index], curvature[index] = -weight * z, z * inverse
+        if weight:
+            residual, violation = max(residual, abs(value[index] + relaxation - s)), max(violation, -value[index])
+            smallest, largest = min(smallest, s * z), max(largest, s * z)
+        lagrangian -= weight * z * (value[index] + relaxation / 2 - s)
+        # One logarithm serves many limits, which all have the same weight.
+        product *= s
+        if index < hard_count or not 1e-200 < product < 1e200 or index == len(slack) - 1:
+            lagrangian, product = lagrangian - barrier * weight * np.log(product), 1.0
+    return residual, violation, smallest, largest, lagrangian
+
+
+@compile_kernel
+def assemble_voltage_limits(
+    ports: RecordArray, problem: Problem, point: FloatArray, terms: FloatArray, blocks: FloatArray, vectors: FloatArray
+) -> None:
+    first, scales = INEQUALITIES_PER_CONTROL * len(problem.controls), problem.voltage_scale
+    for index in range(len(ports)):
+        port, lower, upper = ports[index], first + 2 * index, first + 2 * index + 1
+        gradient = scale_complex(scales[index], get_port_value(point, VOLTAGE, port))
+        for row in range(RESIDUAL + 1):
+            add_port_value(
+                vectors, VOLTAGE_ROWS + row, port, scale_complex(terms[row, lower] - terms[row, upper], gradient)
+            )
+        isotropic = scales[index] * (terms[RESIDUAL, lower] - terms[RESIDUAL, upper])
+        radial = scale_complex(terms[CURVATURE, lower] + terms[CURVATURE, upper], gradient)
+        first_row = scale_complex(radial.real, gradient) + isotropic
+        add_port_matrix(
+            blocks, BLOCK_P, port, first_row, scale_complex(radial.imag, gradient) + complex(0.0, isotropic)
+        )
+
+
+@compile_kernel
+def recover_inequalities(
+    slack: FloatArray, dual: FloatArray, hard_count: int, barrier: float, softness: float, terms: FloatArray
+) -> tuple[float, float]:
+    """Write SLACK_STEP and DUAL_STEP toward ``barrier``; return the largest relative decrease of a slack and a dual."""
+    value, change, slack_step, dual_step = terms[VALUE], terms[CHANGE], terms[SLACK_STEP], terms[DUAL_STEP]
+    for index in range(len(slack)):
+        s, z = slack[index], dual[index]
+        relaxation = softness if index >= hard_count else 0.0
+        linearized = value[index] + change[index] + relaxation * z
+        dual_step[index] = step = (barrier - z * linearized) / (s + relaxation * z)
+        slack_step[index] = linearized + relaxation * step - s
+    slack_decrease, dual_decrease = 0.0, 0.0
+    for index in range(len(slack)):
+        if -slack_step[index] > slack_decrease * slack[index]:
+            slack_decrease = -slack_step[index] / slack[index]
+        if -dual_step[index] > dual_decrease * dual[index]:
+            dual_decrease = -dual_step[index] / dual[index]
+    return slack_decrease, dual_decrease

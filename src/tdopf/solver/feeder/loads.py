@@ -1,0 +1,148 @@
+"""Voltage-dependent loads, whose models have a kink or a jump at ``vmin`` and ``vmax``.
+
+The equations are never smoothed. Instead, each port has two states in ``Iterate.load_edges``, both in units of
+regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
+
+- BLEND is fractional while the optimum lies on an edge. It selects the subgradient, and is updated like the multiplier
+  of an augmented Lagrangian, which drives the distance to the edge to zero.
+- SIDE selects the formula for the value. Its hysteresis keeps a load that sits on a jump from alternating.
+"""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.circuit import Loads
+from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, scale_complex
+from tdopf.solver.feeder.ports import add_port_current, get_port_value
+
+BLEND, SIDE = range(2)
+BELOW_VLOW, BELOW_VMIN, IN_BAND, ABOVE_VMAX = range(4)
+# A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent for P and then for Q.
+# Its last row holds vlow, vmin, vmax and the ZIPV cut-off voltage.
+_EDGES, _CUT_OFF = 4, 3
+_CUT_OFF_STEEPNESS = 500.0
+_SIDE_HYSTERESIS_PU = 5e-7
+
+
+def _build_shape(model: int, vlow: float, vmin: float, vmax: float, parameters: FloatArray) -> FloatArray:
+    impedance, current, power = np.eye(3, 4)
+    exponential = [{0: power, 1: current, 2: impedance}.get(value, (0, 0, 1, value)) for value in parameters[:2]]
+    formulas = {
+        3: [power, impedance],
+        4: exponential,
+        5: [current, current],
+        7: [power, impedance],
+        8: [np.append(parameters[:3], 0), np.append(parameters[3:6], 0)],
+    }
+    shape = np.tile(impedance, (5, 2, 1))
+    shape[_EDGES, 0] = vlow, vmin, vmax, parameters[6] * (model == 8)
+    if model == 2:
+        return shape.reshape(5, 8)
+    shape[IN_BAND] = formulas.get(model, [power, power])
+    a, b, c, _ = shape[IN_BAND].T
+    nominal, at_vmin, at_vmax = ((a * u + b) * u + c if model in (5, 8) else np.ones(2) for u in (1, vmin, vmax))
+    shape[ABOVE_VMAX, :, 0] = (1 / vmax**2, 1) if model in (6, 7) else at_vmax / vmax**2
+    if vmin <= vlow:
+        shape[BELOW_VMIN] = shape[IN_BAND]
+    elif model in (6, 7):
+        shape[BELOW_VMIN, 0, 0] = 1 / vmin**2
+    else:
+        current_slope = (at_vmin / vmin - nominal * vlow) / (vmin - vlow)
+        shape[BELOW_VMIN, :, 0], shape[BELOW_VMIN, :, 1] = current_slope, (nominal - current_slope) * vlow
+    return shape.reshape(5, 8)
+
+
+def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
+    """Return the distinct shapes of ``loads`` and each load's index among them."""
+    rows = np.column_stack([loads.model, loads.vlow_pu, loads.vmin_pu, loads.vmax_pu, loads.parameters])
+    keys = np.ascontiguousarray(rows).view(f"V{rows.shape[1] * rows.itemsize}").ravel()
+    _, first, index = np.unique(keys, return_index=True, return_inverse=True)
+    shapes = [_build_shape(int(row[0]), row[1], row[2], row[3], row[4:]) for row in rows[first]]
+    return np.array(shapes).reshape(-1, 5, 8), index.astype(np.int32)
+
+
+@compile_inline
+def _evaluate_factor(shapes: FloatArray, shape: int, region: int, start: int, u: float) -> tuple[float, float, float]:
+    a, b, c = shapes[shape, region, start], shapes[shape, region, start + 1], shapes[shape, region, start + 2]
+    exponent, cut_off = shapes[shape, region, start + 3], shapes[shape, _EDGES, _CUT_OFF]
+    value, slope, curvature = (a * u + b) * u, 2 * a * u + b, 2 * a
+    if exponent:
+        c *= u**exponent
+        slope += c * exponent / u
+        curvature += c * exponent * (exponent - 1) / (u * u)
+    value += c
+    if cut_off > 0 and region != BELOW_VLOW and _CUT_OFF_STEEPNESS * (u - cut_off) < 20:
+        gate = (1 + np.tanh(_CUT_OFF_STEEPNESS * (u - cut_off))) / 2
+        gate_slope = 2 * _CUT_OFF_STEEPNESS * gate * (1 - gate)
+        curvature = curvature * gate + 2 * gate_slope * (slope + value * _CUT_OFF_STEEPNESS * (1 - 2 * gate))
+        value, slope = value * gate, slope * gate + value * gate_slope
+    return value, slope, curvature
+
+
+@compile_inline
+def _evaluate_power(
+    shapes: FloatArray, shape: int, region: int, nominal: complex, u: float
+) -> tuple[complex, complex, complex]:
+    """Return the conjugate power and its two derivatives by ``u``, by the formula of ``region``."""
+    p, q = _evaluate_factor(shapes, shape, region, 0, u), _evaluate_factor(shapes, shape, region, 4, u)
+    return (
+        complex(nominal.real * p[0], -nominal.imag * q[0]),
+        complex(nominal.real * p[1], -nominal.imag * q[1]),
+        complex(nominal.real * p[2], -nominal.imag * q[2]),
+    )
+
+
+@compile_kernel
+def assemble_loads(
+    ports: RecordArray,
+    loads: RecordArray,
+    shapes: FloatArray,
+    point: FloatArray,
+    edges: FloatArray,
+    edge_width: float,
+    blocks: FloatArray,
+    vectors: FloatArray,
+) -> float:
+    """Add the loads' derivatives and update ``edges``; return the largest distance of a blended port to its edge."""
+    edge_error = 0.0
+    for index in range(len(ports)):
+        port, load = ports[index], loads[index]
+        voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
+        magnitude = np.sqrt(compute_dot(voltage, voltage) + 1e-30)
+        u = magnitude * load.inverse_rated_voltage
+        shape = load["shape"]
+        vlow, vmin, vmax = shapes[shape, _EDGES, 0], shapes[shape, _EDGES, 1], shapes[shape, _EDGES, 2]
+        below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
+        side = int(edges[index, SIDE])
+        if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
+            side = below + (distance > 0) if u > vlow else BELOW_VLOW
+        power, slope, curvature = _evaluate_power(shapes, shape, side, load.power, u)
+        blend = float(side)
+        if abs(distance) < edge_width and u > vlow:
+            fraction = min(max(edges[index, BLEND] - below + distance / edge_width, 0.0), 1.0)
+            if below + fraction != side:
+                lower = _evaluate_power(shapes, shape, below, load.power, u - distance)
+                upper = _evaluate_power(shapes, shape, below + 1, load.power, u - distance)
+                jump, kink = upper[0] - lower[0], upper[1] - lower[1]
+                steepness = (0 < fraction < 1) / edge_width
+                # A jump up leaves a range of conditions with no solution on either side. A minimum lies on a kink
+                # only if the kink is convex in the Lagrangian.
+                has_gap = jump.real - jump.imag > 1e-9 * abs(load.power)
+                if has_gap or compute_dot(multiplier, kink * voltage) > 0:
+                    blend, edge_error = below + fraction, max(edge_error, abs(distance))
+                    slope += scale_complex(blend - side, kink)
+                    curvature += scale_complex(steepness, kink)
+                if has_gap:
+                    power += scale_complex(blend - side, jump)
+                    slope += scale_complex(steepness, jump)
+        edges[index, BLEND], edges[index, SIDE] = blend, side
+        inverse = 1 / (magnitude * magnitude)
+        slope, curvature = scale_complex(u, slope), scale_complex(u * u, curvature)
+        admittance = (
+            scale_complex(inverse, power),
+            scale_complex(inverse**2, slope - scale_complex(2.0, power)),
+            scale_complex(inverse**3, curvature - scale_complex(5.0, slope) + scale_complex(8.0, power)),
+        )
+        add_port_current(blocks, vectors, port, voltage, multiplier, admittance)
+    return edge_error

@@ -1,0 +1,301 @@
+"""One feeder's primal-dual iterate, with the operations of Newton's method on it."""
+
+from typing import NamedTuple
+
+import numpy as np
+from knobs import K
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.complementarity import center_pairs, step_pairs
+from tdopf.solver.feeder import assembly, controls, inequalities, loads, recursion, steps, transfers
+from tdopf.solver.feeder.formulation import Formulation
+from tdopf.solver.feeder.layout import (
+    CHANGE,
+    COLUMN_COUNT,
+    CURRENT_ROWS,
+    DUAL_STEP,
+    INEQUALITIES_PER_CONTROL,
+    MULTIPLIER,
+    RESIDUAL,
+    SLACK_STEP,
+    VALUE,
+    Iterate,
+    Problem,
+    Sensitivities,
+)
+from tdopf.solver.feeder.workspace import create_workspace
+
+# A cluster's current limits become inequalities once this fraction of the DERs' range could load it this heavily.
+_MONITORED_LOADING = 0.9
+_MONITORED_RANGE_FRACTION = 0.25
+_SMALLEST_NEW_SLACK = 1e-2
+_FROZEN_REGULARIZATION = 1e30
+_POWER_FLOW_ITERATION_LIMIT = 8
+_EDGE_WIDTH_RANGE_PU = (1e-7, 3e-3)
+
+
+class Residuals(NamedTuple):
+    balance: float  # Summed over the nodes, per MVA of the feeder's size.
+    slack: float
+    dual: float
+    smallest_product: float  # Of a slack and its dual.
+    largest_product: float
+    violation: float
+    edge_distance: float
+    der_cost: float
+    lagrangian: float
+
+
+class Subproblem:
+    """After ``linearize``, ``response`` and ``residuals`` describe the iterate, and steps can be computed."""
+
+    response: list[list[float]]  # See assembly.close_source.
+    residuals: Residuals
+
+    def __init__(self, formulation: Formulation, problem: Problem) -> None:
+        self.network, self.problem = formulation.compiled.network, problem
+        self.phasor, self.size_mva = formulation.phasor, formulation.size_mva
+        self._runs = formulation.compiled.runs
+        self.first_ratio = 2 * (len(self.network.der_offset) - 1)
+        control_count = len(problem.controls)
+        self.work = create_workspace(self.network, control_count)
+        slot_count = self.work.vectors.shape[1]
+        self.hard_count = INEQUALITIES_PER_CONTROL * control_count
+        self.permanent_count = self.hard_count + 2 * len(self.network.voltage_ports)
+        self.iterate = Iterate(
+            point=np.zeros((3, slot_count)),
+            control=np.zeros(control_count),
+            slack=np.ones(self.permanent_count),
+            dual=np.zeros(self.permanent_count),
+            load_edges=np.full((len(problem.loads), 2), float(loads.IN_BAND)),
+            monitored=np.zeros(0, np.int32),
+        )
+        self.sensitivities = Sensitivities(
+            np.empty((3, COLUMN_COUNT, slot_count)), np.empty((COLUMN_COUNT, control_count))
+        )
+        self._ratio_changes = self.iterate.control[self.first_ratio :]
+        self._tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
+        self.voltage = 1.0
+        self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
+        self.barrier = 0.0
+        self.softness = 0.0
+        self.regularization = 0.0
+        self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
+        self.factorization_count = 0
+
+    def set_boundary(self, voltage: float, marginal: complex, *, propagate: bool) -> None:
+        self.voltage, self.marginal = voltage, marginal
+        steps.set_source(self.phasor, voltage, marginal, self.iterate.point)
+        if propagate:
+            steps.propagate_voltages(self.network, self.iterate.point, self._ratio_changes)
+
+    def evaluate_limits(self) -> FloatArray:
+        """Return the inequalities' values, as a view of the workspace."""
+        work = self.work
+        inequalities.evaluate_inequalities(
+            self.network, self.problem, self.iterate, work.point_step, work.control_step, work.terms
+        )
+        return work.terms[VALUE, : len(self.iterate.slack)]
+
+    def monitor_currents(self) -> None:
+        """Add the current limits that could bind. The others provably hold at the iterate."""
+        iterate, clusters = self.iterate, self.network.clusters
+        loading = _MONITORED_LOADING * self.problem.ampacity_scale
+        added = inequalities.find_loaded_clusters(
+            clusters, iterate.point, iterate.monitored, loading, _MONITORED_RANGE_FRACTION
+        )
+        if len(added):
+            self.work.is_monitored[added] = True
+            first, padding = len(iterate.slack), np.ones(clusters["limit_count"][added].sum())
+            slack, dual = np.append(iterate.slack, padding), np.append(iterate.dual, padding)
+            self.iterate = iterate._replace(slack=slack, dual=dual, monitored=np.append(iterate.monitored, added))
+            slack[first:] = np.maximum(abs(self.evaluate_limits()[first:]), _SMALLEST_NEW_SLACK)
+            dual[first:] = self.barrier / slack[first:]
+
+    def _factor(self, regularization: float) -> bool:
+        """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
+        network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
+        self.evaluate_limits()
+        slack_error, violation, smallest, largest, lagrangian = inequalities.condense_inequalities(
+            problem, iterate.slack, iterate.dual, self.barrier, self.softness * self.barrier, work.terms
+        )
+        assembly.assemble_network(*self._tree, iterate.point)
+        assembly.assemble_current_limits(
+            network.clusters,
+            network.limit_matrices,
+            iterate.monitored,
+            self.permanent_count,
+            problem.ampacity_scale**-2,
+            iterate.point,
+            work.terms,
+            work.blocks,
+            work.vectors,
+        )
+        inequalities.assemble_voltage_limits(
+            network.voltage_ports, problem, iterate.point, work.terms, work.blocks, work.vectors
+        )
+        edge_distance = loads.assemble_loads(
+            network.load_ports,
+            problem.loads,
+            problem.load_shapes,
+            iterate.point,
+            iterate.load_edges,
+            self.edge_width,
+            work.blocks,
+            work.vectors,
+        )
+        der_cost, dual_error = controls.assemble_ders(
+            network.der_ports,
+            network.der_offset,
+            problem.controls,
+            iterate.point,
+            iterate.control,
+            regularization,
+            work.terms,
+            work.couplings,
+            work.pivots,
+            work.blocks,
+            work.vectors,
+        )
+        negative_count, balance_error = 0, 0.0
+        for conductors, start, end, is_stage in reversed(self._runs):
+            count, error = recursion.eliminate_clusters(
+                conductors, start, end, *self._tree, iterate.point, work.is_monitored, work.reduced_hessian
+            )
+            negative_count, balance_error = negative_count + count, balance_error + error
+            if is_stage:
+                count, error = transfers.condense_ratio(
+                    start,
+                    network.clusters,
+                    network.transfers,
+                    problem.controls,
+                    self._ratio_changes,
+                    iterate.point,
+                    regularization,
+                    work,
+                )
+                negative_count, dual_error = negative_count + count, max(dual_error, error)
+        source_size = 2 * len(self.phasor)
+        dual_error = max(dual_error, steps.find_largest_magnitude(work.vectors[CURRENT_ROWS + RESIDUAL, source_size:]))
+        self.residuals = Residuals(
+            balance_error / self.size_mva,
+            slack_error,
+            dual_error,
+            smallest,
+            largest,
+            violation,
+            edge_distance,
+            der_cost,
+            der_cost + lagrangian,
+        )
+        self.factorization_count += 1
+        return negative_count <= 0
+
+    def _substitute(self) -> None:
+        network, work, sensitivities = self.network, self.work, self.sensitivities
+        self.response = assembly.close_source(
+            self.phasor, self.voltage, self.marginal, work.blocks, work.vectors, sensitivities.point
+        ).tolist()
+        for conductors, start, end, is_stage in self._runs:
+            if is_stage:
+                transfers.recover_ratio(
+                    start,
+                    network.clusters,
+                    network.transfers,
+                    self.first_ratio,
+                    self.iterate.point,
+                    work,
+                    sensitivities,
+                )
+            recursion.substitute_clusters(conductors, start, end, *self._tree, sensitivities.point)
+        controls.recover_ders(network.der_ports, network.der_offset, work.couplings, work.pivots, *sensitivities)
+
+    def linearize(self) -> None:
+        """Factor the KKT system, with the least tried regularization that makes it convex, and solve for the columns."""
+        self.monitor_currents()
+        regularization = self.regularization / 4 if self.regularization > 1e-6 else 0.0
+        while not self._factor(regularization) and regularization < _FROZEN_REGULARIZATION:
+            regularization = max(8 * regularization, 1e-3)
+        self.regularization = regularization
+        self._substitute()
+
+    def compute_step(
+        self, barrier: float, voltage: float, marginal_step: complex, *, is_probe: bool = False
+    ) -> tuple[float, float]:
+        """Compute the Newton step to a new barrier and boundary; return the largest decrease of a slack and a dual."""
+        work = self.work
+        self._weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
+        steps.combine_columns(
+            self.sensitivities, self._weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
+        )
+        self.evaluate_limits()
+        return inequalities.recover_inequalities(
+            self.iterate.slack, self.iterate.dual, self.hard_count, barrier, self.softness * self.barrier, work.terms
+        )
+
+    def take_step(self, barrier: float, primal_length: float, dual_length: float) -> None:
+        """Take a fraction of the step that was just computed."""
+        work, (_, voltage_step, p_step, q_step) = self.work, self._weights
+        iterate = self.iterate
+        steps.add_scaled(iterate.point, primal_length, work.point_step)
+        steps.add_scaled(iterate.control, primal_length, work.control_step)
+        if barrier:
+            step_pairs(
+                iterate.slack,
+                iterate.dual,
+                work.terms[SLACK_STEP],
+                work.terms[DUAL_STEP],
+                primal_length,
+                dual_length,
+                barrier,
+            )
+        rise = primal_length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
+        self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
+        self.barrier = barrier
+        marginal = self.marginal + primal_length * complex(p_step, q_step)
+        self.set_boundary(self.voltage + primal_length * voltage_step, marginal, propagate=len(self._ratio_changes) > 0)
+
+    def start_cold(self, voltage: float, marginal: complex, barrier: float) -> None:
+        """Solve the power flow with every control inside its bounds, and centre the inequalities there."""
+        bounds = self.problem.controls
+        lower = np.where(
+            np.isfinite(bounds["lower"]),
+            bounds["lower"],
+            np.minimum(bounds["upper"] - bounds["scale"], -bounds["scale"] / 2),
+        )
+        self.iterate.control[:] = (lower + np.minimum(bounds["upper"], lower + bounds["scale"])) / 2
+        self.set_boundary(voltage, marginal, propagate=True)
+        for _ in range(_POWER_FLOW_ITERATION_LIMIT):
+            self._factor(_FROZEN_REGULARIZATION)
+            self._substitute()
+            self.compute_step(0.0, voltage, 0j)
+            self.take_step(0.0, 1.0, 0.0)
+            self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
+            if self.residuals.balance < 0.05:
+                break
+        self.barrier = barrier
+        self.iterate.slack[:] = np.maximum(abs(self.evaluate_limits()), _SMALLEST_NEW_SLACK)
+        self.iterate.dual[:] = barrier / self.iterate.slack
+
+    def start_warm(self, barrier: float) -> None:
+        """Adapt an imported solution of another case to this one's bounds, and centre its inequalities."""
+        iterate, bounds = self.iterate, self.problem.controls
+        slack, dual = (
+            array[: self.hard_count].reshape(-1, INEQUALITIES_PER_CONTROL) for array in (iterate.slack, iterate.dual)
+        )
+        # A control that was at a bound follows it, as a PV system follows its available power.
+        for column, name in enumerate(("lower", "upper")):
+            np.copyto(
+                iterate.control, bounds[name], where=(dual[:, column] > slack[:, column]) & np.isfinite(bounds[name])
+            )
+        np.clip(iterate.control, bounds["lower"], bounds["upper"], out=iterate.control)
+        self.set_boundary(self.voltage, self.marginal, propagate=True)
+        iterate.slack[:] = np.maximum(self.evaluate_limits(), 0.0)
+        center_pairs(iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, K("CH", 10))
+        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, K("CS", 1e4))
+        self.barrier, self.regularization = barrier, 0.0
+
+    def restore_linearization(self) -> None:
+        """Repeat the last ``linearize`` of an imported iterate."""
+        self._factor(self.regularization)
+        self._substitute()

@@ -1,0 +1,175 @@
+"""A feeder's passive network at given device settings, with optimized devices rewritten as ideal ratios.
+
+An optimized regulator becomes its transformer at the imported tap, followed by an ideal transformer. An optimized
+capacitor becomes a fixed admittance behind an ideal transformer. The solver thus knows one kind of device: a ratio.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.model.circuit import Circuit, Regulator, SwitchedCapacitor
+
+_EQUIVALENCE_TOLERANCE = 1e-10
+
+
+@dataclass(frozen=True, slots=True)
+class RatioStage:
+    """An ideal transformer: ``v[secondary] = (I + (ratio - 1) * projector) @ v[primary]``."""
+
+    device_index: int
+    primary_nodes: IndexArray
+    secondary_nodes: IndexArray
+    projector: FloatArray
+    settings: FloatArray  # The whole settings, ascending.
+    ratios: FloatArray  # The ratio at each whole setting.
+
+
+@dataclass(slots=True)
+class Wiring:
+    """The circuit's nodes come first. The source impedance is the last line, from the nodes of the ideal source."""
+
+    node_bus: IndexArray
+    line_offset: IndexArray
+    from_node: IndexArray
+    to_node: IndexArray
+    impedance: ComplexArray
+    end_admittance: ComplexArray
+    line_current_max: FloatArray
+    element_offset: IndexArray
+    element_node: IndexArray
+    admittance: ComplexArray
+    element_current_max: FloatArray
+    stages: list[RatioStage] = field(default_factory=list)
+
+    @property
+    def source_nodes(self) -> IndexArray:
+        return self.from_node[self.line_offset[-2] :]
+
+    def get_element(self, index: int) -> tuple[IndexArray, ComplexArray]:
+        """Return writable views of an element's nodes and admittance."""
+        sizes = np.diff(self.element_offset)
+        start, size = int((sizes[:index] ** 2).sum()), sizes[index]
+        nodes = self.element_node[self.element_offset[index] :][:size]
+        return nodes, self.admittance[start : start + size**2].reshape(size, size)
+
+    def add_element(self, nodes: IndexArray, admittance: ComplexArray) -> None:
+        self.element_offset = np.append(self.element_offset, self.element_offset[-1] + len(nodes))
+        self.element_node = np.append(self.element_node, nodes)
+        self.admittance = np.append(self.admittance, admittance)
+        self.element_current_max = np.append(self.element_current_max, np.full(len(nodes), np.inf))
+
+    def add_bus(self, node_count: int) -> IndexArray:
+        """Add a bus and return its nodes."""
+        self.node_bus = np.append(self.node_bus, np.full(node_count, self.node_bus.max() + 1))
+        return np.arange(len(self.node_bus) - node_count, len(self.node_bus), dtype=np.int32)
+
+
+def build_wiring(circuit: Circuit, device_setting: FloatArray, is_optimized: BoolArray) -> Wiring:
+    """Build the wiring. A device that no ideal ratio reproduces exactly gets no stage and stays at its setting."""
+    lines, elements, source = circuit.lines, circuit.elements, circuit.source
+    wiring = Wiring(
+        node_bus=circuit.nodes.bus_index,
+        line_offset=np.append(lines.offset, lines.offset[-1] + len(source.node)),
+        from_node=lines.from_node,
+        to_node=np.append(lines.to_node, source.node),
+        impedance=np.append(lines.impedance, source.impedance),
+        end_admittance=np.append(lines.end_admittance, np.zeros_like(source.impedance)),
+        line_current_max=np.append(lines.current_max_pu, np.inf),
+        element_offset=elements.offset,
+        element_node=elements.node.copy(),
+        admittance=elements.admittance.copy(),
+        element_current_max=elements.current_max_pu,
+    )
+    wiring.from_node = np.append(wiring.from_node, wiring.add_bus(len(source.node)))
+    banks: dict[tuple[int, int], dict[int, Regulator]] = defaultdict(dict)
+    for index, regulator in enumerate(circuit.regulators):
+        nodes, admittance = wiring.get_element(regulator.element_index)
+        admittance += _compute_admittance_change(regulator, regulator.tap, device_setting[index])
+        winding_bus = int(wiring.node_bus[regulator.winding_port[0, 0]])
+        other_buses = set(wiring.node_bus[nodes].tolist()) - {winding_bus}
+        if is_optimized[index] and other_buses:
+            banks[winding_bus, min(other_buses)][index] = regulator
+    for buses, bank in banks.items():
+        _add_regulator_stages(wiring, buses, bank, device_setting)
+    for index, capacitor in enumerate(circuit.capacitors, len(circuit.regulators)):
+        step_count = round(device_setting[index])
+        wiring.get_element(capacitor.element_index)[1][:] = capacitor.admittance_by_setting[step_count]
+        if is_optimized[index]:
+            _add_capacitor_stage(wiring, index, capacitor, step_count)
+    return wiring
+
+
+def _compute_admittance_change(regulator: Regulator, old_tap: float, new_tap: float) -> ComplexArray:
+    powers = -np.arange(3.0)
+    return np.tensordot(new_tap**powers - old_tap**powers, regulator.admittance_terms, 1)
+
+
+def _find_terminals(wiring: Wiring, bus: int, other_bus: int) -> list[tuple[IndexArray, BoolArray]]:
+    """Return each node array of the wiring with a mask of the terminals at ``bus`` that lead to ``other_bus``."""
+    from_bus, to_bus = wiring.node_bus[wiring.from_node], wiring.node_bus[wiring.to_node]
+    element_bus = wiring.node_bus[wiring.element_node]
+    reaches_other_bus = np.logical_or.reduceat(element_bus == other_bus, wiring.element_offset[:-1])
+    return [
+        (wiring.from_node, (from_bus == bus) & (to_bus == other_bus)),
+        (wiring.to_node, (to_bus == bus) & (from_bus == other_bus)),
+        (wiring.element_node, (element_bus == bus) & np.repeat(reaches_other_bus, np.diff(wiring.element_offset))),
+    ]
+
+
+def _add_regulator_stages(
+    wiring: Wiring, buses: tuple[int, int], bank: dict[int, Regulator], device_setting: FloatArray
+) -> None:
+    """Put one stage per regulator between the bus of winding 2 and every element that joins ``buses``."""
+    bus_nodes = np.flatnonzero(wiring.node_bus == buses[0]).astype(np.int32)
+    terminals = _find_terminals(wiring, *buses)
+    # A stage scales its own winding's ports, and preserves the other windings' ports and the ends of jumpers.
+    ports = [(index, *port) for index, regulator in bank.items() for port in regulator.winding_port]
+    ports += [(-1, node, -1) for nodes, mask in terminals[:2] for node in nodes[mask]]
+    owner, first, second = np.array(ports).T
+    incidence = (first[:, None] == bus_nodes) * 1.0 - (second[:, None] == bus_nodes)
+    outer_nodes, shunts = bus_nodes, []
+    for index, regulator in bank.items():
+        own_ports = incidence * (owner == index)[:, None]
+        projector = np.linalg.pinv(incidence) @ own_ports
+        nodes, admittance = wiring.get_element(regulator.element_index)
+        selection = (nodes[:, None] == bus_nodes) * 1.0
+        at_bus = selection.any(axis=1)
+        # The winding's admittance to ground does not scale with the tap, so it stays on the original bus.
+        shunt = regulator.admittance_terms[0] * np.outer(at_bus, at_bus)
+        tap, doubling = device_setting[index], np.eye(len(nodes)) + selection @ projector @ selection.T
+        scaled = admittance - shunt
+        error = doubling.T @ scaled @ doubling - scaled - _compute_admittance_change(regulator, tap, tap / 2)
+        if abs(error).max() > _EQUIVALENCE_TOLERANCE * abs(scaled).max():
+            continue
+        if not np.allclose(incidence @ projector, own_ports):
+            continue
+        admittance -= shunt
+        shunts.append((nodes[at_bus], shunt[np.ix_(at_bus, at_bus)]))
+        position_count = round((regulator.tap_max - regulator.tap_min) / regulator.tap_step) + 1
+        settings = regulator.tap_min + regulator.tap_step * np.arange(position_count)
+        inner_nodes = wiring.add_bus(len(bus_nodes))
+        wiring.stages.append(RatioStage(index, inner_nodes, outer_nodes, projector, settings, settings / tap))
+        outer_nodes = inner_nodes
+    for nodes, mask in terminals:
+        nodes[mask] = outer_nodes[np.searchsorted(bus_nodes, nodes[mask])]
+    for nodes, shunt in shunts:
+        wiring.add_element(nodes, shunt)
+
+
+def _add_capacitor_stage(wiring: Wiring, index: int, capacitor: SwitchedCapacitor, step_count: int) -> None:
+    """Add ``2 * (ratio**2 - 1)`` times the whole bank, which spans every setting with ratios far from zero."""
+    by_setting = capacitor.admittance_by_setting
+    whole_bank = by_setting[-1]
+    fractions = abs(by_setting).sum(axis=(1, 2)) / abs(whole_bank).sum()
+    nodes, admittance = wiring.get_element(capacitor.element_index)
+    is_proportional = np.allclose(by_setting, fractions[:, None, None] * whole_bank, 0, _EQUIVALENCE_TOLERANCE)
+    if is_proportional and np.ptp(wiring.node_bus[nodes]) == 0:
+        admittance -= 2 * whole_bank
+        inner_nodes = wiring.add_bus(len(nodes))
+        ratios = np.sqrt(1 + (fractions - fractions[step_count]) / 2)
+        settings = np.arange(len(ratios), dtype=np.float64)
+        wiring.stages.append(RatioStage(index, nodes.copy(), inner_nodes, np.eye(len(nodes)), settings, ratios))
+        wiring.add_element(inner_nodes, 2 * whole_bank)

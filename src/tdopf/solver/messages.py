@@ -1,0 +1,84 @@
+"""The columns of the rows that the master and the feeders exchange.
+
+Power is in MW, and cost is the master's scaled objective times ``base_mva``. A pair of columns holds P, then Q.
+"""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+
+class Reply(IntEnum):
+    """The reply to START and ADVANCE: a quadratic model of the feeder's cost in its boundary values (V, P, Q).
+
+    The model is expanded about the anchor: the boundary values at which the feeder's iterate, corrected by its
+    remaining Newton step, is optimal. The Hessian is sent as factors, because its entries span twenty orders of
+    magnitude. With the step from the anchor written as
+
+        dP = SLOPE_P * dV + u        dQ = SLOPE_Q * dV + Q_PER_P * u + w,
+
+    the quadratic term is (CURVATURE * dV**2 + u**2 / COMPLIANCE_P + w**2 / COMPLIANCE_Q) / 2.
+    """
+
+    COST = 0
+    ANCHOR_V = 1
+    ANCHOR_P = 2
+    ANCHOR_Q = 3
+    GRADIENT_V = 4
+    GRADIENT_P = 5
+    GRADIENT_Q = 6
+    CURVATURE = 7
+    SLOPE_P = 8
+    SLOPE_Q = 9
+    COMPLIANCE_P = 10
+    COMPLIANCE_Q = 11
+    Q_PER_P = 12
+    # A change of the barrier moves the anchor's P and Q and the gradient in V at these rates.
+    GRADIENT_V_BY_BARRIER = 13
+    ANCHOR_P_BY_BARRIER = 14
+    ANCHOR_Q_BY_BARRIER = 15
+    # The rest describes the iterate itself.
+    DRAW_P = 16
+    DRAW_Q = 17
+    DER_COST = 18
+    PRIMAL_RESIDUAL = 19
+    DUAL_RESIDUAL = 20
+    LARGEST_PRODUCT = 21  # Of a slack and its dual.
+    VIOLATION = 22  # Of a voltage limit in pu, or of a current limit relative to it.
+    FACTORIZATION_COUNT = 23  # Since START.
+
+
+class Request(IntEnum):
+    """A request's row. START has the first three columns, with the marginal values of P and Q to start from."""
+
+    # The end of the master's full step: its voltage, and its u and w from the anchor (see Reply).
+    STEP_V = 0
+    STEP_U = 1
+    STEP_W = 2
+    # ADVANCE only: the master's boundary values after its step of the given length.
+    BOUNDARY_V = 3
+    BOUNDARY_P = 4
+    BOUNDARY_Q = 5
+
+
+class StartMode(IntEnum):
+    COLD = 0
+    WARM = 1
+
+
+class StartParameters(NamedTuple):
+    mode: float
+    price_scale: float  # The scaled cost of 1 $/MWh.
+    softness: float  # Of the feeder's limits, per unit of barrier.
+
+
+class AdvanceParameters(NamedTuple):
+    primal_length: float
+    dual_length: float
+    fraction: float  # The largest relative decrease of a slack or a dual; above 1, step_pairs repairs it.
+    tolerance: float  # Of the barrier problem.
+    step_limit: float  # Newton steps at the new boundary values.
+    requires_contraction: float  # If nonzero, take only the Newton steps that need no damping.
+
+
+# The largest marginal cost in the scaled objective. Stationarity residuals are measured relative to it.
+PRICE_SCALE = 100.0
