@@ -6,7 +6,7 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.transmission.compilation import compile_kernel
+from tdopf.solver.compilation import compile_inline, compile_kernel
 from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power, scale_complex
 from tdopf.solver.transmission.formulation import Formulation
 
@@ -130,7 +130,7 @@ def complete_diagonal(
             diagonal[bus, 2 + axis, 2 + axis] -= generator_compliance[generator, axis]
 
 
-@compile_kernel
+@compile_inline
 def _evaluate_bilinear_form(hessian: tuple[float, float, complex], left: complex, right: complex) -> float:
     isotropic, radial, power = hessian
     radial_part = compute_inner_product(power, left) * compute_inner_product(power, right)

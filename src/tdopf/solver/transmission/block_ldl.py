@@ -1,122 +1,123 @@
-"""Sparse LDL' factorization with 4x4 blocks in a static order. Pivoting stays inside each diagonal block."""
+"""Sparse symmetric indefinite factorization with 4x4 blocks in a static order.
+
+Pivoting stays inside each diagonal block. With ``S`` the Schur complement when row ``k`` is eliminated, the factor holds
+
+    transform[k]  such that  transform[k] @ S[k, k] @ transform[k].T  has 1x1 and 2x2 diagonal blocks,
+    inverse[k]    the inverse of that product,
+    upper[k, j] = transform[k] @ S[k, j].
+
+An explicit inverse of ``S[k, k]`` would be less stable, because barrier terms make that block ill-conditioned.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.transmission.compilation import compile_kernel
+from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.transmission.block_arrays import allocate_blocks, get_block, get_vector, set_block, set_vector
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.pivot import SINGULAR, factor_pivot
-from tdopf.solver.transmission.symbolic import FactorPattern, analyze_graph
+from tdopf.solver.transmission.symbolic import PARTITION_COUNT, FactorPattern, analyze_graph
+
+
+class Factor(NamedTuple):
+    upper: FloatArray
+    transform: FloatArray
+    inverse: FloatArray
 
 
 class BlockLDL:
     """The caller fills ``diagonal[vertex]`` and ``off_diagonal[edge]``, block (first, second), then factors."""
 
     def __init__(self, vertex_count: int, edges: UnsignedArray) -> None:
-        self.diagonal = np.empty((vertex_count, 4, 4))
-        self.off_diagonal = np.empty((len(edges), 4, 4))
+        self.diagonal = allocate_blocks(vertex_count)
+        self.off_diagonal = allocate_blocks(len(edges))
         self._pattern = analyze_graph(vertex_count, edges)
-        self._upper = np.empty((len(self._pattern.block_column), 4, 4))
-        self._transform = np.empty_like(self.diagonal)
-        self._inverse = np.empty_like(self.diagonal)
+        self._factor = Factor(*map(allocate_blocks, (len(self._pattern.block_column), vertex_count, vertex_count)))
+        starts = self._pattern.partition_start.tolist()
+        self._partitions = [(start, stop) for start, stop in pairwise(starts) if start < stop]
+        self._separator = (starts[-1], vertex_count)
+        # Threads start on the first submission, which only a large graph makes, and exit with this object.
+        self._executor = ThreadPoolExecutor(PARTITION_COUNT - 1, thread_name_prefix="block-ldl")
 
     def factor_matrix(self) -> int | None:
         """Return the number of negative eigenvalues, or ``None`` if a pivot block is singular."""
-        count = _factor_rows(
-            self._pattern, self.diagonal, self.off_diagonal, self._upper, self._transform, self._inverse
-        )
-        return None if count == SINGULAR else count
+        factor_rows = partial(_factor_rows, self._pattern, self.diagonal, self.off_diagonal, self._factor)
+        futures = [self._executor.submit(factor_rows, *rows) for rows in self._partitions[1:]]
+        counts = [factor_rows(*rows) for rows in self._partitions[:1]]
+        # On a busy machine this thread takes over the partitions that have not started.
+        counts += [factor_rows(*self._partitions[index]) for index, future in enumerate(futures, 1) if future.cancel()]
+        counts += [future.result() for future in futures if not future.cancelled()]
+        counts.append(factor_rows(*self._separator))
+        return None if SINGULAR in counts else sum(counts)
 
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
-        return _solve_system(self._pattern, self._upper, self._transform, self._inverse, right_hand_side)
+        """Return the solution for ``right_hand_side[vertex, 4]``."""
+        return _solve_system(self._pattern, self._factor, np.ascontiguousarray(right_hand_side))
 
 
 @compile_kernel
-def _factor_rows(pattern, diagonal, off_diagonal, upper, transform, inverse):
-    upper = upper.reshape(-1, 4, 4)
+def _factor_rows(
+    pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, start: int, stop: int
+) -> int:
+    """Compute the rows left-looking: each reads its descendants and writes only itself."""
+    upper, transform, inverse = factor
     block_of_column = np.empty(len(diagonal), np.uint32)
-    pivot, work = np.empty((4, 4)), np.empty((4, 4))
+    scratch = np.zeros((4, 4))
+    zero = get_block(scratch, 0)
     negative_count = 0
-    for row in range(len(diagonal)):
-        for i in range(4):
-            for j in range(4):
-                pivot[i, j] = diagonal[pattern.order[row], i, j]
-        for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
+    for row in range(start, stop):
+        row_blocks = range(pattern.row_start[row], pattern.row_start[row + 1])
+        for block in row_blocks:
             block_of_column[pattern.block_column[block]] = block
-            upper[block] = 0.0
+            set_block(upper, block, zero)
         for entry in range(pattern.edge_start[row], pattern.edge_start[row + 1]):
-            terminal = pattern.edge_terminal[entry]
-            for i in range(4):
-                for j in range(4):
-                    upper[pattern.edge_block[entry], i, j] += (
-                        off_diagonal[terminal >> 1, j, i] if terminal & 1 else off_diagonal[terminal >> 1, i, j]
-                    )
+            terminal, block = pattern.edge_terminal[entry], pattern.edge_block[entry]
+            value = get_block(off_diagonal, terminal >> 1)
+            set_block(upper, block, get_block(upper, block) + (value.T if terminal & 1 else value))
+
+        pivot = get_block(diagonal, pattern.order[row])
         for entry in range(pattern.column_start[row], pattern.column_start[row + 1]):
             source, first = pattern.column_row[entry], pattern.column_block[entry]
-            for i in range(4):
-                for j in range(4):
-                    total = 0.0
-                    for k in range(4):
-                        total += upper[first, k, i] * inverse[source, k, j]
-                    work[i, j] = total
-            for i in range(4):
-                for j in range(4):
-                    for k in range(4):
-                        pivot[i, j] -= work[i, k] * upper[first, k, j]
+            multiplier = get_block(upper, first).T @ get_block(inverse, source)
+            pivot = pivot - multiplier @ get_block(upper, first)
             for block in range(np.uint32(first + 1), pattern.row_start[source + 1]):
                 target = block_of_column[pattern.block_column[block]]
-                for i in range(4):
-                    for j in range(4):
-                        total = 0.0
-                        for k in range(4):
-                            total += work[i, k] * upper[block, k, j]
-                        upper[target, i, j] -= total
-        count = factor_pivot(pivot, transform[row], inverse[row])
+                set_block(upper, target, get_block(upper, target) - multiplier @ get_block(upper, block))
+
+        count = factor_pivot(pivot, scratch, transform, inverse, row)
         if count == SINGULAR:
             return SINGULAR
         negative_count += count
-        for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
-            for j in range(4):
-                column = (upper[block, 0, j], upper[block, 1, j], upper[block, 2, j], upper[block, 3, j])
-                for i in range(4):
-                    total = 0.0
-                    for k in range(4):
-                        total += transform[row, i, k] * column[k]
-                    upper[block, i, j] = total
+        for block in row_blocks:
+            set_block(upper, block, get_block(transform, row) @ get_block(upper, block))
     return negative_count
 
 
 @compile_kernel
-def _multiply_vector(m, v):
-    return (
-        m[0, 0] * v[0] + m[0, 1] * v[1] + m[0, 2] * v[2] + m[0, 3] * v[3],
-        m[1, 0] * v[0] + m[1, 1] * v[1] + m[1, 2] * v[2] + m[1, 3] * v[3],
-        m[2, 0] * v[0] + m[2, 1] * v[1] + m[2, 2] * v[2] + m[2, 3] * v[3],
-        m[3, 0] * v[0] + m[3, 1] * v[1] + m[3, 2] * v[2] + m[3, 3] * v[3],
-    )
-
-
-@compile_kernel
-def _solve_system(pattern: FactorPattern, upper, transform, inverse, right_hand_side):
-    work, solution = np.empty_like(right_hand_side), np.empty_like(right_hand_side)
+def _solve_system(pattern: FactorPattern, factor: Factor, right_hand_side: FloatArray) -> FloatArray:
+    """Substitute forward and backward. The vectors are rows, so every product appears transposed."""
+    upper, transform, inverse = factor
+    work, solution = np.empty(right_hand_side.shape), np.empty(right_hand_side.shape)
+    for row, vertex in enumerate(pattern.order):
+        set_vector(work, row, get_vector(right_hand_side, vertex))
     for row in range(len(work)):
-        for i in range(4):
-            work[row, i] = right_hand_side[pattern.order[row], i]
-    for row in range(len(work)):
-        reduced = _multiply_vector(transform[row], work[row])
-        scaled = _multiply_vector(inverse[row], reduced)
-        for i in range(4):
-            work[row, i] = reduced[i]
+        reduced = get_vector(work, row) @ get_block(transform, row).T
+        scaled = reduced @ get_block(inverse, row)
+        set_vector(work, row, reduced)
         for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
-            product = _multiply_vector(upper[block].T, scaled)
-            for i in range(4):
-                work[pattern.block_column[block], i] -= product[i]
+            column = pattern.block_column[block]
+            set_vector(work, column, get_vector(work, column) - scaled @ get_block(upper, block))
     for row in range(len(work) - 1, -1, -1):
-        for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
-            product = _multiply_vector(upper[block], work[pattern.block_column[block]])
-            for i in range(4):
-                work[row, i] -= product[i]
-        product = _multiply_vector(transform[row].T, _multiply_vector(inverse[row], work[row]))
-        for i in range(4):
-            work[row, i] = solution[pattern.order[row], i] = product[i]
+        reduced = get_vector(work, row)
+        # Descending blocks within descending rows form one stream for the hardware prefetcher.
+        for block in range(np.int64(pattern.row_start[row + 1]) - 1, np.int64(pattern.row_start[row]) - 1, -1):
+            reduced = reduced - get_vector(work, pattern.block_column[block]) @ get_block(upper, block).T
+        value = reduced @ get_block(inverse, row) @ get_block(transform, row)
+        set_vector(work, row, value)
+        set_vector(solution, pattern.order[row], value)
     return solution

@@ -10,22 +10,22 @@ Terminal derivatives are with respect to (angle difference, near, far).
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.transmission.compilation import compile_kernel
+from tdopf.solver.compilation import compile_inline, compile_kernel
 from tdopf.solver.transmission.formulation import Formulation
 
 
-@compile_kernel
+@compile_inline
 def compute_inner_product(left: complex, right: complex) -> float:
     return left.real * right.real + left.imag * right.imag
 
 
-@compile_kernel
+@compile_inline
 def scale_complex(factor: float, value: complex) -> complex:
     """Return ``factor * value`` in two multiplications; Numba would promote ``factor`` to complex."""
     return complex(factor * value.real, factor * value.imag)
 
 
-@compile_kernel
+@compile_inline
 def compute_terminal_power(
     self_admittance: complex, mutual: complex, near: float, far: float
 ) -> tuple[complex, tuple[complex, complex, complex]]:

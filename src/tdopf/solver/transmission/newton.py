@@ -3,9 +3,9 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.solver.compilation import compile_kernel
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.transmission import assembly, equations
-from tdopf.solver.transmission.compilation import compile_kernel
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint

@@ -1,16 +1,22 @@
-"""The interior-point loop for a transmission network without feeders."""
+"""The interior-point loop for a transmission network without feeders; see journal/master-steps.md for its rules."""
 
 from dataclasses import dataclass
 
+from tdopf.solver.complementarity import step_pairs
 from tdopf.solver.interface import ConvergenceError
-from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths, take_step
+from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import NO_SOFTNESS, MasterPoint, MasterProblem, Softness
 from tdopf.solver.transmission.start import build_cold_start
+from tdopf.solver.transmission.steps import compute_corrected_direction
 
 TOLERANCE = 1e-8
 DUAL_TOLERANCE = 1e-6
 ITERATION_LIMIT = 200
+COLD_BARRIER = 10.0
+FINAL_BARRIER = TOLERANCE / 10
+BARRIER_RATIO_MIN = 0.1
+BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,17 +28,28 @@ class OpfResult:
 def solve_opf(
     problem: MasterProblem, start: MasterIterate | None = None, softness: Softness = NO_SOFTNESS
 ) -> OpfResult:
-    barrier, regularization = 1.0, 0.0
-    iterate = start or build_cold_start(problem, barrier)
+    """Solve from a cold start, or from ``start``, whose mean ``s * z`` is the first barrier value."""
+    iterate = build_cold_start(problem, COLD_BARRIER) if start is None else start.copy()
+    regularization = primal_length = dual_length = 0.0
     for iteration in range(ITERATION_LIMIT):
         point = problem.evaluate_point(iterate, softness=softness)
-        error = max(point.primal_error, point.dual_error * TOLERANCE / DUAL_TOLERANCE)
-        if max(error, point.compute_complementarity_error(0.0)) <= TOLERANCE:
+        is_stationary = point.primal_error <= TOLERANCE and point.dual_error <= DUAL_TOLERANCE
+        if is_stationary and point.compute_complementarity_error(0.0) <= TOLERANCE:
             return OpfResult(point, iteration)
-        if max(error, point.compute_complementarity_error(barrier)) <= 10 * barrier:
-            barrier = max(TOLERANCE / 10, min(0.2 * barrier, barrier**1.5))
+
         system = NewtonSystem(point, previous_regularization=regularization)
         regularization = system.regularization or regularization
-        direction = system.compute_direction(barrier)
-        iterate = take_step(iterate, direction, *compute_step_lengths(iterate, direction, max(0.99, 1 - barrier)))
-    raise ConvergenceError(f"did not converge: {ITERATION_LIMIT} iterations")
+        mean_product = float((iterate.s * iterate.z).sum()) / max(1, len(iterate.s))
+        barrier = max(
+            FINAL_BARRIER,
+            mean_product * max(BARRIER_RATIO_MIN, (1 - min(primal_length, dual_length)) ** 2),
+            min(mean_product, BARRIER_PER_REGULARIZATION * system.regularization),
+        )
+        direction, primal_length, dual_length = compute_corrected_direction(system, barrier)
+        iterate.x[:] += primal_length * direction.x
+        iterate.y[:] += primal_length * direction.y
+        step_pairs(iterate.s, iterate.z, direction.s, direction.z, primal_length, dual_length, barrier)
+    raise ConvergenceError(
+        f"did not converge: primal error {point.primal_error:.1e} and dual error {point.dual_error:.1e} "
+        f"after {ITERATION_LIMIT} iterations"
+    )

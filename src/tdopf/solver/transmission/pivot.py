@@ -1,57 +1,58 @@
 """Bunch-Parlett factorization of one symmetric 4x4 pivot block."""
 
+import numpy as np
+
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.transmission.compilation import compile_kernel
+from tdopf.solver.blocks import Block
+from tdopf.solver.compilation import compile_inline
+from tdopf.solver.transmission.block_arrays import get_block, set_block
 
 PIVOT_THRESHOLD = (1 + 17**0.5) / 8  # Minimizes the bound on element growth.
 SINGULAR = -1
+_ALL_ROWS = 0b1111
+_PROJECTIONS = np.array([np.diag([float(mask >> row & 1) for row in range(4)]) for mask in range(_ALL_ROWS + 1)])
 
 
-@compile_kernel
-def factor_pivot(block: FloatArray, transform: FloatArray, inverse: FloatArray) -> int:
-    """Fill the outputs so that ``inverse`` inverts ``transform @ block @ transform.T``, which has 1x1 and 2x2 blocks.
-
-    Return the number of negative eigenvalues, or ``SINGULAR``. ``block`` is overwritten.
-    """
-    for row in range(4):
-        for column in range(4):
-            transform[row, column] = 1.0 if row == column else 0.0
-            inverse[row, column] = 0.0
-            block[row, column] = block[min(row, column), max(row, column)]
+@compile_inline
+def factor_pivot(block: Block, scratch: FloatArray, transform: FloatArray, inverse: FloatArray, index: int) -> int:
+    """Store ``transform[index]`` and ``inverse[index]``; return the count of negative eigenvalues, or ``SINGULAR``."""
+    set_block(transform, index, get_block(_PROJECTIONS, _ALL_ROWS))
+    set_block(inverse, index, get_block(_PROJECTIONS, 0))
     negative_count = 0
-    remaining = 0b1111
-    while remaining:
-        diagonal_max = off_diagonal_max = 0.0
-        single = first = second = 0
-        for row in range(4):
-            if remaining >> row & 1:
-                if abs(block[row, row]) > diagonal_max:
-                    diagonal_max, single = abs(block[row, row]), row
-                for column in range(row):
-                    if remaining >> column & 1 and abs(block[row, column]) > off_diagonal_max:
-                        off_diagonal_max, first, second = abs(block[row, column]), row, column
-        if diagonal_max == 0 and off_diagonal_max == 0:
+    remaining_rows = _ALL_ROWS
+    while remaining_rows:
+        set_block(scratch, 0, block)
+        first, second = _select_pivot(scratch)
+        if first < 0:
             return SINGULAR
-        if diagonal_max >= PIVOT_THRESHOLD * off_diagonal_max:
-            first = second = single
-            first_inverse, cross_inverse, second_inverse = 1 / block[single, single], 0.0, 0.0
-            negative_count += first_inverse < 0
+        remaining_rows &= ~(1 << first | 1 << second)
+        projection = get_block(_PROJECTIONS, remaining_rows)
+        if first == second:
+            inverse[index, first, first] = 1 / scratch[first, first]
+            negative_count += scratch[first, first] < 0
         else:
-            reciprocal = 1 / (block[first, first] * block[second, second] - block[first, second] ** 2)
-            first_inverse, second_inverse = block[second, second] * reciprocal, block[first, first] * reciprocal
-            cross_inverse = -block[first, second] * reciprocal
+            reciprocal = 1 / (scratch[first, first] * scratch[second, second] - scratch[first, second] ** 2)
+            inverse[index, first, first] = scratch[second, second] * reciprocal
+            inverse[index, second, second] = scratch[first, first] * reciprocal
+            inverse[index, first, second] = inverse[index, second, first] = -scratch[first, second] * reciprocal
             negative_count += 1
-        inverse[first, second] = inverse[second, first] = cross_inverse
-        inverse[second, second] = second_inverse
-        inverse[first, first] = first_inverse
-        remaining &= ~(1 << first | 1 << second)
-        for row in range(4):
-            if remaining >> row & 1:
-                first_factor = block[row, first] * first_inverse + block[row, second] * cross_inverse
-                second_factor = block[row, first] * cross_inverse + block[row, second] * second_inverse
-                for column in range(4):
-                    block[row, column] -= first_factor * block[first, column] + second_factor * block[second, column]
-                    transform[row, column] -= (
-                        first_factor * transform[first, column] + second_factor * transform[second, column]
-                    )
+        # Eliminated rows and columns of `block` are zero, so earlier pivots in `inverse` contribute nothing.
+        coupling = block @ projection
+        multipliers = coupling.T @ get_block(inverse, index)
+        set_block(transform, index, get_block(transform, index) - multipliers @ get_block(transform, index))
+        block = (projection - multipliers) @ coupling
     return negative_count
+
+
+@compile_inline
+def _select_pivot(block: FloatArray) -> tuple[int, int]:
+    """Return the two rows of a 2x2 pivot, the row of a 1x1 pivot twice, or -1 twice if no entry is nonzero."""
+    diagonal_max = off_diagonal_max = 0.0
+    single = first = second = -1
+    for column in range(4):
+        if abs(block[column, column]) > diagonal_max:
+            diagonal_max, single = abs(block[column, column]), column
+        for row in range(column):
+            if abs(block[row, column]) > off_diagonal_max:
+                off_diagonal_max, first, second = abs(block[row, column]), row, column
+    return (single, single) if diagonal_max >= PIVOT_THRESHOLD * off_diagonal_max else (first, second)

@@ -7,29 +7,49 @@ from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_central_values
 
-BOUND_MARGIN = 0.1  # A cold start keeps this fraction of a variable's range from each bound.
-SLACK_MIN = 1e-2  # The initial slack of a violated or nearly active branch limit.
+BOUND_MARGIN = 0.1  # A cold start keeps this fraction of a generator's range from each bound.
+# Network limits start with at least these slacks, as if they were wider. The difference is a slack residual, which
+# shrinks with the power imbalance. Clipping voltages into narrow bounds instead would cause very large flows.
+VOLTAGE_SLACK_MIN = 0.1
+ANGLE_SLACK_MIN = 0.1
+FLOW_SLACK_MIN = 1.0
+NOMINAL_VOLTAGE_RANGE = 0.2  # The midpoint of a range this wide has weight 1 in the least-squares start.
+TARGET_VOLTAGE_RANGE = 0.02  # The range that a target voltage stands for, and the narrowest one used as a weight.
 _HEADER_LENGTH = 4
 
 
-def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatArray | None = None) -> MasterIterate:
+def build_cold_start(
+    problem: MasterProblem,
+    barrier: float = 1.0,
+    draw: FloatArray | None = None,
+    target_voltage: FloatArray | None = None,
+) -> MasterIterate:
     """Return a centered iterate with small branch flows, whose generation covers the load and ``draw[bus, (P, Q)]``.
 
-    This overwrites the problem's factorization.
+    ``target_voltage[bus]``, unless NaN, replaces the midpoint of the bounds. This overwrites the problem's factor.
     """
     model = problem.formulation
     x = compute_central_values(model)
     iterate = MasterIterate(
         x, np.zeros((problem.bus_count, 2)), np.ones(model.inequality_count), np.ones(model.inequality_count)
     )
-    margin = BOUND_MARGIN * np.nan_to_num(model.upper - model.lower, posinf=0.2)
-    iterate.angle[:], iterate.voltage[:] = _minimize_series_flows(problem, iterate.voltage)
-
     active_range = np.nan_to_num((model.upper - model.lower)[iterate.y.size :: 3], posinf=0.0)
     shortfall = model.load.real.sum() + (0.0 if draw is None else draw[:, 0].sum()) - iterate.generation[:, 0].sum()
     if active_range.any():
         iterate.generation[:, 0] += shortfall * active_range / active_range.sum()
+    margin = BOUND_MARGIN * np.nan_to_num(model.upper - model.lower, posinf=1.0)
     np.clip(x, model.lower + margin, model.upper - margin, out=x)
+
+    voltages = slice(1, iterate.y.size, 2)
+    central_voltage, voltage_range = x[voltages], (model.upper - model.lower)[voltages]
+    if target_voltage is not None:
+        has_target = ~np.isnan(target_voltage)
+        clipped_target = np.clip(target_voltage, model.lower[voltages], model.upper[voltages])
+        central_voltage = np.where(has_target, clipped_target, central_voltage)
+        voltage_range = np.where(has_target, TARGET_VOLTAGE_RANGE, voltage_range)
+    voltage_weight = (NOMINAL_VOLTAGE_RANGE / np.clip(voltage_range, TARGET_VOLTAGE_RANGE, NOMINAL_VOLTAGE_RANGE)) ** 2
+    iterate.angle[:], voltage = _minimize_series_flows(problem, central_voltage, voltage_weight)
+    np.copyto(iterate.voltage, voltage, where=model.is_free[voltages])
 
     segment_cost = model.segment_slope * iterate.generation[model.segment_generator, 0] + model.segment_intercept
     iterate.generation[model.segment_generator, 2] = -np.inf
@@ -90,12 +110,23 @@ def _compute_inequality_keys(model: Formulation) -> IntegerArray:
 
 def _center_inequalities(problem: MasterProblem, iterate: MasterIterate, rows: IntegerArray, barrier: float) -> None:
     values = problem.evaluate_point(iterate).inequality[rows]
-    is_interior_bound = (rows < problem.formulation.segment_start) & (values > 0)
-    iterate.s[rows] = np.where(is_interior_bound, values, np.maximum(values, SLACK_MIN))
+    model = problem.formulation
+    generator_slack_min = BOUND_MARGIN * np.minimum(model.upper - model.lower, 1.0)[model.bound_variable]
+    slack_min = np.concatenate(
+        [
+            np.where(model.bound_variable < iterate.y.size, VOLTAGE_SLACK_MIN, generator_slack_min),
+            np.full(len(model.segment_generator), BOUND_MARGIN),
+            np.full(len(model.angle_terminal), ANGLE_SLACK_MIN),
+            np.full(len(model.flow_terminal), FLOW_SLACK_MIN),
+        ]
+    )
+    iterate.s[rows] = np.maximum(np.abs(values), slack_min[rows])
     iterate.z[rows] = barrier / iterate.s[rows]
 
 
-def _minimize_series_flows(problem: MasterProblem, central_voltage: FloatArray) -> tuple[FloatArray, FloatArray]:
+def _minimize_series_flows(
+    problem: MasterProblem, central_voltage: FloatArray, voltage_weight: FloatArray
+) -> tuple[FloatArray, FloatArray]:
     """Return the angles and voltages that minimize the linearized flows that phase shifts and taps cause.
 
     These are two weighted Laplacian systems, in angle and in log voltage; they share one block factorization.
@@ -108,6 +139,8 @@ def _minimize_series_flows(problem: MasterProblem, central_voltage: FloatArray) 
     solver.off_diagonal[:] = 0.0
     right_hand_side = np.zeros((bus_count, 4))
     np.log(central_voltage, out=right_hand_side[:, 1], where=central_voltage > 0)
+    right_hand_side[:, 1] *= voltage_weight
+    solver.diagonal[:, 1, 1] = voltage_weight
     for axis, difference in enumerate([np.radians(branches.shift_deg), np.log(branches.tap_ratio)]):
         solver.diagonal[:, axis, axis] += degree
         solver.off_diagonal[:, axis, axis] = -weight[::2]
