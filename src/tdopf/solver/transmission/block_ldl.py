@@ -1,6 +1,6 @@
 """Sparse symmetric indefinite factorization with 4x4 blocks in a static order.
 
-Pivoting stays inside each diagonal block. With ``S`` the Schur complement when row ``k`` is eliminated, the factor holds
+Pivoting stays inside each diagonal block. With ``S`` the Schur complement before eliminating row ``k``, it stores
 
     transform[k]  such that  transform[k] @ S[k, k] @ transform[k].T  has 1x1 and 2x2 diagonal blocks,
     inverse[k]    the inverse of that product,

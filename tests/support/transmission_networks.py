@@ -1,0 +1,146 @@
+"""A small seeded transmission network, and variants of it that each add one model feature."""
+
+from dataclasses import fields, replace
+
+import numpy as np
+
+from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
+
+BUS_COUNT = 12
+LEAF_BUS = 11
+LEAF_BRANCH = 0
+# A leaf, a ring of eleven buses, three chords, and two parallel branches of which one is reversed.
+BRANCH_ENDS = [(5, LEAF_BUS), *((bus, (bus + 1) % 11) for bus in range(11)), (0, 5), (8, 2), (3, 9), (0, 1), (1, 0)]
+GENERATOR_BUSES = [0, 0, 3, 6, 9]
+
+
+def create_network(seed=0):
+    rng = np.random.default_rng(seed)
+    generator_count, branch_count = len(GENERATOR_BUSES), len(BRANCH_ENDS)
+    from_index, to_index = np.array(BRANCH_ENDS, np.int32).T
+    is_transformer = np.arange(branch_count) % 5 == 3
+    return TransmissionNetwork(
+        base_mva=100.0,
+        buses=Buses(
+            number=101 + np.arange(BUS_COUNT),
+            in_service=np.ones(BUS_COUNT, bool),
+            is_reference=np.arange(BUS_COUNT) == 0,
+            load_mw=rng.uniform(20, 40, BUS_COUNT),
+            load_mvar=rng.uniform(2, 12, BUS_COUNT),
+            shunt_mw=rng.uniform(0, 1, BUS_COUNT),
+            shunt_mvar=rng.uniform(-3, 3, BUS_COUNT),
+            base_kv=np.full(BUS_COUNT, 230.0),
+            voltage_min_pu=np.full(BUS_COUNT, 0.94),
+            voltage_max_pu=np.full(BUS_COUNT, 1.06),
+        ),
+        generators=Generators(
+            bus_index=np.array(GENERATOR_BUSES, np.int32),
+            in_service=np.ones(generator_count, bool),
+            p_min_mw=np.full(generator_count, 10.0),
+            p_max_mw=np.full(generator_count, 160.0),
+            q_min_mvar=np.full(generator_count, -60.0),
+            q_max_mvar=np.full(generator_count, 60.0),
+            cost_polynomial=np.array([[100.0, 15 + 5 * index, 0.02] for index in range(generator_count)]),
+            segment_generator=np.zeros(0, np.int32),
+            segment_slope=np.zeros(0),
+            segment_intercept=np.zeros(0),
+        ),
+        branches=Branches(
+            from_index=from_index,
+            to_index=to_index,
+            in_service=np.ones(branch_count, bool),
+            resistance_pu=rng.uniform(0.005, 0.02, branch_count),
+            reactance_pu=rng.uniform(0.05, 0.1, branch_count),
+            charging_pu=rng.uniform(0, 0.04, branch_count),
+            tap_ratio=np.where(is_transformer, rng.uniform(0.98, 1.02, branch_count), 1.0),
+            shift_deg=np.where(is_transformer, rng.uniform(-2, 2, branch_count), 0.0),
+            rating_mva=np.full(branch_count, 65.0),
+            angle_min_deg=np.full(branch_count, -30.0),
+            angle_max_deg=np.full(branch_count, 30.0),
+        ),
+    )
+
+
+def update_rows(network, table_name, rows, **values):
+    """Return a copy of ``network`` with ``values`` assigned to ``rows`` of one table."""
+    table = getattr(network, table_name)
+    columns = {name: getattr(table, name).copy() for name in values}
+    for name, value in values.items():
+        columns[name][rows] = value
+    return replace(network, **{table_name: replace(table, **columns)})
+
+
+def add_quartic_costs(network):
+    polynomial = np.column_stack([network.generators.cost_polynomial, np.full((5, 2), [2e-4, 1e-6])])
+    return replace(network, generators=replace(network.generators, cost_polynomial=polynomial))
+
+
+def add_piecewise_costs(network):
+    generators = replace(
+        update_rows(network, "generators", [0, 3], cost_polynomial=0).generators,
+        segment_generator=np.array([0, 0, 0, 2, 3, 3], np.int32),
+        segment_slope=np.array([10.0, 18, 60, 2, 20, 27]),
+        segment_intercept=np.array([0.0, -400, -4600, 30, 50, -230]),
+    )
+    return replace(network, generators=generators)
+
+
+def add_outages(network):
+    network = update_rows(network, "buses", LEAF_BUS, in_service=False)
+    network = update_rows(network, "branches", [LEAF_BRANCH, 15], in_service=False, resistance_pu=0, reactance_pu=0)
+    return update_rows(network, "generators", 0, in_service=False)
+
+
+def add_island(network):
+    island = create_network(seed=1)
+    tables = {}
+    for name in ("buses", "generators", "branches"):
+        first, second = getattr(network, name), getattr(island, name)
+        columns = {}
+        for field in fields(first):
+            values = getattr(second, field.name)
+            shifted = values + BUS_COUNT if field.name.endswith(("_index", "number")) else values
+            columns[field.name] = np.concatenate([getattr(first, field.name), shifted])
+        tables[name] = replace(first, **columns)
+    return replace(network, **tables)
+
+
+def isolate_unloaded_bus(network):
+    network = update_rows(network, "branches", LEAF_BRANCH, in_service=False)
+    return update_rows(network, "buses", LEAF_BUS, is_reference=True, load_mw=0, load_mvar=0, shunt_mw=0, shunt_mvar=0)
+
+
+def reduce_to_one_bus(network):
+    def select_rows(table, rows):
+        return replace(table, **{field.name: getattr(table, field.name)[rows] for field in fields(table)})
+
+    network = update_rows(network, "generators", ..., bus_index=0, p_min_mw=0)
+    return replace(network, buses=select_rows(network.buses, [0]), branches=select_rows(network.branches, []))
+
+
+def _define_update(table_name, rows, **values):
+    return lambda network: update_rows(network, table_name, rows, **values)
+
+
+NETWORK_VARIANTS = {
+    "base": lambda network: network,
+    "quartic_costs": add_quartic_costs,
+    "piecewise_costs": add_piecewise_costs,
+    "concave_cost": _define_update("generators", 2, cost_polynomial=[0, 25, -0.01]),
+    "outages": lambda network: add_outages(add_piecewise_costs(network)),
+    "two_islands": add_island,
+    "isolated_bus": isolate_unloaded_bus,
+    "one_bus": reduce_to_one_bus,
+    "leaf_reference": _define_update("buses", [0, LEAF_BUS], is_reference=[False, True]),
+    "fixed_voltages": _define_update("buses", [3, LEAF_BUS], voltage_min_pu=[1.02, 1], voltage_max_pu=[1.02, 1]),
+    "unbounded_voltages": _define_update("buses", [1, 2], voltage_min_pu=[-np.inf, 0], voltage_max_pu=np.inf),
+    "fixed_generators": _define_update("generators", [0, 1], p_min_mw=70, p_max_mw=70, q_min_mvar=5, q_max_mvar=5),
+    "unbounded_reactive_power": _define_update("generators", ..., q_min_mvar=-np.inf, q_max_mvar=np.inf),
+    "unbounded_active_power": _define_update(
+        "generators", 2, p_min_mw=-np.inf, p_max_mw=np.inf, cost_polynomial=[0, 25, 0]
+    ),
+    "unlimited_branches": _define_update(
+        "branches", ..., rating_mva=np.inf, angle_min_deg=-np.inf, angle_max_deg=np.inf
+    ),
+    "binding_angles": _define_update("branches", [11, 12], angle_min_deg=[-1.5, -np.inf], angle_max_deg=[np.inf, 1.5]),
+}

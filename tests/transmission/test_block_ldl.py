@@ -1,0 +1,59 @@
+import numpy as np
+import pytest
+from scipy import sparse
+
+from tdopf.solver.transmission.block_ldl import BlockLDL
+from tdopf.solver.transmission.symbolic import PARALLEL_VERTEX_COUNT_MIN, analyze_graph
+
+
+def create_solver(vertex_count, edges, rng, dominance=0.0):
+    solver = BlockLDL(vertex_count, edges)
+    blocks = rng.normal(size=solver.diagonal.shape)
+    solver.diagonal[:] = blocks + blocks.transpose(0, 2, 1) + dominance * np.diag([1, 1, -1, -1])
+    solver.off_diagonal[:] = rng.normal(size=solver.off_diagonal.shape)
+    return solver
+
+
+def build_matrix(solver, edges):
+    rows, columns = np.indices((4, 4))
+    indices = ((4 * edges[:, 0, None, None] + rows).ravel(), (4 * edges[:, 1, None, None] + columns).ravel())
+    off_diagonal = sparse.csr_array((solver.off_diagonal.ravel(), indices), (4 * len(solver.diagonal),) * 2)
+    return off_diagonal + off_diagonal.T + sparse.block_diag(solver.diagonal)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_solution_and_inertia_match_dense(seed):
+    rng = np.random.default_rng(seed)
+    edges = rng.integers(0, 15, (3 * seed, 2))
+    edges = edges[edges[:, 0] != edges[:, 1]]
+    solver = create_solver(15, edges, rng)
+    solver.diagonal[::2] *= 1 - np.eye(4)  # A zero diagonal requires 2x2 pivots.
+    matrix, right_hand_side = build_matrix(solver, edges).toarray(), rng.normal(size=(15, 4))
+
+    assert solver.factor_matrix() == (np.linalg.eigvalsh(matrix) < 0).sum()
+    expected = np.linalg.solve(matrix, right_hand_side.ravel())
+    np.testing.assert_allclose(solver.solve_system(right_hand_side).ravel(), expected, rtol=1e-8, atol=1e-8)
+
+
+@pytest.mark.parametrize("value", [0.0, 1.0, np.nan])
+def test_singular_pivot_is_reported(value):
+    solver = create_solver(3, np.array([[0, 1]]), np.random.default_rng(0))
+    solver.diagonal[2] = value
+    assert solver.factor_matrix() is None
+
+
+def test_parallel_factorization_is_accurate_and_deterministic():
+    rng = np.random.default_rng(0)
+    lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(50, -1)
+    edges = np.concatenate([np.column_stack([grid[:-1].ravel(), grid[1:].ravel()]) for grid in (lattice, lattice.T)])
+    assert np.diff(analyze_graph(lattice.size, edges).partition_start).all()
+    solver, right_hand_side = create_solver(lattice.size, edges, rng, dominance=30), rng.normal(size=(lattice.size, 4))
+
+    solutions = set()
+    for _ in range(5):
+        assert solver.factor_matrix() == 2 * lattice.size
+        solutions.add(solver.solve_system(right_hand_side).tobytes())
+
+    (solution,) = solutions
+    product = build_matrix(solver, edges) @ np.frombuffer(solution)
+    np.testing.assert_allclose(product, right_hand_side.ravel(), atol=1e-12)

@@ -1,0 +1,96 @@
+"""The master's derivatives against finite differences, and its inertia correction."""
+
+import numpy as np
+import pytest
+
+from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.transmission.iterate import compute_step_lengths, take_step
+from tdopf.solver.transmission.newton import NewtonSystem
+from tdopf.solver.transmission.problem import MasterProblem, Softness
+from tdopf.solver.transmission.start import build_cold_start
+from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
+
+VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
+
+
+def create_random_iterate(problem, rng):
+    iterate = build_cold_start(problem)
+    iterate.x[:] += 0.01 * rng.normal(size=len(iterate.x)) * problem.formulation.is_free
+    iterate.y[:] = rng.normal([50, 0], 0.1, iterate.y.shape)
+    iterate.z[:] *= rng.uniform(0.5, 2, len(iterate.z))
+    return iterate
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_stationarity_is_the_gradient_of_the_lagrangian(variant):
+    problem = MasterProblem(NETWORK_VARIANTS[variant](create_network()))
+    iterate = create_random_iterate(problem, np.random.default_rng(0))
+
+    def evaluate_lagrangian(variable, offset):
+        moved = iterate.copy()
+        moved.x[variable] += offset
+        point = problem.evaluate_point(moved)
+        return problem.cost_scale * point.cost + (iterate.y * point.balance).sum() - iterate.z @ point.inequality
+
+    free = np.flatnonzero(problem.formulation.is_free)
+    expected = [(evaluate_lagrangian(index, 1e-6) - evaluate_lagrangian(index, -1e-6)) / 2e-6 for index in free]
+    np.testing.assert_allclose(problem.evaluate_point(iterate).stationarity[free], expected, rtol=1e-6, atol=1e-6)
+
+
+@pytest.mark.parametrize("softness", [Softness(), Softness(limits=1e-2, balance=1e-3)])
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_direction_cancels_every_residual_to_first_order(variant, softness):
+    rng = np.random.default_rng(1)
+    problem = MasterProblem(NETWORK_VARIANTS[variant](create_network()))
+    iterate, bus_count = create_random_iterate(problem, rng), problem.bus_count
+    draw, slope = rng.normal(0, 0.1, (2, bus_count, 2))
+    gradient, curvature = rng.uniform(0, 10, (2, bus_count))
+    root = rng.normal(0, 0.03, (bus_count, 2, 2))
+    compliance, target = root @ root.transpose(0, 2, 1), rng.uniform(0.1, 1, len(iterate.s))
+
+    # The point omits the feeders' right-hand sides, so this also covers their replacement.
+    system = NewtonSystem(problem.evaluate_point(iterate, softness=softness), curvature, slope, compliance)
+    direction = system.compute_direction(target, draw, gradient)
+
+    def evaluate_residuals(length):
+        moved = take_step(iterate, direction, length, length)
+        draw_change = slope * direction.voltage[:, None] - np.einsum("bij,bj->bi", compliance, direction.y)
+        moved_gradient = gradient + length * (curvature * direction.voltage + (slope * direction.y).sum(axis=1))
+        point = problem.evaluate_point(moved, draw + length * draw_change, moved_gradient, softness)
+        return np.hstack([point.stationarity, point.balance.ravel(), point.slack_residual, moved.s * moved.z - target])
+
+    assert system.regularization == 0
+    derivative = (evaluate_residuals(1e-5) - evaluate_residuals(-1e-5)) / 2e-5
+    np.testing.assert_allclose(derivative, -evaluate_residuals(0), rtol=1e-6, atol=1e-6)
+
+
+@pytest.fixture
+def point():
+    problem = MasterProblem(create_network())
+    return problem.evaluate_point(build_cold_start(problem))
+
+
+def test_negative_voltage_curvature_is_regularized(point):
+    system = NewtonSystem(point, curvature=np.full(BUS_COUNT, -1e5))
+    assert 1e4 < system.regularization <= 1e7
+
+
+def test_concave_count_restores_the_inertia_test(point):
+    # A concave feeder that the network's curvature outweighs needs no regularization. A more concave one does.
+    compliance = np.zeros((BUS_COUNT, 2, 2))
+    compliance[4, 0, 0] = -1e3
+    assert NewtonSystem(point, compliance=compliance, concave_count=1).regularization == 0
+    compliance[4, 0, 0] = -1e-3
+    assert NewtonSystem(point, compliance=compliance, concave_count=1).regularization > 0
+
+
+def test_non_finite_matrix_raises_convergence_error(point):
+    with pytest.raises(ConvergenceError, match="did not converge"):
+        NewtonSystem(point, curvature=np.full(BUS_COUNT, np.nan))
+
+
+def test_step_lengths_stop_at_the_fraction(point):
+    iterate, direction = point.iterate, NewtonSystem(point).compute_direction(0.0)
+    moved = take_step(iterate, direction, *compute_step_lengths(iterate, direction, 0.9))
+    assert (moved.s / iterate.s).min() == pytest.approx(0.1)
+    assert (moved.z / iterate.z).min() == pytest.approx(0.1)
