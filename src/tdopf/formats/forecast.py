@@ -32,7 +32,7 @@ from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 
 _THREAD_COUNT = 8
 _COLUMNS = (
-    Column("feeder"),
+    Column("feeder", is_categorical=True),
     Column("element", required=True),
     *(Column(name, column.kind) for name, column in VALUE_COLUMNS.items()),
 )

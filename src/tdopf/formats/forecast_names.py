@@ -129,7 +129,8 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
     }
     default = f"unknown element; the feeder has no such {feeder_elements}"
     problems.add_where(
-        rows.target == NOT_FOUND, lambda row: f"{rows.describe_row(row)}: {explanations.get(rows.owner[row], default)}"
+        rows.target == NOT_FOUND,
+        lambda row: f"{rows.describe_row(row)}: {explanations.get(int(rows.owner[row]), default)}",
     )
     problems.add_where(
         rows.first_row != np.arange(len(rows.target), dtype=np.int32),

@@ -140,7 +140,7 @@ def check_element_values(
         ders = index.list_targets(DER_SECTION)
         problems.add_where(
             values["stored_kwh"][ders] > index.capacity_kwh,
-            lambda k: f"{describe_cell('stored_kwh', ders[k])}, above the capacity of {index.capacity_kwh[k]:g} kWh",
+            lambda k: f"{describe_cell('stored_kwh', int(ders[k]))}, above its {index.capacity_kwh[k]:g} kWh",
         )
     if "setting" in values:
         devices = index.list_targets(DEVICE_SECTION)
@@ -148,7 +148,7 @@ def check_element_values(
         template = "{}; expected {:g} to {:g} in steps of {:g}"
         problems.add_where(
             np.isnan(whole) & ~np.isnan(values["setting"][devices]),
-            lambda k: template.format(describe_cell("setting", devices[k]), *index.device_range[k]),
+            lambda k: template.format(describe_cell("setting", int(devices[k])), *index.device_range[k]),
         )
         values["setting"][devices] = whole
     limits = {name: column[index.sections[:, LIMITS_SECTION]] for name, column in values.items()}

@@ -33,7 +33,7 @@ def parse_costs(
                 segments.extend((index, *line) for line in _compute_segments(values[0::2], values[1::2]))
         except ValueError as error:
             problems.add(f"gencost {index + 1}: {error}")
-    width = 3 + len(np.trim_zeros(polynomial[:, 3:].any(axis=0), "b"))
+    width = np.nonzero(polynomial)[1].max(initial=2) + 1
     generator, slope, intercept = np.array(segments, float).reshape(-1, 3).T
     return polynomial[:, :width].copy(), generator.astype(np.int32), slope.copy(), intercept.copy()
 

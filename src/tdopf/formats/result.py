@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from tdopf.model.errors import InputError
@@ -28,19 +27,10 @@ RESULT_FILES = (
 
 
 def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
-    """Decode a result table or a node part, on the calling thread; with ``feeder``, only that feeder's rows."""
-    file = pq.ParquetFile(pa.BufferReader(data), pre_buffer=False)
+    """Decode a result table or a node part; with ``feeder``, only the row groups and rows of that feeder."""
     if feeder is None:
-        return file.read(use_threads=False)
-    name, column = feeder.lower(), file.schema_arrow.names.index("feeder")
-    statistics = (file.metadata.row_group(index).column(column).statistics for index in range(file.num_row_groups))
-    row_groups = [
-        index
-        for index, bounds in enumerate(statistics)
-        if bounds is None or not bounds.has_min_max or bounds.min <= name <= bounds.max
-    ]
-    table = file.read_row_groups(row_groups, use_threads=False)
-    return table.filter(pc.equal(table["feeder"], name))
+        return pq.ParquetFile(pa.BufferReader(data), pre_buffer=False).read(use_threads=False)  # Starts no threads.
+    return pq.read_table(pa.BufferReader(data), filters=[("feeder", "=", feeder.lower())], use_threads=False)
 
 
 def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:

@@ -8,7 +8,6 @@ import csv
 import difflib
 import io
 import re
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum
@@ -28,7 +27,6 @@ MAX_ROW_COUNT = 50_000_000
 MAX_UNCOMPRESSED_BYTES = 4 << 30
 
 _PARQUET_MAGIC = b"PAR1"
-_DICTIONARY_BYTES_PER_ROW = 4
 _DELIMITERS = ",;\t|"
 _CSV_BLOCK_BYTES = 4 << 20
 _HEADER_SEARCH_BYTES = 1 << 16
@@ -46,6 +44,7 @@ class Column:
     name: str
     kind: ColumnKind = ColumnKind.TEXT
     required: bool = False  # The header must have it; its cells may still be empty.
+    is_categorical: bool = False  # Few distinct values: Parquet text stays dictionary-encoded.
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,6 +94,7 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
 def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Table:
     file = pq.ParquetFile(pa.BufferReader(data))
     metadata = file.metadata
+    # Never call row_group(...).column(...) on user input: PyArrow aborts the process if that metadata is corrupt.
     byte_count = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
     if metadata.num_rows > MAX_ROW_COUNT or byte_count > MAX_UNCOMPRESSED_BYTES:
         raise InputError(
@@ -103,21 +103,13 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Tab
         )
     header = file.schema_arrow.names
     matched = _match_header(header, source, columns)
-    text_names = [header[position] for position, column in matched.items() if column.kind is ColumnKind.TEXT]
-    dictionary_names = _find_repetitive_columns(metadata).intersection(text_names)
-    file = pq.ParquetFile(pa.BufferReader(data), metadata=metadata, read_dictionary=dictionary_names)
+    dictionary_names = [header[position] for position, column in matched.items() if column.is_categorical]
+    file = pq.ParquetFile(
+        pa.BufferReader(data), metadata=metadata, read_dictionary=dictionary_names, page_checksum_verification=True
+    )
     cells = file.read([header[position] for position in matched])
     cells.validate(full=True)  # Kernels index the buffers directly.
     return cells.rename_columns([column.name for column in matched.values()])
-
-
-def _find_repetitive_columns(metadata: pq.FileMetaData) -> set[str]:
-    """Return the columns stored mostly as dictionary indices; building a dictionary for any other is slow."""
-    sizes: Counter[str] = Counter()
-    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
-        for chunk in map(row_group.column, range(row_group.num_columns)):
-            sizes[chunk.path_in_schema] += chunk.total_uncompressed_size
-    return {name for name, size in sizes.items() if size < _DICTIONARY_BYTES_PER_ROW * metadata.num_rows}
 
 
 def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, str]:

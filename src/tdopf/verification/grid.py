@@ -110,7 +110,7 @@ def _check_boundaries(
     ):
         mismatch = np.abs(value - np.clip(value, low, high))
         largest_pu = max(largest_pu, float(mismatch.max(initial=0.0)) / base)
-        for index in np.flatnonzero(~(mismatch <= tolerance * base)):
+        for index in np.flatnonzero(~(mismatch <= tolerance * base)).tolist():
             feeder_findings = Findings(feeder_checks[index].feeder)
             detail = f"transmission {value[index]:.9g}, feeder {low[index]:.9g}"
             feeder_findings.add_violation("boundary", limit, float(mismatch[index]), unit, detail)

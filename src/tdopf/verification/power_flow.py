@@ -87,7 +87,7 @@ def solve_power_flow(
     der_power = np.repeat((solution.der_p_kw + 1j * solution.der_q_kvar) / (-1e3 * port_counts), port_counts)
     port = np.concatenate((circuit.loads.port, circuit.ders.port))
     port_voltage = compute_port_voltages(port, voltage)
-    power = np.concatenate((loads.power, der_power))
+    power: ComplexArray = np.concatenate((loads.power, der_power))
     passive_sum = _sum_by_node(network.terminal_node, current, node_count)
     residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
 

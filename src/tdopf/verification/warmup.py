@@ -13,7 +13,7 @@ def build_minimal_feeder() -> Feeder:
     load_offset = np.array([0, 1], np.int32)
     circuit = Circuit(
         nodes=Nodes(np.array([b"bus.1"]), zero, one),
-        source=Source(zero, one + 0j, np.ones((1, 1), complex)),
+        source=Source(zero, np.ones(1, complex), np.ones((1, 1), complex)),
         lines=Lines(names, zero, indices, indices, matrices, matrices, floats),
         elements=AdmittanceElements(names, zero, indices, matrices, floats),
         loads=Loads(

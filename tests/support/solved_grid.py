@@ -1,0 +1,64 @@
+"""The small fixture grid at Ipopt's optimum, for tests of result files and of the release check."""
+
+from copy import deepcopy
+from dataclasses import dataclass
+from functools import cache
+
+from tdopf.formats.grid_directory import read_grid_directory
+from tdopf.local.release import assemble_result, release_feeder
+from tdopf.model.grid import Grid
+from tdopf.model.result import find_bus_indices
+from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
+from tests.support.grids import SMALL_GRID_DIRECTORY
+from tests.support.monolithic import solve_monolithic_grid
+
+
+@dataclass
+class SolvedGrid:
+    grid: Grid
+    transmission: TransmissionSolution
+    feeders: list[FeederSolution]
+    statistics: SolveStatistics
+
+    def get_feeder(self, name):
+        """Return the feeder, its solution and the voltage of its transmission bus."""
+        index = self.grid.header.feeder_names.index(name)
+        feeder = self.grid.feeders[index]
+        (bus_index,) = find_bus_indices(self.grid.header.transmission.buses, [feeder.bus_number])
+        return feeder, self.feeders[index], self.transmission.voltage_pu[bus_index]
+
+    def release_feeders(self):
+        """Return each feeder's result and node part."""
+        return [
+            release_feeder(feeder, feeder.conditions, solution, voltage_pu, self.grid.header.transmission.base_mva)
+            for feeder, solution, voltage_pu in map(self.get_feeder, self.grid.header.feeder_names)
+        ]
+
+    def release_files(self, released_feeders=None, **options):
+        header, released_feeders = self.grid.header, released_feeders or self.release_feeders()
+        options = {"model_digest": "m", "forecast_digest": "f", "forecast_time": None, "solve_seconds": 1} | options
+        results = [result for result, _ in released_feeders]
+        assembled = assemble_result(header, header.transmission, self.transmission, self.statistics, results, **options)
+        return assembled.join_files(part for _, part in released_feeders)
+
+
+@cache
+def _read_grid():
+    return read_grid_directory(SMALL_GRID_DIRECTORY, process_count=1)
+
+
+@cache
+def _solve_grid():
+    result = solve_monolithic_grid(_read_grid())
+    statistics = SolveStatistics(result.objective, result.iteration_count, 0, 1e-9, 1e-9, False)
+    return SolvedGrid(_read_grid(), result.transmission, result.feeders, statistics)
+
+
+def copy_small_grid():
+    return deepcopy(_read_grid())
+
+
+def copy_solved_grid():
+    """Return a copy whose arrays a test may modify; the solution shares none with the grid."""
+    solved = _solve_grid()
+    return SolvedGrid(*map(deepcopy, (solved.grid, solved.transmission, solved.feeders, solved.statistics)))

@@ -1,0 +1,24 @@
+import numpy as np
+import pytest
+
+from tdopf.verification.sparse import solve_sparse
+
+
+@pytest.mark.parametrize(("size", "loop_count", "island_count"), [(1, 0, 1), (60, 0, 1), (60, 3, 3), (40, 200, 1)])
+def test_solution_matches_dense_solver(size, loop_count, island_count):
+    rng = np.random.default_rng(size + loop_count)
+    edges = [(node, rng.integers(node)) for node in range(island_count, size)]
+    edges += map(tuple, rng.integers(size, size=(loop_count, 2)))
+    entries = [(node, node) for node in range(size)] + edges + [edge[::-1] for edge in edges]
+    row, column = np.array(entries, np.int32).T.copy()
+    coefficients = rng.normal(size=(len(row), 4)).view(complex)
+    coefficients[:size] += [20, 20j]
+    right_hand_sides = rng.normal(size=(size, 4)).view(complex)
+    dense = np.zeros((2 * size, 2 * size))
+    for i, j, block in zip(row, column, coefficients, strict=True):
+        dense[2 * i : 2 * i + 2, 2 * j : 2 * j + 2] += [block.real, block.imag]
+
+    solutions = solve_sparse(row, column, coefficients, right_hand_sides, size // 2)
+
+    for solution, right_hand_side in zip(solutions.T, right_hand_sides.T.copy(), strict=True):
+        assert solution == pytest.approx(np.linalg.solve(dense, right_hand_side.view(float)).view(complex), abs=1e-12)
