@@ -234,6 +234,7 @@ def test_unusual_model_matches_the_engine(tmp_path, commands):
         ("Set Year=4 %Growth=3", "Year=4"),
         ("Open Line.main 2 3", "load.a: a phase is de-energised"),
         ("New Load.b phases=2 bus1=a.1.2.4 kv=12.47 kw=50 rneut=0", "set Rneut.*load.b"),
+        ("Edit Load.a phases=4", "load.a: phases=4"),
         ("Clear", "no 'New Circuit'"),
     ],
 )
@@ -241,6 +242,11 @@ def test_invalid_model_is_refused_by_name(tmp_path, commands, message):
     with pytest.raises(InputError, match=message) as raised:
         import_in_process(write_model(tmp_path, commands))
     assert "master.dss" in str(raised.value)
+
+
+def test_rounding_error_of_the_engine_on_a_very_stiff_line_is_accepted(tmp_path):
+    commands = "Line.main.length=10\nNew Line.short bus1=a bus2=b length=1e-10\nLoad.a.bus1=b"
+    assert 1e-6 < compute_voltage_error(import_in_process(write_model(tmp_path, commands))) < 1e-3
 
 
 def test_power_flow_check_detects_a_misread_load():

@@ -12,7 +12,7 @@ import sys
 import tempfile
 from collections import deque
 from collections.abc import Callable, Generator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from multiprocessing.connection import Connection, Pipe
 from queue import SimpleQueue
 from typing import Any, TypeVar, get_type_hints
@@ -38,6 +38,7 @@ class _Subprocess:
         self._scratch_directory = scratch_directory
         self._timeout_seconds = timeout_seconds
         self._process: subprocess.Popen[bytes] | None = None
+        self._is_cancelled = False
 
     def _start_process(self) -> subprocess.Popen[bytes]:
         self._connection, child_connection = Pipe()
@@ -59,7 +60,10 @@ class _Subprocess:
             )
 
     def run_task(self, task: object) -> Any:
+        is_fresh = self._process is None
         self._process = process = self._process or self._start_process()
+        if self._is_cancelled:
+            raise CancelledError
         try:
             self._connection.send_bytes(encode_value(task))
             problems = decode_value(self._connection.recv_bytes(), list[str])
@@ -69,9 +73,13 @@ class _Subprocess:
             self.close()
         if exit_code == -signal.SIGALRM:
             return InputError(f"the OpenDSS engine exceeded the timeout of {self._timeout_seconds} s on this model")
+        if not is_fresh:  # An earlier model may have corrupted the engine's heap.
+            return self.run_task(task)
         return InputError(f"the OpenDSS engine process crashed on this model with exit code {exit_code}")
 
-    def kill(self) -> None:
+    def cancel(self) -> None:
+        """End the running task from another thread."""
+        self._is_cancelled = True
         if process := self._process:
             process.kill()
 
@@ -116,7 +124,7 @@ def map_in_subprocesses(
         finally:
             executor.shutdown(wait=False, cancel_futures=True)
             for process in processes:
-                process.kill()
+                process.cancel()
             executor.shutdown()
             for process in processes:
                 process.close()

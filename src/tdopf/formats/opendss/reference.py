@@ -6,40 +6,42 @@ import numpy as np
 
 from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.injections import DER_KINDS
+from tdopf.formats.opendss.primitives import compute_offsets
 from tdopf.formats.opendss.session import run_command
 from tdopf.formats.opendss.setpoints import SOLVE_AS_WRITTEN, SOLVE_WITHOUT_CONTROLS
 from tdopf.model.arrays import ComplexArray
-from tdopf.model.circuit import Circuit
+from tdopf.model.circuit import Circuit, Lines
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.power_flow import solve_power_flow
 
-# Correct conversions differ by 1e-9 pu. The margin is for the engine's own rounding on very stiff lines.
-MAX_VOLTAGE_DIFFERENCE_PU = 1e-6
+# A correct conversion differs from the engine by 1e-9 pu, plus the engine's own rounding error on very stiff lines.
+_MAX_VOLTAGE_DIFFERENCE_PU = 1e-6
+_ROUNDING_PER_ADMITTANCE = 1e-15
+_MAX_ROUNDING_PU = 1e-3
 
 _DIVERGENCE_PROBLEM = "the engine's power flow does not converge on the model as written"
 
 
 class ReferenceStatus(NamedTuple):
     has_settled: bool  # The controls stopped acting.
-    has_converged: bool  # By the engine's own test, which can also fail on the rounding error of a node near 0 V.
+    has_converged: bool  # By the engine's own test, which rounding error alone can fail.
 
 
 def solve_reference(engine: Engine) -> ReferenceStatus:
     """Let the controls act, then solve tightly with the controls off and the DERs at constant power."""
-    status = ReferenceStatus(run_command(engine, SOLVE_AS_WRITTEN), engine.has_converged())
+    has_settled = run_command(engine, SOLVE_AS_WRITTEN)
     for class_name in DER_KINDS:
         if engine.get_batch(class_name):
             inverter_options = "" if class_name == "generator" else "limitcurrent=no"
             engine.run_command(
                 f"batchedit {class_name}..* model=1 vminpu=0.01 vmaxpu=100 balanced=no {inverter_options}"
             )
-    # Rounding error on stiff switches can exceed the tolerance, so check_power_flow judges this solution instead.
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
     if not np.isfinite(engine.get_node_voltages()).all():
         raise InputError(_DIVERGENCE_PROBLEM)
-    return status
+    return ReferenceStatus(has_settled, engine.has_converged())
 
 
 def solve_no_load(engine: Engine) -> ComplexArray:
@@ -48,17 +50,24 @@ def solve_no_load(engine: Engine) -> ComplexArray:
     return engine.get_node_voltages()
 
 
+def _estimate_engine_rounding(lines: Lines) -> float:
+    """Bound the voltage error of the engine's nodal solution, which grows with the largest line admittance."""
+    self_impedance = np.abs(lines.impedance[compute_offsets(np.diff(lines.offset) ** 2)[:-1]])
+    return min(_ROUNDING_PER_ADMITTANCE / self_impedance.min(initial=np.inf), _MAX_ROUNDING_PU)
+
+
 def find_power_flow_problem(
     circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, source_pu: float, has_converged: bool
 ) -> str | None:
     """Return a problem unless the engine's ``solution`` is the power flow of ``circuit``."""
     flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
     node = flow.voltage_error_pu.argmax()
-    if flow.voltage_error_pu[node] <= MAX_VOLTAGE_DIFFERENCE_PU:
+    tolerance = _MAX_VOLTAGE_DIFFERENCE_PU + _estimate_engine_rounding(circuit.lines)
+    if flow.voltage_error_pu[node] <= tolerance:
         return None
     if not has_converged:
         return _DIVERGENCE_PROBLEM
     return (
         f"the model cannot be represented: at node {circuit.nodes.name[node].decode()}, its power flow differs from "
-        f"the engine's by {flow.voltage_error_pu[node]:.1e} pu, above the limit of {MAX_VOLTAGE_DIFFERENCE_PU:.0e} pu"
+        f"the engine's by {flow.voltage_error_pu[node]:.1e} pu, above the limit of {tolerance:.0e} pu"
     )

@@ -8,7 +8,7 @@ from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.injections import read_generator_q_limits
 from tdopf.formats.opendss.script import Script
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray
 
 _POSITIVE_PROPERTIES = {
     "vsource": ("basekv", "pu"),
@@ -47,7 +47,7 @@ def _find_unsupported_features(engine: Engine, script: Script) -> Iterator[str]:
             yield f"{script.missing_shape_files[name]}; with UseActual it sets the power of its loads"
 
 
-def _describe_invalid(batch: Batch, is_valid: BoolArray, template: str, *values: FloatArray) -> Iterator[str]:
+def _describe_invalid(batch: Batch, is_valid: BoolArray, template: str, *values: np.ndarray) -> Iterator[str]:
     for name, index in zip(batch.select_objects(~is_valid).get_names(), np.flatnonzero(~is_valid), strict=True):
         yield f"{name}: {template.format(*(array[index] for array in values))}"
 
@@ -75,6 +75,8 @@ def _find_invalid_values(engine: Engine) -> Iterator[str]:
         loads, np.isfinite(kw) & np.isfinite(kvar), "kw={:g} and kvar={:g} must be finite", kw, kvar
     )
     yield from _describe_invalid(loads, vmin <= vmax, "vminpu={:g} exceeds vmaxpu={:g}", vmin, vmax)
+    phases = loads.get_integers("phases")  # More than three overrun a buffer in the engine.
+    yield from _describe_invalid(loads, phases <= 3, "phases={} exceeds 3", phases)
     zip_loads = loads.select_objects(loads.get_integers("model") == 8)
     has_coefficients = zip_loads.get_float_arrays("zipv").reshape(-1, 7).any(axis=1)
     yield from _describe_invalid(zip_loads, np.asarray(has_coefficients), "model=8 needs ZIPV")
