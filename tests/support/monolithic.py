@@ -8,9 +8,17 @@ from scipy import sparse
 
 from tdopf.model.forecast import apply_overrides
 from tdopf.model.solution import FeederSolution, TransmissionSolution
-from tests.support.monolithic_feeder import FeederModel
-from tests.support.monolithic_program import create_ipopt_solver, differentiate_program, merge_programs
+from tests.support.monolithic_feeder import FeederModel, compute_edge_distance_pu
+from tests.support.monolithic_program import (
+    WARM_START_OPTIONS,
+    create_ipopt_solver,
+    differentiate_program,
+    get_warm_start,
+    merge_programs,
+)
 from tests.support.monolithic_transmission import build_transmission_program
+
+INITIAL_EDGE_WIDTH_PU = 2**-9
 
 
 class IpoptError(Exception):
@@ -39,33 +47,54 @@ def resolve_forecast(grid, forecast):
     return forecast.transmission, grid.feeders, [apply_overrides(*pair, grid.header.settings) for pair in pairs]
 
 
-def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=False, **ipopt_options):
-    """Return a local optimum with the devices at ``device_setting``, or raise ``IpoptError``."""
+def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=False, edge_width_pu=1e-5, **options):
+    """Return a local optimum with the devices at ``device_setting``, or raise ``IpoptError``; ``options`` are Ipopt's.
+
+    The loads' edges are first smoothed widely. While some load ends inside a smoothed part, the solve continues with
+    a narrower one, down to ``edge_width_pu``; a reduction after which Ipopt fails is repeated more gently.
+    """
     master = build_transmission_program(network, [feeder.bus_number for feeder in feeders], use_flow_variables)
-    models = [FeederModel(*pair) for pair in zip(feeders, conditions, strict=True)]
-    program = merge_programs([master, *(model.program for model in models)])
-    if models:
-        feeder_boundaries = sparse.block_diag([model.program.variables["boundary"] for model in models])
-        program.add_constraints(sparse.hstack([master.variables["boundary"], -feeder_boundaries]))
-    solver = create_ipopt_solver(differentiate_program(program), ipopt_options)
+    start, iteration_count, solve_seconds = {}, 0, 0.0
+    reduction = 6.0
+    solved_width_pu = reduction * INITIAL_EDGE_WIDTH_PU
+    while solved_width_pu > edge_width_pu:
+        width_pu = max(edge_width_pu, solved_width_pu / reduction)
+        models = [FeederModel(*pair, width_pu) for pair in zip(feeders, conditions, strict=True)]
+        program = _couple_programs(master, [model.program for model in models])
+        solver = create_ipopt_solver(differentiate_program(program), options)
+        start_time = time.perf_counter()
+        result = solver(**program.build_arguments() | start)
+        solve_seconds += time.perf_counter() - start_time
+        iteration_count += solver.stats()["iter_count"]
+        if (status := solver.stats()["return_status"]) != "Solve_Succeeded":
+            reduction = (solved_width_pu / width_pu) ** 0.5
+            if not start or reduction < 1.1 or status == "Maximum_WallTime_Exceeded":
+                raise IpoptError(status)
+            continue
 
-    start_time = time.perf_counter()
-    result = solver(**program.build_arguments())
-    solve_seconds = time.perf_counter() - start_time
-    statistics = solver.stats()
-    if statistics["return_status"] != "Solve_Succeeded":
-        raise IpoptError(statistics["return_status"])
-
-    x = result["x"].full().ravel()
-    master_x, *feeder_xs = (group @ x for group in program.variables.values())
-    solutions = []
-    for model, feeder_x, each in zip(models, feeder_xs, conditions, strict=True):
-        power_kva = 1000 * (model.der_power_mva @ feeder_x)
-        solutions.append(FeederSolution(model.voltage @ feeder_x, power_kva.real, power_kva.imag, each.device_setting))
+        x = result["x"].full().ravel()
+        master_x, *feeder_xs = (group @ x for group in program.variables.values())
+        solutions = list(map(_extract_feeder_solution, models, feeder_xs, conditions))
+        pairs = zip(feeders, solutions, strict=True)
+        if all(compute_edge_distance_pu(feeder.circuit.loads, each.voltage_pu) > width_pu for feeder, each in pairs):
+            break
+        solved_width_pu, start = width_pu, get_warm_start(result)
+        options |= WARM_START_OPTIONS | {"mu_init": 1e-7, "max_iter": 40}
     transmission = _extract_transmission_solution(network, master, master_x, result["lam_g"].full().ravel())
-    return MonolithicResult(
-        float(result["f"]), transmission, solutions, statistics["iter_count"], len(x), solve_seconds
-    )
+    return MonolithicResult(float(result["f"]), transmission, solutions, iteration_count, len(x), solve_seconds)
+
+
+def _couple_programs(master, feeder_programs):
+    program = merge_programs([master, *feeder_programs])
+    if feeder_programs:
+        feeder_boundaries = sparse.block_diag([each.variables["boundary"] for each in feeder_programs])
+        program.add_constraints(sparse.hstack([master.variables["boundary"], -feeder_boundaries]))
+    return program
+
+
+def _extract_feeder_solution(model, x, conditions):
+    power_kva = 1000 * (model.der_power_mva @ x)
+    return FeederSolution(model.voltage @ x, power_kva.real.copy(), power_kva.imag.copy(), conditions.device_setting)
 
 
 def _extract_transmission_solution(network, program, x, multipliers):

@@ -17,7 +17,7 @@ _SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [vol
 class FeederModel:
     """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
 
-    def __init__(self, feeder, conditions):
+    def __init__(self, feeder, conditions, edge_width_pu=1e-3):
         self._circuit = circuit = feeder.circuit
         self._conditions = conditions
         node_count, conductor_count = len(circuit.nodes.name), len(circuit.lines.from_node)
@@ -54,7 +54,7 @@ class FeederModel:
                 self.voltage[source.node] + source_drop - sparse.csr_array(source.phasor[:, None]) @ magnitude,
             ]
         )
-        load_current, linearized_load_current = self._add_loads()
+        load_current, linearized_load_current = self._add_loads(edge_width_pu)
         self.program.add_constraints(outflow, load_current, -self._add_ders())
         self.program.add_constraints(voltage_laws)
         unit_draw = sparse.csr_array(source.phasor[None]) @ source_current.conj()
@@ -85,12 +85,12 @@ class FeederModel:
         (squared,) = self.program.apply_function(SQUARED_MAGNITUDE, [relative.real, relative.imag])
         return self.program.add_constraints(squared, lower=squared_min, upper=squared_max)
 
-    def _add_loads(self):
+    def _add_loads(self, edge_width_pu):
         """Return the current that the loads draw from each node, and the same for constant admittances."""
         loads, port_counts = self._circuit.loads, np.diff(self._circuit.loads.offset)
         owner = np.repeat(np.arange(len(port_counts)), port_counts)
         power = (self._conditions.load_kw + 1j * self._conditions.load_kvar) / port_counts / 1000
-        edges = [loads.vlow_pu, loads.vmin_pu, loads.vmax_pu]
+        edges = [np.full(len(power), edge_width_pu), loads.vlow_pu, loads.vmin_pu, loads.vmax_pu]
         parameters = np.column_stack([power.real, power.imag, loads.rated_voltage_pu, *edges, loads.parameters])
         ports = self._build_port_matrix(loads.port)
         voltage = ports @ self.voltage
@@ -123,6 +123,14 @@ class FeederModel:
         voltage = ports @ self.voltage
         real, imaginary = program.apply_function(_PORT_CURRENT, [voltage.real, voltage.imag, share.real, share.imag])
         return ports.T @ (real + 1j * imaginary)
+
+
+def compute_edge_distance_pu(loads, voltage_pu):
+    """Return the least distance of a load's voltage from ``vminpu`` or ``vmaxpu``; model 2 has no edges."""
+    owner = np.repeat(np.arange(len(loads.model)), np.diff(loads.offset))
+    magnitude = np.abs(np.append(voltage_pu, 0)[loads.port] @ [1, -1]) / loads.rated_voltage_pu[owner]
+    distance = np.abs(magnitude - [loads.vmin_pu[owner], loads.vmax_pu[owner]])
+    return distance[:, loads.model[owner] != 2].min(initial=np.inf)
 
 
 def _assemble_blocks(offset, entries):

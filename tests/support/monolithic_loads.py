@@ -1,12 +1,10 @@
-"""The OpenDSS load models for the oracle: exact except within ``EDGE_WIDTH_PU`` of ``vminpu`` and ``vmaxpu``."""
+"""The OpenDSS load models for the oracle: exact except within ``width`` of ``vminpu`` and ``vmaxpu``."""
 
 from functools import cache, partial
 
 import casadi
 
 from tests.support.monolithic_program import define_function
-
-EDGE_WIDTH_PU = 1e-4
 
 
 def compute_port_current(real_voltage, imaginary_voltage, p, q):
@@ -16,17 +14,17 @@ def compute_port_current(real_voltage, imaginary_voltage, p, q):
 
 @cache
 def define_load_current(model):
-    """Inputs: the port voltage. Parameters: nominal P and Q, rated voltage, the three edges, and the model's seven."""
-    return define_function(f"load_current_{model}", 2, 13, partial(_compute_load_current, model))
+    """Inputs: the port voltage. Parameters: nominal P and Q, rated voltage, then those of _compute_factors."""
+    return define_function(f"load_current_{model}", 2, 14, partial(_compute_load_current, model))
 
 
-def _compute_load_current(model, real_voltage, imaginary_voltage, p, q, rated_voltage, vlow, vmin, vmax, *parameters):
+def _compute_load_current(model, real_voltage, imaginary_voltage, p, q, rated_voltage, *parameters):
     u = casadi.sqrt(real_voltage**2 + imaginary_voltage**2) / rated_voltage
-    factors = _compute_factors(model, u, vlow, vmin, vmax, parameters)
+    factors = _compute_factors(model, u, *parameters)
     return compute_port_current(real_voltage, imaginary_voltage, p * factors[0], q * factors[1])
 
 
-def _compute_factors(model, u, vlow, vmin, vmax, c):
+def _compute_factors(model, u, width, vlow, vmin, vmax, *c):
     """Return P and Q as multiples of their nominal values."""
     impedance_factors = casadi.vertcat(u**2, u**2)
     if model == 2:
@@ -48,9 +46,10 @@ def _compute_factors(model, u, vlow, vmin, vmax, c):
         at_edge = evaluate_in_band(edge) if model in (5, 8) else casadi.vertcat(1, 1)
         if edge is vmax:
             return at_edge * (v / edge) ** 2
-        return v * (vlow + (at_edge / vmin - vlow) * (v - vlow) / casadi.fmax(vmin - vlow, 1e-9))
+        low_current = vlow * evaluate_in_band(1)
+        return v * (low_current + (at_edge / vmin - low_current) * (v - vlow) / casadi.fmax(vmin - vlow, 1e-9))
 
-    (deficit, below), (excess, above) = _smooth_edge(vmin - u), _smooth_edge(u - vmax)
+    (deficit, below), (excess, above) = _smooth_edge(vmin - u, width), _smooth_edge(u - vmax, width)
     factors = evaluate_in_band(u + deficit - excess)
     for edge, v, step in ((vmin, vmin - deficit, below), (vmax, vmax + excess, above)):
         at_edge = evaluate_outside(edge, edge)
@@ -61,8 +60,8 @@ def _compute_factors(model, u, vlow, vmin, vmax, c):
     return casadi.if_else(u > vlow, factors, impedance_factors)
 
 
-def _smooth_edge(distance):
+def _smooth_edge(distance, width):
     """Return twice differentiable versions of ``max(distance, 0)`` and of the unit step."""
-    t = casadi.fmin(casadi.fmax((distance / EDGE_WIDTH_PU + 1) / 2, 0), 1)
-    ramp = casadi.if_else(t < 1, EDGE_WIDTH_PU * t**3 * (2 - t), distance)
+    t = casadi.fmin(casadi.fmax((distance / width + 1) / 2, 0), 1)
+    ramp = casadi.if_else(t < 1, width * t**3 * (2 - t), distance)
     return ramp, t**3 * (10 - 15 * t + 6 * t**2)

@@ -20,6 +20,10 @@ IPOPT_OPTIONS = {
     "max_iter": 500,
     "mumps_pivot_order": 0,  # AMD
 }
+WARM_START_OPTIONS = {"warm_start_init_point": "yes", "mu_strategy": "monotone"} | {
+    f"warm_start_{name}": 1e-12
+    for name in ("bound_push", "bound_frac", "slack_bound_push", "slack_bound_frac", "mult_bound_push")
+}
 
 
 @dataclass(frozen=True)
@@ -30,7 +34,7 @@ class Term:
 
 
 class Program:
-    """Variables, terms and rows. An expression is a sparse matrix with one column per variable, then per term output."""
+    """Variables, terms and rows. An expression is a sparse matrix with a column per variable, then per term output."""
 
     def __init__(self, **variable_counts):
         """Each keyword declares a group of variables; ``variables[name]`` is its expression."""
@@ -43,7 +47,7 @@ class Program:
         self.start = np.zeros(self.variable_count)
         self.lower = np.full(self.variable_count, -np.inf)
         self.upper = np.full(self.variable_count, np.inf)
-        self.terms, self.costs, self.rows, self.row_lower, self.row_upper = [], [], [], [], []
+        self.terms, self.costs, self.rows, self.row_lower, self.row_upper = [], [], [identity[:0]], [], []
 
     def bound_variables(self, name, lower, upper, start=0.0):
         indices = self.variables[name].indices
@@ -188,6 +192,10 @@ def create_ipopt_solver(symbolic, options):
         "ipopt": IPOPT_OPTIONS | options,
     }
     return casadi.nlpsol("solver", "ipopt", {"x": x, "p": p, "f": symbolic.cost, "g": symbolic.rows}, settings)
+
+
+def get_warm_start(result):
+    return {"x0": result["x"], "lam_x0": result["lam_x"], "lam_g0": result["lam_g"]}
 
 
 @cache

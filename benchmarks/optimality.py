@@ -1,0 +1,55 @@
+"""Optimality against monolithic Ipopt on seeded random grids. Exits with status 1 if any grid fails."""
+
+import multiprocessing
+import os
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import click
+
+from tdopf.solver.interface import SolveError
+from tests.support.monolithic import IpoptError
+from tests.support.optimality import Comparison, compare_with_oracle
+from tests.support.random_grids import FEATURES
+
+
+def compare_seed(seed: int) -> Comparison | str:
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            return compare_with_oracle(Path(directory), seed)
+        except (SolveError, IpoptError) as error:
+            return f"{type(error).__name__}: {error}"
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--grids", "grid_count", default=100)
+@click.option("--first-seed", default=0)
+@click.option("--processes", "process_count", default=os.cpu_count())
+def run_benchmark(grid_count: int, first_seed: int, process_count: int) -> None:
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    seeds = range(first_seed, first_seed + grid_count)
+    comparisons, failed_seeds = [], []
+    print(" seed  iterations  objective gap  controllable gap  price error")
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+        for seed, outcome in zip(seeds, executor.map(compare_seed, seeds), strict=True):
+            if isinstance(outcome, str) or not outcome.passed:
+                failed_seeds.append(seed)
+            if isinstance(outcome, Comparison):
+                comparisons.append(outcome)
+                outcome = (
+                    f"{outcome.iteration_count:10d} {outcome.objective_gap:14.1e} {outcome.controllable_gap:17.1e} "
+                    f"{outcome.price_error:12.1e}"
+                )
+            print(f"{seed:5d}  {outcome}{'  FAILED' if seed in failed_seeds else ''}", flush=True)
+    for feature in FEATURES:
+        print(f"{sum(feature in each.features for each in comparisons):5d} grids: {feature}")
+    for name in ("objective_gap", "controllable_gap", "price_error"):
+        print(f"largest {name}: {max((abs(getattr(each, name)) for each in comparisons), default=float('nan')):.1e}")
+    print(f"{grid_count - len(failed_seeds)} of {grid_count} passed; failed seeds: {failed_seeds}")
+    sys.exit(bool(failed_seeds))
+
+
+if __name__ == "__main__":
+    run_benchmark()
