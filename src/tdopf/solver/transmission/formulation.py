@@ -3,7 +3,7 @@
     minimize cost(x)  subject to  balance(x) = 0,  g(x) - s = 0,  s >= 0
 
 ``x`` holds (angle, voltage) per bus, then (P, Q, epigraph) per generator, for every row of the network. The epigraph
-variable bounds a piecewise-linear cost from above. Variables that are out of service or have equal bounds are fixed.
+variable bounds a piecewise-linear cost from above. Out-of-service variables, and powers with equal bounds, are fixed.
 
 A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
 ``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in four groups:
@@ -26,6 +26,8 @@ from tdopf.model.transmission import Branches, TransmissionNetwork
 UnsignedArray = NDArray[np.uint32]
 
 FIXED_WIDTH_PU = 1e-8  # A variable whose bounds are closer than this is fixed at their midpoint.
+# Equal voltage bounds are widened to this instead, since a bus without a free voltage can have a singular pivot block.
+VOLTAGE_WIDTH_MIN_PU = 1e-7
 
 
 class Formulation(NamedTuple):
@@ -123,9 +125,10 @@ def _build_variable_bounds(network: TransmissionNetwork, has_segments: BoolArray
         return np.where(in_service, np.concatenate([bus_side, generator_side]), 0.0)
 
     in_service = np.concatenate([np.repeat(buses.in_service, 2), np.repeat(generators.in_service, 3)])
+    widening = np.maximum(VOLTAGE_WIDTH_MIN_PU - (buses.voltage_max_pu - buses.voltage_min_pu), 0) / 2
     return (
-        build_side(-np.inf, buses.voltage_min_pu, generators.p_min_mw, generators.q_min_mvar),
-        build_side(np.inf, buses.voltage_max_pu, generators.p_max_mw, generators.q_max_mvar),
+        build_side(-np.inf, buses.voltage_min_pu - widening, generators.p_min_mw, generators.q_min_mvar),
+        build_side(np.inf, buses.voltage_max_pu + widening, generators.p_max_mw, generators.q_max_mvar),
     )
 
 

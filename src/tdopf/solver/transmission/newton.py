@@ -10,9 +10,8 @@ from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
 
-# These four terms change the matrix but not the residuals, so they leave the solution unchanged.
+# These three terms change the matrix but not the residuals, so they leave the solution unchanged.
 REFERENCE_CURVATURE = 1e6  # Removes the null space of a common shift in an island's angles.
-FIXED_CURVATURE = 1e12  # On a fixed voltage or angle, whose step is then set to zero.
 GENERATOR_CURVATURE_MIN = 1e-10  # For a generator with a linear cost and no bounds.
 DUAL_REGULARIZATION = 1e-16  # For a balance that no variable affects.
 
@@ -58,7 +57,7 @@ class NewtonSystem:
         )
 
         self._curvature = _sum_by_index(model.bound_variable, self._weight[: model.segment_start], len(iterate.x))
-        self._curvature[~model.is_free] = FIXED_CURVATURE
+        self._curvature[~model.is_free] = 1.0  # Keeps the block of an out-of-service bus nonsingular.
         self._curvature[0 : 2 * bus_count : 2] += REFERENCE_CURVATURE * problem.network.buses.is_reference
         if curvature is not None:
             self._curvature[1 : 2 * bus_count : 2] += curvature

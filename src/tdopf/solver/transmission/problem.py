@@ -21,6 +21,8 @@ from tdopf.solver.transmission.formulation import Formulation, build_formulation
 from tdopf.solver.transmission.iterate import MasterIterate
 
 SCALED_GRADIENT_MAX = 100.0  # The default cost_scale maps the largest marginal cost to this value.
+NOMINAL_POWER_RADIUS = 50.0  # Per unit.
+NOMINAL_VOLTAGE_RADIUS = 0.2
 
 
 class Softness(NamedTuple):
@@ -140,19 +142,19 @@ def compute_max_norm(values: FloatArray) -> float:
     return float(max(values.max(initial=0.0), -values.min(initial=0.0)))
 
 
-def compute_central_values(model: Formulation) -> FloatArray:
-    """Return the midpoint of each variable's bounds or, if one is infinite, an interior value near the nominal one."""
-    nominal = np.zeros(len(model.lower))
-    nominal[1 : 2 * len(model.load) : 2] = 1.0
-    values = np.clip(nominal, model.lower + 0.1, model.upper - 0.1)
-    is_bounded = np.isfinite(model.upper - model.lower)
-    values[is_bounded] = (model.lower[is_bounded] + model.upper[is_bounded]) / 2
-    return values
+def compute_nominal_ranges(model: Formulation) -> tuple[FloatArray, FloatArray]:
+    """Return the midpoint and width of each variable's bounds, with infinite or very distant bounds truncated."""
+    voltages = slice(1, 2 * len(model.load), 2)
+    nominal, radius = np.zeros(len(model.lower)), np.full(len(model.lower), NOMINAL_POWER_RADIUS)
+    nominal[voltages], radius[voltages] = 1.0, NOMINAL_VOLTAGE_RADIUS
+    nominal = np.clip(nominal, model.lower, model.upper)
+    lower, upper = np.maximum(model.lower, nominal - radius), np.minimum(model.upper, nominal + radius)
+    return (lower + upper) / 2, upper - lower
 
 
 def _compute_cost_scale(model: Formulation) -> float:
     generator_start = 2 * len(model.load)
-    generation = compute_central_values(model)[generator_start:].reshape(-1, 3)
+    generation = compute_nominal_ranges(model)[0][generator_start:].reshape(-1, 3)
     marginal_cost = np.abs(equations.evaluate_costs(model.cost_polynomial, generation)[1]) + model.epigraph_cost
     largest = marginal_cost[model.is_free[generator_start::3]].max(initial=SCALED_GRADIENT_MAX)
     return SCALED_GRADIENT_MAX / float(largest)

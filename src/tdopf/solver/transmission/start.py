@@ -5,7 +5,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.iterate import MasterIterate
-from tdopf.solver.transmission.problem import MasterProblem, compute_central_values
+from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
 
 BOUND_MARGIN = 0.1  # A cold start keeps this fraction of a generator's range from each bound.
 # Network limits start with at least these slacks, as if they were wider. The difference is a slack residual, which
@@ -29,19 +29,19 @@ def build_cold_start(
     ``target_voltage[bus]``, unless NaN, replaces the midpoint of the bounds. This overwrites the problem's factor.
     """
     model = problem.formulation
-    x = compute_central_values(model)
+    midpoint, width = compute_nominal_ranges(model)
+    x = midpoint.copy()
     iterate = MasterIterate(
         x, np.zeros((problem.bus_count, 2)), np.ones(model.inequality_count), np.ones(model.inequality_count)
     )
-    active_range = np.nan_to_num((model.upper - model.lower)[iterate.y.size :: 3], posinf=0.0)
+    active_range = width[iterate.y.size :: 3]
     shortfall = model.load.real.sum() + (0.0 if draw is None else draw[:, 0].sum()) - iterate.generation[:, 0].sum()
     if active_range.any():
         iterate.generation[:, 0] += shortfall * active_range / active_range.sum()
-    margin = BOUND_MARGIN * np.nan_to_num(model.upper - model.lower, posinf=1.0)
-    np.clip(x, model.lower + margin, model.upper - margin, out=x)
+    np.clip(x, midpoint - (0.5 - BOUND_MARGIN) * width, midpoint + (0.5 - BOUND_MARGIN) * width, out=x)
 
     voltages = slice(1, iterate.y.size, 2)
-    central_voltage, voltage_range = x[voltages], (model.upper - model.lower)[voltages]
+    central_voltage, voltage_range = midpoint[voltages], width[voltages]
     if target_voltage is not None:
         has_target = ~np.isnan(target_voltage)
         clipped_target = np.clip(target_voltage, model.lower[voltages], model.upper[voltages])
@@ -78,7 +78,7 @@ def import_iterate(problem: MasterProblem, stored: FloatArray, barrier: float) -
     _, x, y, inequalities = np.split(stored, np.cumsum([_HEADER_LENGTH, len(model.lower), 2 * problem.bus_count]))
     stored_keys, s, z = inequalities.reshape(3, int(stored[_HEADER_LENGTH - 1]))
     iterate = MasterIterate(
-        np.where(model.is_free & ~np.isnan(x), x, compute_central_values(model)),
+        np.where(model.is_free & ~np.isnan(x), x, compute_nominal_ranges(model)[0]),
         y.reshape(-1, 2) * problem.network.buses.in_service[:, None],
         np.ones(model.inequality_count),
         np.ones(model.inequality_count),
