@@ -8,7 +8,7 @@ import numpy as np
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.solver.compilation import compile_inline, compile_kernel
 from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power, scale_complex
-from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 
 # Dual regularization keeps weight * |grad g|^2 of a branch row below this. Without it, rounding in the rank-one term
 # swamps the rest of the block, and congested cases stall near the optimum.
@@ -42,9 +42,12 @@ def assemble_network(
     diagonal: FloatArray,
     off_diagonal: FloatArray,
 ) -> None:
-    """Fill ``diagonal[bus]`` and ``off_diagonal[branch]``, block (from, to), with the shunt and branch terms."""
+    """Fill ``diagonal[bus]`` and ``off_diagonal[branch]``, block (from, to), with the shunt and branch terms.
+
+    ``diagonal`` holds only the upper triangle of each block's first two rows; these terms add nothing to the others.
+    """
     for bus in range(len(y)):
-        for row in range(4):
+        for row in range(2):
             for column in range(4):
                 diagonal[bus, row, column] = 0.0
         diagonal[bus, 1, 1] = 2 * compute_inner_product(complex(y[bus, 0], y[bus, 1]), model.shunt[bus])
@@ -110,15 +113,15 @@ def complete_diagonal(
     slope: FloatArray,
     compliance: FloatArray,
     dual_shift: float,
-    generator_bus: np.ndarray,
+    generator_bus: UnsignedArray,
     generator_compliance: FloatArray,
     diagonal: FloatArray,
 ) -> None:
     """Fill ``diagonal`` with the upper triangles of ``network_diagonal`` plus the terms local to a bus, symmetrized."""
     for bus in range(len(diagonal)):
-        for row in range(4):
-            for column in range(4):
-                diagonal[bus, row, column] = network_diagonal[bus, min(row, column), max(row, column)]
+        for row in range(2):
+            for column in range(row, 4):
+                diagonal[bus, row, column] = diagonal[bus, column, row] = network_diagonal[bus, row, column]
         for axis in range(2):
             diagonal[bus, axis, axis] += curvature[2 * bus + axis]
             diagonal[bus, 1, 2 + axis] += slope[bus, axis]

@@ -17,11 +17,14 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.compilation import compile_kernel, compile_subroutine
 from tdopf.solver.transmission.block_arrays import allocate_blocks, get_block, get_vector, set_block, set_vector
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.pivot import SINGULAR, factor_pivot
 from tdopf.solver.transmission.symbolic import PARTITION_COUNT, FactorPattern, analyze_graph
+
+ROW_BATCH_SIZE = 128  # Rows are loaded in batches so that their cache misses overlap.
+_ZERO_BLOCK = np.zeros((4, 4))
 
 
 class Factor(NamedTuple):
@@ -34,10 +37,11 @@ class BlockLDL:
     """The caller fills ``diagonal[vertex]`` and ``off_diagonal[edge]``, block (first, second), then factors."""
 
     def __init__(self, vertex_count: int, edges: UnsignedArray) -> None:
-        self.diagonal = allocate_blocks(vertex_count)
-        self.off_diagonal = allocate_blocks(len(edges))
         self._pattern = analyze_graph(vertex_count, edges)
-        self._factor = Factor(*map(allocate_blocks, (len(self._pattern.block_column), vertex_count, vertex_count)))
+        # One allocation is large enough for NumPy to request huge pages.
+        ends = np.cumsum([vertex_count, len(edges), len(self._pattern.block_column), vertex_count, vertex_count])
+        self.diagonal, self.off_diagonal, *factor = np.split(allocate_blocks(ends[-1]), ends[:-1])
+        self._factor = Factor(*factor)
         starts = self._pattern.partition_start.tolist()
         self._partitions = [(start, stop) for start, stop in pairwise(starts) if start < stop]
         self._separator = (starts[-1], vertex_count)
@@ -60,6 +64,22 @@ class BlockLDL:
         return _solve_system(self._pattern, self._factor, np.ascontiguousarray(right_hand_side))
 
 
+@compile_subroutine
+def _load_rows(
+    pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, start: int, stop: int
+) -> None:
+    """Copy matrix rows into ``factor.upper`` and their diagonal blocks into ``factor.inverse``."""
+    upper, _, inverse = factor
+    for row in range(start, stop):
+        set_block(inverse, row, get_block(diagonal, pattern.order[row]))
+    for block in range(pattern.row_start[start], pattern.row_start[stop]):
+        set_block(upper, block, get_block(_ZERO_BLOCK, 0))
+    for entry in range(pattern.edge_start[start], pattern.edge_start[stop]):
+        terminal, block = pattern.edge_terminal[entry], pattern.edge_block[entry]
+        value = get_block(off_diagonal, terminal >> 1)
+        set_block(upper, block, get_block(upper, block) + (value.T if terminal & 1 else value))
+
+
 @compile_kernel
 def _factor_rows(
     pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, start: int, stop: int
@@ -68,19 +88,15 @@ def _factor_rows(
     upper, transform, inverse = factor
     block_of_column = np.empty(len(diagonal), np.uint32)
     scratch = np.zeros((4, 4))
-    zero = get_block(scratch, 0)
     negative_count = 0
     for row in range(start, stop):
+        if (row - start) % ROW_BATCH_SIZE == 0:
+            _load_rows(pattern, diagonal, off_diagonal, factor, row, min(row + ROW_BATCH_SIZE, stop))
         row_blocks = range(pattern.row_start[row], pattern.row_start[row + 1])
         for block in row_blocks:
             block_of_column[pattern.block_column[block]] = block
-            set_block(upper, block, zero)
-        for entry in range(pattern.edge_start[row], pattern.edge_start[row + 1]):
-            terminal, block = pattern.edge_terminal[entry], pattern.edge_block[entry]
-            value = get_block(off_diagonal, terminal >> 1)
-            set_block(upper, block, get_block(upper, block) + (value.T if terminal & 1 else value))
 
-        pivot = get_block(diagonal, pattern.order[row])
+        pivot = get_block(inverse, row)
         for entry in range(pattern.column_start[row], pattern.column_start[row + 1]):
             source, first = pattern.column_row[entry], pattern.column_block[entry]
             multiplier = get_block(upper, first).T @ get_block(inverse, source)

@@ -44,7 +44,7 @@ class NewtonSystem:
         self._weight, self._shift = assembly.compute_inequality_weights(
             model, point.flow_gradient, iterate.s, iterate.z, float(point.softness.limits)
         )
-        self._network_diagonal = np.empty_like(solver.diagonal)
+        self._network_diagonal = np.empty((bus_count, 2, 4))
         assembly.assemble_network(
             model,
             iterate.x,
