@@ -68,6 +68,7 @@ def test_header_alone_is_an_empty_table(text):
         ("feeder,bus,source_ratio\na,1,1,025", "has 4 cells, but the header has 3"),
         ('feeder,bus,source_ratio\na,1,"1,025"', "'1,025'; its separator could mark decimals or thousands"),
         ("feeder;bus;source_ratio\na;1;0,5\nb;1;1.025", "data row 2: source_ratio is '1.025'; its separator"),
+        ("feeder;bus;source_ratio\na;2.000;0,5", "bus is '2.000'; its separator"),
         ("feeder,bus,source_ratio\na,1,2 pu", "data row 1: source_ratio is '2 pu'; expected a number"),
         ("feeder,bus,source_ratio\na,1,NaN", "data row 1: source_ratio is nan"),
         ("feeder,bus\na,1.5", "bus is 1.5; expected an integer"),
@@ -80,6 +81,11 @@ def test_header_alone_is_an_empty_table(text):
 def test_bad_table_names_the_cause(data, message):
     with pytest.raises(InputError, match=f"table.csv: .*{re.escape(message)}"):
         parse_records(data)
+
+
+@pytest.mark.parametrize("cell", ["-1,240.5", "-1.240,5", "-1\u00a0240,5", "\u22121240.5", "-1240,5"])
+def test_unambiguous_number_formats_are_read(cell):
+    assert parse_records(f'feeder,bus,source_ratio\na,1,"{cell}"')[0]["source_ratio"] == -1240.5
 
 
 def test_row_limit_is_checked_before_decoding(monkeypatch):

@@ -49,9 +49,12 @@ def _read_grid():
 
 @cache
 def _solve_grid():
-    result = solve_monolithic_grid(_read_grid())
+    grid = copy_small_grid()
+    # The oracle smooths the edges of load models, and this feeder's optimum is on one unless the edge moves.
+    grid.feeders[grid.header.feeder_names.index("regulators")].circuit.loads.vmax_pu[:] = 1.1
+    result = solve_monolithic_grid(grid)
     statistics = SolveStatistics(result.objective, result.iteration_count, 0, 1e-9, 1e-9, False)
-    return SolvedGrid(_read_grid(), result.transmission, result.feeders, statistics)
+    return SolvedGrid(grid, result.transmission, result.feeders, statistics)
 
 
 def copy_small_grid():

@@ -20,7 +20,14 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from tdopf.formats.problems import ProblemList
-from tdopf.formats.table_cells import convert_booleans, convert_integers, convert_numbers, convert_text, trim_text
+from tdopf.formats.table_cells import (
+    convert_booleans,
+    convert_integers,
+    convert_numbers,
+    convert_text,
+    find_decimal_mark,
+    trim_text,
+)
 from tdopf.model.errors import InputError
 
 MAX_ROW_COUNT = 50_000_000
@@ -37,6 +44,9 @@ class ColumnKind(Enum):
     NUMBER = pa.float64()
     INTEGER = pa.int64()
     BOOLEAN = pa.bool_()
+
+
+_NUMERIC_KINDS = (ColumnKind.NUMBER, ColumnKind.INTEGER)
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,7 +94,9 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
             cells, delimiter = _read_parquet(data, source, columns), ","
         else:
             cells, delimiter = _read_csv(data, source, columns)
-        converted = {column.name: _convert_column(cells, column, delimiter, problems) for column in columns}
+        numeric_names = {column.name for column in columns if column.kind in _NUMERIC_KINDS}
+        decimal_mark = find_decimal_mark(map(cells.column, numeric_names.intersection(cells.column_names)), delimiter)
+        converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
     problems.raise_if_any()
@@ -120,7 +132,7 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
     if body_offset >= len(data):
         return pa.schema(text_types).empty_table(), delimiter
     body = pa.py_buffer(data).slice(body_offset)
-    number_types = {column.name: pa.float64() for column in matched.values() if column.kind is ColumnKind.NUMBER}
+    number_types = {column.name: pa.float64() for column in matched.values() if column.kind in _NUMERIC_KINDS}
     has_decimal_comma = delimiter == ";" and b"," in data[body_offset : body_offset + _HEADER_SEARCH_BYTES]
     read_options = arrow_csv.ReadOptions(column_names=names, block_size=_CSV_BLOCK_BYTES)
     parse_options = arrow_csv.ParseOptions(delimiter=delimiter, newlines_in_values=b'"' in data)
@@ -199,7 +211,9 @@ def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Bu
     return pa.py_buffer(output.getvalue().encode())
 
 
-def _convert_column(cells: pa.Table, column: Column, delimiter: str, problems: ProblemList) -> pa.ChunkedArray:
+def _convert_column(
+    cells: pa.Table, column: Column, decimal_mark: str | None, problems: ProblemList
+) -> pa.ChunkedArray:
     if column.name not in cells.column_names or cells[column.name].null_count == len(cells):
         return pa.chunked_array([pa.nulls(len(cells))])
     values = cells[column.name]
@@ -207,7 +221,7 @@ def _convert_column(cells: pa.Table, column: Column, delimiter: str, problems: P
         return convert_text(values)
     if column.kind is ColumnKind.BOOLEAN:
         return convert_booleans(values, column.name, problems)
-    numbers = convert_numbers(values, column.name, delimiter, problems)
+    numbers = convert_numbers(values, column.name, decimal_mark, problems)
     return convert_integers(numbers, column.name, problems) if column.kind is ColumnKind.INTEGER else numbers
 
 

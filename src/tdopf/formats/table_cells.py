@@ -1,12 +1,21 @@
 """Conversion of a table column from its stored type to text, numbers, integers or booleans."""
 
+from collections.abc import Iterable
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from tdopf.formats.problems import ProblemList
 
 _NUMBER_PATTERN = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|inf|infinity)$"
-_THOUSANDS_PATTERN = r"^[-+]?[1-9]\d?\d?[.,]\d\d\d$"
+_AMBIGUOUS_PATTERN = r"^[-+]?[1-9]\d?\d?[{marks}]\d\d\d$"
+# A thousands separator has one to three digits before it, not a lone zero, and exactly three after it.
+_DECIMAL_EVIDENCE_PATTERN = r"(^[-+]?0?|\d\d\d\d)[{mark}]|[{mark}](\d?\d?$|\d\d\d\d|\d*[eE])"
+_GROUPED_PATTERNS = {
+    ",": r"^[-+]?[1-9]\d?\d?(,\d\d\d)+\.\d+$",
+    ".": r"^[-+]?[1-9]\d?\d?(\.\d\d\d)+,\d+$",
+    " ": r"^[-+]?[1-9]\d?\d?( \d\d\d)+([.,]\d+)?$",
+}
 _TRUE_WORDS = ("true", "yes", "y", "t", "on", "1", "1.0", "1,0")
 _FALSE_WORDS = ("false", "no", "n", "f", "off", "0", "0.0", "0,0")
 
@@ -24,23 +33,39 @@ def trim_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
     return pc.if_else(pc.equal(text, ""), None, text)
 
 
-def convert_numbers(values: pa.ChunkedArray, name: str, delimiter: str, problems: ProblemList) -> pa.ChunkedArray:
-    """Return doubles. Text may have decimal commas, unless a cell could also be read as grouped thousands."""
+def find_decimal_mark(number_columns: Iterable[pa.ChunkedArray], delimiter: str) -> str | None:
+    """Return the table's decimal mark, or None if it uses both. Without evidence, a semicolon implies the comma."""
+    texts = [trim_text(values) for values in number_columns if not pa.types.is_primitive(values.type)]
+
+    def has_match(pattern: str) -> bool:
+        return any(pc.any(pc.match_substring_regex(text, pattern)).as_py() for text in texts)
+
+    has_point, has_comma = (has_match(_DECIMAL_EVIDENCE_PATTERN.format(mark=mark)) for mark in ".,")
+    if has_point:
+        return None if has_comma else "."
+    return "," if has_comma or (delimiter == ";" and has_match(",")) else "."
+
+
+def convert_numbers(
+    values: pa.ChunkedArray, name: str, decimal_mark: str | None, problems: ProblemList
+) -> pa.ChunkedArray:
+    """Return doubles. A cell such as 1,250 or 1.250 is accepted only if its separator is ``decimal_mark``."""
     if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
         numbers = values.cast(pa.float64())
         _report_cells(pc.is_nan(numbers), numbers, name, "expected a number or an empty cell", problems)
         return numbers
     text = trim_text(values)
-    is_ambiguous = pc.match_substring_regex(text, _THOUSANDS_PATTERN)
-    has_comma, has_point = pc.match_substring(text, ","), pc.match_substring(text, ".")
-    if pc.any(has_comma).as_py():
-        is_comma_decimal = delimiter == ";" or pc.any(pc.and_not(has_comma, is_ambiguous)).as_py()
-        if pc.any(has_point).as_py() or not is_comma_decimal:
-            _report_cells(is_ambiguous, text, name, "its separator could mark decimals or thousands", problems)
-    with_point = pc.replace_substring(text, ",", ".")
-    is_number = pc.match_substring_regex(with_point, _NUMBER_PATTERN)
-    _report_cells(pc.invert(is_number), text, name, "expected a number without unit or thousands separator", problems)
-    return pc.if_else(is_number, with_point, None).cast(pa.float64())
+    plain = pc.replace_substring(pc.utf8_normalize(text, "NFKC"), "\N{MINUS SIGN}", "-")
+    is_ambiguous = pc.match_substring_regex(
+        plain, _AMBIGUOUS_PATTERN.format(marks=".,".replace(decimal_mark or "", ""))
+    )
+    _report_cells(is_ambiguous, text, name, "its separator could mark decimals or thousands", problems)
+    for separator, pattern in _GROUPED_PATTERNS.items():
+        plain = pc.if_else(pc.match_substring_regex(plain, pattern), pc.replace_substring(plain, separator, ""), plain)
+    plain = pc.replace_substring(plain, ",", ".")
+    is_number = pc.match_substring_regex(plain, _NUMBER_PATTERN)
+    _report_cells(pc.invert(is_number), text, name, "expected a number or an empty cell", problems)
+    return pc.if_else(is_number, plain, None).cast(pa.float64())
 
 
 def convert_integers(numbers: pa.ChunkedArray, name: str, problems: ProblemList) -> pa.ChunkedArray:
