@@ -25,19 +25,25 @@ def step_pairs(
     primal_length: float,
     dual_length: float,
     barrier: float,
+    mode: float = 1.0,
+    relative: float = 0.5,
 ) -> None:
     """Step in place, then move each pair that came too close to zero, or passed it, back into the interior.
 
     Only that pair's residuals change, so a few blocking inequalities need not shorten the step of all the others.
     """
-    length = min(primal_length, dual_length)
+    length = max(primal_length, dual_length) if mode else min(primal_length, dual_length)
     for index in range(len(slack)):
         s, z = slack[index], dual[index]
         new_s, new_z = s + primal_length * slack_step[index], z + dual_length * dual_step[index]
-        smallest = _SMALLEST_RELATIVE_PRODUCT * ((1 - length) * s * z + length * barrier)
+        smallest = relative * ((1 - length) * s * z + length * barrier)
         if new_s * new_z < smallest or new_s < 0:
-            slack_ratio, dual_ratio = _shift_to_product(new_s / s, new_z / z, smallest / (s * z))
-            new_s, new_z = slack_ratio * s, dual_ratio * z
+            if new_z * s > new_s * z or not mode:
+                slack_ratio, dual_ratio = _shift_to_product(new_s / s, new_z / z, smallest / (s * z))
+                new_s, new_z = slack_ratio * s, dual_ratio * z
+            else:
+                new_s = max(new_s, np.sqrt(smallest * s / z))
+                new_z = smallest / new_s
         slack[index], dual[index] = new_s, new_z
 
 

@@ -11,11 +11,11 @@ from tdopf.solver.boundary import Attachment, FeederModels
 from tdopf.solver.complementarity import center_pairs, step_pairs
 from tdopf.solver.interface import *
 from tdopf.solver.messages import *
-from tdopf.solver.transmission.iterate import compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.report import build_solution
 from tdopf.solver.transmission.start import build_cold_start, export_iterate, import_iterate
+from tdopf.solver.transmission.steps import compute_corrected_direction
 
 
 def solve_two_stage(
@@ -51,7 +51,7 @@ def _solve(network, feeder_bus_numbers, pool, warm_start, observe_iteration):
     warm = it is not None
     if warm:
         problem.cost_scale = float(stored[0])
-        center_pairs(it.s, it.z, mu, K("CM", 100))
+        center_pairs(it.s, it.z, mu, K("CM", 1))
     else:
         mu = K("MU", 1.0)
         it = build_cold_start(problem, mu)
@@ -71,15 +71,15 @@ def _solve(network, feeder_bus_numbers, pool, warm_start, observe_iteration):
     if not warm:
         it = build_cold_start(problem, mu, attachment.sum_by_bus(power))
         it.y[:, 0] = K("Y0", 30)
-    reg, a, b, final = 0.0, 0.0, 0.0, K("FINAL", 1e-7)
+    reg, a, b, final = 0.0, 0.0, 0.0, K("FINAL", 1e-6)
     top = lambda x: float(np.abs(x).max(initial=0.0))
     for k in range(int(K("LIMIT", 150))):
         models = FeederModels(attachment, R, it, mu)
-        point = problem.evaluate_point(it, attachment.sum_by_bus(power), models.compute_right_hand_sides(mu)[1])
+        point = problem.evaluate_point(it, attachment.sum_by_bus(power), attachment.sum_by_bus(R[:, Reply.GRADIENT_V]))
         mismatch = max(top(power - R[:, Reply.DRAW_P : Reply.DRAW_Q + 1]) / base, top(models.voltage_mismatch))
         primal = max(point.primal_error, top(R[:, Reply.PRIMAL_RESIDUAL]), mismatch)
         dual = max(point.dual_error / 100, top(R[:, Reply.DUAL_RESIDUAL]), top(models.price_mismatch) / 100)
-        product = max(top(it.s * it.z), top(R[:, Reply.LARGEST_PRODUCT]))
+        product = max(top(it.s * it.z), top(R[:, Reply.LARGEST_PRODUCT])) / 100
         objective = point.cost + float(R[:, Reply.DER_COST].sum()) / problem.cost_scale / base
         if observe_iteration:
             observe_iteration(IterationReport(k, mu, objective, primal, dual, mismatch, a))
@@ -97,21 +97,25 @@ def _solve(network, feeder_bus_numbers, pool, warm_start, observe_iteration):
         target = max(
             final,
             min(
-                mu, max(float((it.s * it.z).mean()) * max(K("SIG", 0.1), (1 - min(a, b)) ** 2), error / K("KAPPA", 1e4))
+                mu, max(float((it.s * it.z).mean()) * max(K("SIG", 0.2), (1 - min(a, b)) ** 2), error / K("KAPPA", 1e4))
             ),
         )
         system = NewtonSystem(point, *models.compute_matrix_terms(), previous_regularization=reg)
         reg = system.regularization or reg
-        d = system.compute_direction(target, *models.compute_right_hand_sides(target))
-        a0, b0 = a, b = compute_step_lengths(it, d, K("FM", 3))
+        target = max(target, min(mu, 1e-3 * system.regularization))
+        d, a, b = compute_corrected_direction(
+            system, target, *models.compute_right_hand_sides(target), K("FM", 2), int(K("CORR", 1))
+        )
+        a0, b0 = a, b
         step = models.compute_step(d)
-        ff = K("FF", 3)
-        lengths = ff / np.maximum(send(Operation.PROBE, target, (), step), ff)
-        if len(bus):
+        ff = K("FF", 2)
+        lengths = np.ones((1, 2))
+        if K("Q", 1) < 1:
+            lengths = ff / np.maximum(send(Operation.PROBE, target, (), step), ff)
             a, b = map(float, np.minimum((a, b), np.quantile(lengths, K("Q", 0.05), axis=0, method="lower")))
         if K("V", 0):
             print(
-                f"{k:3} mu {mu:.0e} obj {objective:.8e} M {point.primal_error:.0e} {point.dual_error / 100:.0e} {top(it.s * it.z):.0e} F {top(R[:, 19]):.0e} {top(R[:, 20]):.0e}@{R[:, 20].argmax():<4} {top(R[:, 21]):.0e} mis {mismatch:.0e} {top(models.price_mismatch) / 100:.0e} aM {a0:.2f} {b0:.2f} a {a:.2f} {b:.2f} min {lengths.min():.0e}@{lengths.min(1).argmin():<4} reg {system.regularization:.0e} f {R[:, 23].mean():.1f} y {it.y[:, 0].min():.0f} {np.median(it.y[:, 0]):.0f} {it.y[:, 0].max():.0f}",
+                f"{k:3} mu {mu:.0e} obj {objective:.8e} M {point.primal_error:.0e} {point.dual_error / 100:.0e} {top(it.s * it.z):.0e} F {top(R[:, 19]):.0e} {top(R[:, 20]):.0e}@{R[:, 20].argmax():<4} {top(R[:, 21]):.0e} mis {mismatch:.0e} {top(models.price_mismatch) / 100:.0e} aM {a0:.2f} {b0:.2f} a {a:.2f} {b:.2f} min {lengths.min():.0e}@{lengths.min(1).argmin():<4} reg {system.regularization:.0e} f {R[:, 23].mean():.1f} {R[:, 23].max():.0f} y {it.y[:, 0].min():.0f} {np.median(it.y[:, 0]):.0f} {it.y[:, 0].max():.0f}",
                 flush=True,
             )
         power += a * (models.predict_power(step, target) - power)
@@ -123,7 +127,7 @@ def _solve(network, feeder_bus_numbers, pool, warm_start, observe_iteration):
         R = send(
             Operation.ADVANCE,
             mu,
-            AdvanceParameters(a, b, ff, K("TOL", 100) * mu, K("STEPS", 0), 1),
+            AdvanceParameters(a, b, ff, K("TOL", 100) * mu, K("STEPS", 12), 1),
             np.column_stack([step, it.voltage[bus], power]),
         )
     raise ConvergenceError("did not converge: iteration limit")

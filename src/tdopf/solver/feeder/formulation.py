@@ -1,8 +1,7 @@
 """Translation of a feeder and its conditions into the kernels' arrays."""
 
-import os
-
 import numpy as np
+from knobs import K
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
@@ -14,7 +13,6 @@ from tdopf.solver.feeder.wiring import build_wiring
 # A control whose range is narrower than this, in MW, is fixed at its lower bound.
 _SMALLEST_RANGE_MW = 1e-9
 # The barrier weight of each voltage or current limit, per MVA of the feeder's size.
-_LIMIT_WEIGHT = float(os.environ.get("LW", 1e-3))
 
 
 def convert_to_control(device: Device, setting: float) -> float:
@@ -92,5 +90,5 @@ class Formulation:
             voltage_min=float(conditions.voltage_min_pu),
             voltage_max=float(conditions.voltage_max_pu),
             ampacity_scale=float(conditions.ampacity_scale),
-            limit_weight=_LIMIT_WEIGHT * self.size_mva,
+            limit_weight=K("LW", 1e-3) * self.size_mva,
         )

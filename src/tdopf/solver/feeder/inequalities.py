@@ -109,7 +109,13 @@ def find_loaded_clusters(
 
 @compile_kernel
 def condense_inequalities(
-    problem: Problem, slack: FloatArray, dual: FloatArray, barrier: float, softness: float, terms: FloatArray
+    problem: Problem,
+    slack: FloatArray,
+    dual: FloatArray,
+    barrier: float,
+    softness: float,
+    terms: FloatArray,
+    damping: float,
 ) -> tuple[float, float, float, float, float]:
     """Eliminate the slack and dual steps.
 
@@ -131,7 +137,7 @@ def condense_inequalities(
     for index in range(len(slack)):
         s, z, weight = slack[index], dual[index], multiplier[index]
         relaxation = softness * z if index >= hard_count else 0.0
-        inverse = weight / (s + relaxation)
+        inverse = weight / (s + relaxation + (index >= hard_count) * damping * z)
         newton[index], by_barrier[index] = (z * (value[index] + relaxation) - barrier) * inverse, -inverse
         multiplier[index], curvature[index] = -weight * z, z * inverse
         if weight:
@@ -167,7 +173,14 @@ def assemble_voltage_limits(
 
 @compile_kernel
 def recover_inequalities(
-    slack: FloatArray, dual: FloatArray, hard_count: int, barrier: float, softness: float, terms: FloatArray
+    slack: FloatArray,
+    dual: FloatArray,
+    hard_count: int,
+    barrier: float,
+    softness: float,
+    terms: FloatArray,
+    hard_scale: float,
+    damping: float,
 ) -> tuple[float, float]:
     """Write SLACK_STEP and DUAL_STEP toward ``barrier``; return the largest relative decrease of a slack and a dual."""
     value, change, slack_step, dual_step = terms[VALUE], terms[CHANGE], terms[SLACK_STEP], terms[DUAL_STEP]
@@ -175,10 +188,12 @@ def recover_inequalities(
         s, z = slack[index], dual[index]
         relaxation = softness if index >= hard_count else 0.0
         linearized = value[index] + change[index] + relaxation * z
-        dual_step[index] = step = (barrier - z * linearized) / (s + relaxation * z)
-        slack_step[index] = linearized + relaxation * step - s
+        dual_step[index] = step = (barrier - z * linearized) / (s + (relaxation + (index >= hard_count) * damping) * z)
+        slack_step[index] = linearized + (relaxation + (index >= hard_count) * damping) * step - s
     slack_decrease, dual_decrease = 0.0, 0.0
     for index in range(len(slack)):
+        if index == hard_count:
+            slack_decrease, dual_decrease = slack_decrease * hard_scale, dual_decrease * hard_scale
         if -slack_step[index] > slack_decrease * slack[index]:
             slack_decrease = -slack_step[index] / slack[index]
         if -dual_step[index] > dual_decrease * dual[index]:

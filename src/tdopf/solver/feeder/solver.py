@@ -110,30 +110,29 @@ class FeederSolver:
         subproblem, fraction = self._subproblem, parameters.fraction
         decreases = self._compute_master_step(barrier, request)
         primal_length, dual_length = (fraction / max(decrease, fraction) for decrease in decreases)
+        alpha = parameters.primal_length
+        by_voltage = subproblem.response[0]
+        weights = subproblem._weights
+        marginal = subproblem.marginal + alpha * complex(*weights[2:])
+        gradient = by_voltage[-1] + alpha * (by_voltage[0] + sum(a * b for a, b in zip(weights, by_voltage[1:])))
         subproblem.take_step(
-            barrier, min(primal_length, parameters.primal_length), min(dual_length, parameters.dual_length)
+            barrier, min(primal_length, alpha), min(dual_length, max(K("FREEDUAL", 0), parameters.dual_length))
         )
         subproblem.linearize()
-        voltage, previous_error = request[Request.BOUNDARY_V], math.inf
+        voltage = request[Request.BOUNDARY_V]
         for _ in range(int(parameters.step_limit)):
-            self._reply = reply = self._build_reply()
-            error = max(
-                reply[Reply.PRIMAL_RESIDUAL], reply[Reply.DUAL_RESIDUAL], reply[Reply.LARGEST_PRODUCT] - barrier
-            )
-            if error <= parameters.tolerance or (parameters.requires_contraction and error > previous_error / 2):
+            by_voltage = subproblem.response[0]
+            marginal_step = marginal - subproblem.marginal
+            g = by_voltage[-1] + by_voltage[0] + by_voltage[3] * marginal_step.real + by_voltage[4] * marginal_step.imag
+            kappa = K("KV", 1e-4) / subproblem.size_mva * barrier ** K("KVP", 0)
+            rise = (voltage - subproblem.voltage - kappa * (g - gradient)) / (1 + kappa * max(by_voltage[2], 0))
+            decreases = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step)
+            if max(decreases) < (K("CD", 1) if barrier > K("FINAL", 1e-6) else 0.05):
                 break
-            rise = voltage - reply[Reply.ANCHOR_V]
-            u = request[Request.BOUNDARY_P] - reply[Reply.ANCHOR_P] - reply[Reply.SLOPE_P] * rise
-            w = request[Request.BOUNDARY_Q] - reply[Reply.ANCHOR_Q] - reply[Reply.SLOPE_Q] * rise
-            marginal_step = self._convert_to_marginal_step(u, w - reply[Reply.Q_PER_P] * u)
-            if parameters.requires_contraction and abs(marginal_step) > K("MS", 0.05) * abs(subproblem.marginal):
-                break
-            decreases = subproblem.compute_step(barrier, voltage, marginal_step)
-            if parameters.requires_contraction and max(decreases) > K("CD", 1):
-                break
+            if _ >= K("LMS", 99):
+                subproblem.regularization *= K("LMF", 12)
             subproblem.take_step(barrier, *(fraction / max(decrease, fraction) for decrease in decreases))
             subproblem.linearize()
-            previous_error = error
 
     def _build_reply(self) -> list[float]:
         subproblem, elasticity = self._subproblem, self._elasticity
@@ -163,7 +162,7 @@ class FeederSolver:
             p[-1],
             q[-1],
             residuals.der_cost,
-            max(residuals.balance, residuals.slack, residuals.edge_distance / 100),
+            max(residuals.balance, residuals.violation / 100, residuals.edge_distance / 100),
             residuals.dual / max(PRICE_SCALE, math.hypot(marginal.real, marginal.imag)),
             residuals.largest_product,
             residuals.violation,

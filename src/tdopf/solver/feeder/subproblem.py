@@ -117,7 +117,13 @@ class Subproblem:
         network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
         self.evaluate_limits()
         slack_error, violation, smallest, largest, lagrangian = inequalities.condense_inequalities(
-            problem, iterate.slack, iterate.dual, self.barrier, self.softness * self.barrier, work.terms
+            problem,
+            iterate.slack,
+            iterate.dual,
+            self.barrier,
+            self.softness * self.barrier,
+            work.terms,
+            K("DAMP", 1e-10),
         )
         assembly.assemble_network(*self._tree, iterate.point)
         assembly.assemble_current_limits(
@@ -213,7 +219,19 @@ class Subproblem:
     def linearize(self) -> None:
         """Factor the KKT system, with the least tried regularization that makes it convex, and solve for the columns."""
         self.monitor_currents()
-        regularization = self.regularization / 4 if self.regularization > 1e-6 else 0.0
+        regularization = max(self.regularization / K("RD", 4), K("RC", 1) * self.barrier ** K("RP", 0.5))
+        if K("RESET", 0):
+            c, s, z = self.evaluate_limits(), self.iterate.slack, self.iterate.dual
+            if K("RESET", 0) == 1:
+                np.copyto(s, c, where=c > 0.1 * s)
+            if K("RESET", 0) == 2:
+                np.copyto(s, c, where=(c > 0.1 * s) & (c < s))
+            if K("RESET", 0) == 3:
+                np.copyto(s, -c, where=(-c > s))
+            if K("RESET", 0) == 4:
+                np.copyto(s, abs(c), where=(abs(c) > s))
+        if K("ZF", 0):
+            np.maximum(self.iterate.dual, K("ZF", 0) * self.barrier / self.iterate.slack, out=self.iterate.dual)
         while not self._factor(regularization) and regularization < _FROZEN_REGULARIZATION:
             regularization = max(8 * regularization, 1e-3)
         self.regularization = regularization
@@ -229,9 +247,18 @@ class Subproblem:
             self.sensitivities, self._weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
         )
         self.evaluate_limits()
-        return inequalities.recover_inequalities(
-            self.iterate.slack, self.iterate.dual, self.hard_count, barrier, self.softness * self.barrier, work.terms
+        r = inequalities.recover_inequalities(
+            self.iterate.slack,
+            self.iterate.dual,
+            self.hard_count,
+            barrier,
+            self.softness * self.barrier,
+            work.terms,
+            K("HS", 1),
+            K("DAMP", 1e-10),
         )
+        self.decrease = r[0]
+        return r
 
     def take_step(self, barrier: float, primal_length: float, dual_length: float) -> None:
         """Take a fraction of the step that was just computed."""
@@ -239,6 +266,8 @@ class Subproblem:
         iterate = self.iterate
         steps.add_scaled(iterate.point, primal_length, work.point_step)
         steps.add_scaled(iterate.control, primal_length, work.control_step)
+        if barrier and self.decrease > K("RT", 1e99):
+            self.regularization = max(self.regularization * 16, K("RM", 100) * barrier)
         if barrier:
             step_pairs(
                 iterate.slack,
@@ -248,6 +277,8 @@ class Subproblem:
                 primal_length,
                 dual_length,
                 barrier,
+                K("PM", 1),
+                K("PR", 0.5),
             )
         rise = primal_length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
         self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
