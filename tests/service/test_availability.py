@@ -1,43 +1,31 @@
 """Gateways and the client when nodes fail, when requests come too fast, and over HTTPS."""
 
-import asyncio
+from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from tdopf.api.errors import UnavailableError
 from tdopf.client import Client
-from tdopf.cluster.config.schema import ClusterConfig
-from tdopf.cluster.runtime.context import NodeContext
-from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.service.gateway import run_gateway
-from tdopf.service.limits import GatewaySettings
 from tests.support.cluster import wait_until
 from tests.support.service import encode_forecast, format_interval, open_http, publish_forecast
 
 
-def run_with_own_gateway(cluster, function):
-    """Call ``function`` while this process serves as gateway-1, so that the test can patch its configuration."""
+@contextmanager
+def reconfigure_gateway(cluster, **changes):
+    """Restart gateway-1 with ``changes`` to the cluster's configuration, and undo both on exit."""
 
-    async def serve_and_call():
-        async with NodeContext(cluster.directory, "gateway-1") as context:
-            gateway = asyncio.create_task(run_gateway(context))
-            try:
-                while not (await context.get_node_statuses([context.node]))["gateway-1"]:
-                    assert not gateway.done()
-                return await asyncio.to_thread(function)
-            finally:
-                await cancel_tasks([gateway])
+    def apply_config(config):
+        cluster.stop_node("gateway-1")
+        cluster.directory.write_config(replace(config, revision=cluster.config.revision + 1))
+        cluster.start_node("gateway-1")
 
-    cluster.stop_node("gateway-1")
+    original = cluster.config
+    apply_config(replace(original, **changes))
     try:
-        return asyncio.run(serve_and_call())
+        yield
     finally:
-        cluster.start_node("gateway-1", wait=False)
-
-
-@pytest.fixture(autouse=True)
-def wait_for_all_nodes(cluster):
-    cluster.wait_until_ready()
+        apply_config(original)
 
 
 @pytest.mark.parametrize(("fault", "recovery"), [("stop_node", "start_node"), ("pause_node", "resume_node")])
@@ -72,24 +60,22 @@ def test_gateway_without_an_etcd_majority_refuses_instead_of_repeating_latest(cl
     assert client.get_latest(grid).digest == digest
 
 
-def test_reader_over_its_rate_does_not_block_the_submitter(cluster, grid, monkeypatch):
-    def send_requests():
-        with (
-            open_http(cluster, cluster.tokens.read, 1) as reader,
-            open_http(cluster, cluster.tokens.submit, 1) as writer,
-        ):
-            first, second = (reader.get("/v1/grids") for _ in range(2))
-            assert (first.status_code, second.status_code, second.headers["Retry-After"]) == (200, 429, "1")
-            path = f"/v1/grids/{grid}/forecasts/{format_interval(0)}"
-            assert writer.put(path, content=encode_forecast()).status_code == 202
-            assert writer.get(path).status_code == 200
-
-    monkeypatch.setattr(ClusterConfig, "get_settings", lambda *_: GatewaySettings(reads_per_second=0.001))
-    run_with_own_gateway(cluster, send_requests)
+def test_reader_over_its_rate_does_not_block_the_submitter(cluster, grid):
+    with (
+        reconfigure_gateway(cluster, settings={"gateway": {"reads_per_second": 0.001}}),
+        open_http(cluster, cluster.tokens.read, gateway_index=1) as reader,
+        open_http(cluster, cluster.tokens.submit, gateway_index=1) as writer,
+    ):
+        first, second = (reader.get("/v1/grids") for _ in range(2))
+        assert (first.status_code, second.status_code, second.headers["Retry-After"]) == (200, 429, "1")
+        path = f"/v1/grids/{grid}/forecasts/{format_interval(0)}"
+        assert writer.put(path, content=encode_forecast()).status_code == 202
+        assert writer.get(path).status_code == 200
 
 
-def test_https_gateway_is_trusted_only_with_the_cluster_authority(cluster, grid, monkeypatch):
-    def send_requests():
+def test_https_gateway_is_trusted_only_with_the_cluster_authority(cluster, grid):
+    nodes = tuple(replace(node, https=node.name == "gateway-1") for node in cluster.config.nodes)
+    with reconfigure_gateway(cluster, nodes=nodes):
         url, token = cluster.urls[1], cluster.tokens.read
         with Client(url, token, ca_file=cluster.directory.authority_certificate_path) as client:
             assert client.get_grid(grid).name == grid
@@ -97,6 +83,3 @@ def test_https_gateway_is_trusted_only_with_the_cluster_authority(cluster, grid,
             client.get_grid(grid)
         with Client(url.replace("https:", "http:"), token) as client, pytest.raises(UnavailableError):
             client.get_grid(grid)
-
-    monkeypatch.setattr(ClusterConfig, "uses_https", lambda *_: True)
-    run_with_own_gateway(cluster, send_requests)

@@ -67,12 +67,12 @@ def test_storage_at_its_reserve_does_not_discharge(base, run_study):
 
 def test_observed_tap_and_feeder_limits_apply_to_one_case(base, run_study):
     tap = get_settings(base)["transformer.reg1"] - 0.00625
-    rows = f"regulators,transformer.reg1,{tap},\nregulators,limits,,1.02\n"
-    result = run_study(f"feeder,element,setting,voltage_max_pu\n{rows}".encode())
+    rows = f"regulators,transformer.reg1,{tap},\nregulators,limits,,0.98\n"
+    result = run_study(f"feeder,element,setting,voltage_min_pu\n{rows}".encode())
     assert get_settings(result) == pytest.approx(get_settings(base) | {"transformer.reg1": tap})
     profile = result.get_voltage_profile("regulators")
-    assert profile.voltage_max_pu == 1.02
-    assert max(node.vm_pu for node in profile.nodes) == pytest.approx(1.02, abs=1e-5)
+    assert profile.voltage_min_pu == 0.98
+    assert min(node.vm_pu for node in profile.nodes) == pytest.approx(0.98, abs=1e-5)
 
 
 def test_study_affects_neither_latest_nor_staleness(client, base):

@@ -61,10 +61,10 @@ def test_page_follows_results_and_shows_why_a_case_failed(cluster, client, page,
     expect(page.locator("#latest-figures")).to_contain_text(f"{result.summary.objective:,.2f}")
     expect(page.locator("#convergence [data-series=Barrier]")).to_be_attached()
     expect(page.locator("#latency [data-series=deadline]")).to_be_attached()
+    expect(page.locator("#limits")).to_contain_text("voltage_min")
     page.select_option("#feeder", MARKUP_NAME)
     expect(page.locator("#profile-note")).to_contain_text("at bus 2")
     expect(page.locator("#profile [data-series^=Phase]")).to_have_count(3)
-    expect(page.locator("#limits")).to_contain_text("generator.diesel")
 
     failed = run_forecast(client, "live", 1, f"feeder,element,ampacity_scale\n{MARKUP_NAME},limits,0.05\n".encode())
     assert MARKUP_NAME in failed.reason

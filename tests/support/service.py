@@ -13,7 +13,13 @@ from tests.support.grids import FEEDER_FIXTURES, write_grid_directory
 
 FEEDER_ROWS = (
     {"feeder": "radial", "bus": 2, "model": FEEDER_FIXTURES["radial"]},
-    {"feeder": "regulators", "bus": 3, "model": FEEDER_FIXTURES["regulators"], "source_ratio": 0.98},
+    {
+        "feeder": "regulators",
+        "bus": 3,
+        "model": FEEDER_FIXTURES["regulators"],
+        "source_ratio": 0.98,
+        "voltage_min_pu": 0.97,
+    },
 )
 DER_COST_ROWS = ({"feeder": "*", "element": "generator.*", "cost_per_mwh": 10},)
 INFEASIBLE_FORECAST = b"feeder,element,ampacity_scale\nradial,limits,0.05\n"

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from tdopf.cli.cluster_options import report_cluster_errors
 from tdopf.cli.output import ExitStatus, json_option, print_json
 from tdopf.cli.parameters import CountRange
 from tdopf.cli.summaries import print_cases, print_summary
@@ -20,7 +21,7 @@ from tdopf.cli.terminal import ReportProgress, show_progress
 if TYPE_CHECKING:
     from tdopf.api.types import Case
     from tdopf.client import Client
-    from tdopf.cluster.supervisor.local_cluster import ClusterStatus
+    from tdopf.cluster.supervisor.status import ClusterStatus
     from tdopf.synthetic.generate import GeneratedGrid
 
 
@@ -50,7 +51,7 @@ def run_demo(
     from tdopf.synthetic.generate import generate_grid
 
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)  # The cluster must not outlive this command.
+        signal.signal(signal_number, signal.default_int_handler)  # So that the temporary directory is deleted.
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tdopf-demo-")))
         with _run_step(f"Generate {bus_count} buses and {feeder_count} three-phase feeders") as report_progress:
@@ -63,9 +64,9 @@ def run_demo(
                 forecast_count=forecast_count,
                 report_progress=report_progress,
             )
-        with _run_step("Start a cluster (the first run also compiles the solver)"):
+        with report_cluster_errors(), _run_step("Start a cluster (the first run also compiles the solver)"):
             cleanup.callback(stop_cluster, directory / "cluster")
-            cluster = start_local_cluster(directory / "cluster", worker_count=worker_count)
+            cluster = start_local_cluster(directory / "cluster", worker_count=worker_count, stop_with_caller=True)
         client = cleanup.enter_context(Client(cluster.urls, cluster.token))
         with _run_step(f"Import {grid.node_count:,} feeder nodes and {grid.der_count:,} DERs") as report_progress:
             client.add_grid(directory / "grid", report_progress=report_progress)
