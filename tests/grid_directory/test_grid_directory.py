@@ -122,8 +122,8 @@ def test_problems_of_every_feeder_are_listed(grid_directory):
 
 
 def test_row_for_all_feeders_must_match_one(grid_directory):
-    append_text(grid_directory / "der_costs.csv", "*,pvsystem.farm,1,\n*,pvsystem.absent,1,\n")
-    assert_problems(read_grid_directory, grid_directory, "no feeder has the element 'pvsystem.absent'")
+    append_text(grid_directory / "der_costs.csv", "*,pvsystem.farm,1,\n*,pvsystem.f.*,1,\n")
+    assert_problems(read_grid_directory, grid_directory, "no feeder has the element 'pvsystem.f.*'")
 
 
 def test_engine_timeout_names_the_feeder(tmp_path, monkeypatch):

@@ -10,7 +10,7 @@ from tdopf.model.grid import Feeder
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.power_flow import solve_power_flow
 from tests.support.grids import FEEDER_FIXTURES
-from tests.support.opendss import import_in_process
+from tests.support.opendss import import_in_process, write_model
 
 BUS_VOLTAGE_PU = 1.01
 SOURCE_RATIO = 0.99
@@ -46,6 +46,17 @@ def test_replay_satisfies_the_imported_equations_away_from_the_imported_point(na
     flow = solve_power_flow(feeder.circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
     assert flow.voltage_error_pu.max() < 1e-7
     assert complex(replay.draw_mw, replay.draw_mvar) == pytest.approx(flow.draw_mva, abs=1e-5)
+
+
+def test_replay_reproduces_the_lower_of_two_power_flows(tmp_path):
+    # A model 4 load draws more below vminpu, so a solve that comes from a low voltage stays below that edge.
+    commands = "Line.main.length=10\nEdit Load.a model=4 kw=3000 kvar=1500\nSolve\n"
+    low = import_in_process(write_model(tmp_path, f"Vsource.source.pu=0.9\n{commands}Vsource.source.pu=0.9742"))
+    model_path = write_model(tmp_path, f"{commands}Vsource.source.pu=0.9742")
+    assert np.abs(import_in_process(model_path).voltage_pu - low.voltage_pu).max() > 1e-3
+    solution = FeederSolution(low.voltage_pu, *np.empty((3, 0)))
+    script = format_setpoint_script(Feeder("f", 1, 1.0, low.circuit, low.conditions), low.conditions, solution, 0.9742)
+    assert replay_setpoints(model_path, script).get_voltage_pu(low.circuit) == pytest.approx(low.voltage_pu, abs=1e-8)
 
 
 def test_exported_directory_runs_in_the_unscreened_engine(tmp_path):

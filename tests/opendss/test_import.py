@@ -119,6 +119,11 @@ def test_load_multiplier_follows_status_and_model():
     assert power[b"load.fixed"].real == 100
 
 
+def test_ground_is_always_the_second_node_of_a_port(tmp_path):
+    circuit = import_in_process(write_model(tmp_path, "Edit Load.a phases=1 bus1=a.0.2 kv=7.2")).circuit
+    assert circuit.loads.port.tolist() == [[decode_names(circuit.nodes.name).index("a.2"), GROUND]]
+
+
 def test_neutrals_have_no_voltage_limit():
     circuit = import_fixture("neutrals").circuit
     unlimited = set(decode_names(circuit.nodes.name)) - describe_ports(circuit, circuit.voltage_limits.port)

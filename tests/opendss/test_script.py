@@ -13,6 +13,7 @@ from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.script import ModelLocation, locate_model, read_script
 from tdopf.formats.opendss.syntax import parse_parameters
 from tdopf.model.errors import InputError
+from tests.support.fuzzing import fuzz_settings
 from tests.support.opendss import BASE_MODEL, assert_same_solution, import_in_process, write_model
 
 CIRCUIT, LINE, LOAD = BASE_MODEL.splitlines()
@@ -118,13 +119,13 @@ def test_every_refused_line_is_listed(tmp_path):
         assert f"master.dss, line {line_number}: " in problem and cause in problem
 
 
-@settings(max_examples=2000, derandomize=True, deadline=None, database=None)
+@settings(fuzz_settings, max_examples=2000)
 @given(line=st.text("ab1. \t,=()[]{}\"'!/|é", max_size=16))
 def test_tokenizer_matches_the_engine(engine, line):
     assert [parameter[:2] for parameter in parse_parameters(line)] == parse_with_engine(engine, line)
 
 
-@settings(max_examples=2000, derandomize=True, deadline=None, database=None)
+@settings(fuzz_settings, max_examples=2000)
 @given(fragments=st.lists(st.sampled_from(FRAGMENTS), max_size=12))
 def test_random_script_is_refused_or_free_of_file_references(engine, tmp_path_factory, fragments):
     root = tmp_path_factory.getbasetemp() / "random_script"

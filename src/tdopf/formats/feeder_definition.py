@@ -1,5 +1,6 @@
 """What a grid directory says about one feeder, apart from its model."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
 
@@ -7,6 +8,11 @@ from tdopf.formats.file_tree import FileTree
 from tdopf.model.grid import GridSettings
 
 T = TypeVar("T")
+
+
+def list_named_elements(elements: Iterable[str]) -> list[str]:
+    """Return the ``elements`` that are not a whole class such as ``generator.*``."""
+    return [element for element in elements if element.partition(".")[2] != "*"]
 
 
 class DerCost(NamedTuple):

@@ -8,7 +8,7 @@ from importlib.metadata import version
 import numpy as np
 
 from tdopf.formats.codec import encode_value
-from tdopf.formats.feeder_definition import DerCost, FeederDefinition
+from tdopf.formats.feeder_definition import DerCost, FeederDefinition, list_named_elements
 from tdopf.formats.model_blobs import MODEL_FORMAT_VERSION, encode_feeder
 from tdopf.formats.opendss.conversion import ImportedCircuit, convert_script
 from tdopf.formats.opendss.script import ModelLocation, Script, read_script
@@ -78,8 +78,8 @@ def _match_named_rows(definition: FeederDefinition, script: Script) -> tuple[str
     A row for a disabled or de-energised element is valid, so that switching it off needs no change to the tables.
     """
     tables = (definition.der_costs, definition.held_devices)
-    own = [(rules.source, element) for rules in tables for element in rules.own if not element.endswith(".*")]
-    shared = [element for rules in tables for element in rules.shared if not element.endswith(".*")]
+    own = [(rules.source, element) for rules in tables for element in list_named_elements(rules.own)]
+    shared = [element for rules in tables for element in list_named_elements(rules.shared)]
     defined = set(script.list_defined_names()) if own or shared else set()
     if problems := [f"{source}: unknown element {element!r}" for source, element in own if element not in defined]:
         raise InputError(*problems)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
 from pathlib import Path
 
+from tdopf.formats.feeder_definition import list_named_elements
 from tdopf.formats.feeder_import import FeederBlob, FeederTask, import_feeder
 from tdopf.formats.grid_definition import GridDefinition, raise_problems, read_grid_definition
 from tdopf.formats.model_blobs import decode_feeder
@@ -45,8 +46,8 @@ def _find_unmatched_rows(definition: GridDefinition, matched_elements: set[str])
         f"{rules.source}: feeder '*': no feeder has the element {element!r}"
         for feeder in definition.feeders[:1]  # Every feeder has the same shared rows.
         for rules in (feeder.der_costs, feeder.held_devices)
-        for element in rules.shared
-        if not element.endswith(".*") and element not in matched_elements
+        for element in list_named_elements(rules.shared)
+        if element not in matched_elements
     ]
 
 

@@ -2,6 +2,8 @@
 
 # ruff: noqa: SIM905
 
+import re
+
 # These only change the circuit in memory.
 FORWARDED_COMMANDS = frozenset(
     "allocateloads buildy calcvoltagebases clear close disable enable init makebuslist open reconductor remove "
@@ -28,6 +30,23 @@ FORWARDED_OPTIONS = frozenset(
 
 # No property of these classes names a file or a library.
 PASSIVE_CLASSES = ("line", "load", "transformer", "linecode", "xfmrcode", "capacitor", "reactor", "fuse")
+
+_PLAIN_DER_PROPERTIES = (
+    "bus1|phases|conn|kv|kw|kvar|kva|pf|model|vminpu|vmaxpu|minkvar|maxkvar|kvarmax|kvarmaxabs|pmpp|irradiance|%cutin|"
+    "%cutout|kwrated|kwhrated|%stored|%reserve|%idlingkw"
+)
+# A lower-case line that reaches the engine unchanged, which is the bulk of a model. A passive class can open a file
+# only through a quoted value that contains "=", and a DER only through a property that is not listed above.
+PLAIN_DEFINITION = re.compile(
+    rf"""new\ (?: (?P<passive_class>{"|".join(PASSIVE_CLASSES)}) | (?P<der_class>pvsystem|generator|storage) )
+    \. (?P<name>[a-z0-9_.-]++)
+    (?(passive_class)
+        [ \t]++ (?!=) (?: [a-z0-9_ \t.,=%+-]++ | \[[a-z0-9_ \t.,|+-]*+\] | \([a-z0-9_ \t.,|+-]*+\) )*+
+    |
+        (?: \ ++ (?:{_PLAIN_DER_PROPERTIES}) = [a-z0-9_.+-]++ )*+
+    )""",
+    re.VERBOSE,
+)
 
 # A snapshot does not need their data files, unless a load shape sets UseActual.
 SHAPE_CLASSES = frozenset({"loadshape", "tshape", "priceshape", "growthshape", "spectrum"})

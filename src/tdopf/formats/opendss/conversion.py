@@ -17,7 +17,7 @@ from tdopf.formats.opendss.injections import (
     read_loads,
     split_energised,
 )
-from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, encode_names, expand_counts, read_primitives
+from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, expand_counts, read_primitives
 from tdopf.formats.opendss.reference import ReferenceStatus, find_power_flow_problem, solve_no_load, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
@@ -33,6 +33,7 @@ from tdopf.model.conditions import (
 )
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
+from tdopf.model.result import encode_names
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.loads import compute_port_voltages
 

@@ -13,10 +13,15 @@ from tdopf.formats.opendss.setpoints import (
     format_tap_command,
 )
 from tdopf.formats.opendss.syntax import quote_text
-from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.arrays import ComplexArray, IndexArray
+from tdopf.model.circuit import GROUND, Circuit, Nodes
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.loads import compute_port_powers, compute_port_voltages
+
+_DISCONTINUOUS_MODELS = (3, 4, 6)
+_NEAR_EDGE_PU = 0.02
 
 
 def format_setpoint_script(
@@ -27,7 +32,7 @@ def format_setpoint_script(
     ``conditions`` includes the forecast, and ``bus_voltage_pu`` is the voltage of the transmission bus.
     """
     circuit = feeder.circuit
-    loads = zip(circuit.loads.name, conditions.load_kw.tolist(), conditions.load_kvar.tolist(), strict=True)
+    loads = zip(circuit.loads.name, conditions.load_kw, conditions.load_kvar, strict=True)
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
         SOLVE_AS_WRITTEN,
@@ -36,9 +41,10 @@ def format_setpoint_script(
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution),
         "! Forecast loads.",
-        *(f"edit {quote_text(name.decode())} kw={kw!r} kvar={kvar!r}" for name, kw, kvar in loads),
+        *(_format_power(name.decode(), kw, kvar) for name, kw, kvar in loads),
         "! Each DER becomes one constant-power generator per phase, free of the engine's own dispatch rules.",
         *_format_ders(circuit, solution),
+        *_format_initial_solve(circuit, conditions, solution),
         SOLVE_WITHOUT_CONTROLS,
     ]
     return "\n".join(lines) + "\n"
@@ -55,22 +61,55 @@ def _format_devices(circuit: Circuit, solution: FeederSolution) -> Iterator[str]
         yield from format_capacitor_commands(name, round(count), len(capacitor.admittance_by_setting) - 1)
 
 
+def _format_power(name: str, kw: float, kvar: float) -> str:
+    return f"edit {quote_text(name)} kw={float(kw)!r} kvar={float(kvar)!r}"
+
+
+def _format_generators(
+    name: str, ports: IndexArray, delivered_kva: ComplexArray, nodes: Nodes, voltage_pu: ComplexArray
+) -> dict[str, str]:
+    """Return the definition, by name, of one constant-power generator for each port of the element ``name``."""
+    definitions = {}
+    for phase, (port, kva) in enumerate(zip(ports, delivered_kva.tolist(), strict=True), 1):
+        first, second = port
+        second_number = "0" if second == GROUND else nodes.name[second].decode().rpartition(".")[2]
+        bus = quote_text(f"{nodes.name[first].decode()}.{second_number}")
+        kv = abs(voltage_pu[first] - (0 if second == GROUND else voltage_pu[second])) * nodes.base_kv[first]
+        generator = f"generator.{name.replace('.', '_', 1)}_phase{phase}"
+        definitions[generator] = (
+            f"new {quote_text(generator)} phases=1 bus1={bus} kv={kv:.6g} kw={kva.real!r} kvar={kva.imag!r} "
+            "model=1 vminpu=0.5 vmaxpu=2"
+        )
+    return definitions
+
+
 def _format_ders(circuit: Circuit, solution: FeederSolution) -> Iterator[str]:
-    ders, nodes = circuit.ders, circuit.nodes
-    voltage_kv = np.append(solution.voltage_pu * nodes.base_kv, 0)
-    for index, name in enumerate(np.strings.decode(ders.name, "utf-8").tolist()):
-        yield f"edit {quote_text(name)} enabled=no"
+    ders = circuit.ders
+    for index, name in enumerate(ders.name):
         ports = ders.port[ders.offset[index] : ders.offset[index + 1]]
-        kw, kvar = float(solution.der_p_kw[index]) / len(ports), float(solution.der_q_kvar[index]) / len(ports)
-        for phase, port in enumerate(ports, 1):
-            bus = nodes.name[port.max()].decode().rpartition(".")[0]
-            numbers = ["0" if node == GROUND else nodes.name[node].decode().rpartition(".")[2] for node in port]
-            generator = quote_text(f"generator.{name.replace('.', '_')}_phase{phase}")
-            yield (
-                f"new {generator} phases=1 bus1={quote_text('.'.join([bus, *numbers]))} "
-                f"kv={abs(voltage_kv[port[0]] - voltage_kv[port[1]]):.6g} kw={kw!r} kvar={kvar!r} "
-                "model=1 vminpu=0.5 vmaxpu=2"
-            )
+        kva = np.full(len(ports), complex(solution.der_p_kw[index], solution.der_q_kvar[index]) / len(ports))
+        yield f"edit {quote_text(name.decode())} enabled=no"
+        yield from _format_generators(name.decode(), ports, kva, circuit.nodes, solution.voltage_pu).values()
+
+
+def _format_initial_solve(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> list[str]:
+    """Start the engine at ``solution`` if loads near a jump of their model give the feeder several power flows."""
+    loads, voltage_pu = circuit.loads, solution.voltage_pu
+    owner = np.repeat(np.arange(len(loads.name)), np.diff(loads.offset))
+    magnitude = np.abs(compute_port_voltages(loads.port, voltage_pu)) / loads.rated_voltage_pu[owner]
+    distance = np.minimum(np.abs(magnitude - loads.vmin_pu[owner]), np.abs(magnitude - loads.vmax_pu[owner]))
+    indices = np.unique(owner[(distance < _NEAR_EDGE_PU) & np.isin(loads.model[owner], _DISCONTINUOUS_MODELS)])
+    if len(indices) == 0:
+        return []
+    delivered_kva = -1000 * compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu)
+    before, after = ["! Hold the loads near a jump of their model at their solved power for one solve."], []
+    for index in indices:
+        name, ports = loads.name[index].decode(), slice(loads.offset[index], loads.offset[index + 1])
+        generators = _format_generators(name, loads.port[ports], delivered_kva[ports], circuit.nodes, voltage_pu)
+        before += [_format_power(name, 0, 0), *generators.values()]
+        after += [_format_power(generator, 0, 0) for generator in generators]
+        after.append(_format_power(name, conditions.load_kw[index], conditions.load_kvar[index]))
+    return [*before, SOLVE_WITHOUT_CONTROLS, *after]
 
 
 def write_opendss_scripts(model_path: Path | str, setpoint_script: str, output_directory: Path) -> Path:

@@ -6,9 +6,10 @@ import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap
 from tdopf.formats.opendss.engine import Batch
-from tdopf.formats.opendss.primitives import compute_offsets, encode_names, expand_counts
+from tdopf.formats.opendss.primitives import compute_offsets, expand_counts
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, DerKind, Ders, Loads
+from tdopf.model.result import encode_names
 
 DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "storage": DerKind.STORAGE}
 
@@ -43,7 +44,8 @@ def _read_ports(batch: Batch, node_map: NodeMap) -> IndexArray:
     count = conductor_count[owner]
     second = np.where(batch.get_integers("conn")[owner] == _WYE_CONNECTION, count - 1, (phase + 1) % count)
     conductors = compute_offsets(conductor_count)[owner, None] + np.column_stack([phase, second])
-    return node_map.index[batch.get_nodes()[conductors]]
+    port = node_map.index[batch.get_nodes()[conductors]]
+    return np.where(port[:, :1] == GROUND, port[:, ::-1], port)
 
 
 def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float) -> LoadData:

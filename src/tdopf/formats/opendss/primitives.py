@@ -7,16 +7,13 @@ import numpy as np
 from tdopf.formats.opendss.engine import Batch
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, NameArray
 from tdopf.model.circuit import GROUND
+from tdopf.model.result import encode_names
 
 NETWORK_CLASSES = ("line", "capacitor", "reactor", "transformer", "autotrans")
 TRANSFORMER_CLASSES = ("transformer", "autotrans")
 
 # The engine gives an open conductor 1e-12 S, and leaves rounding error and stray capacitance at its other end.
 _OPEN_CONDUCTOR_SIEMENS = 1e-8
-
-
-def encode_names(names: list[str]) -> NameArray:
-    return np.array([name.encode() for name in names], np.bytes_)
 
 
 def compute_offsets(counts: np.ndarray) -> IndexArray:

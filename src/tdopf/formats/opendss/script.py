@@ -25,12 +25,6 @@ MAX_MODEL_BYTES = 1 << 30  # A file counts each time that it is referenced.
 MAX_FILE_REFERENCES = 100_000
 MAX_PROBLEM_COUNT = 50
 
-# The bulk of a model needs no rewriting: a passive class can only open a file through a quoted value with an "=".
-_PASSIVE_DEFINITION = re.compile(
-    rf"new (?P<class>{'|'.join(allow_list.PASSIVE_CLASSES)})\.(?P<name>[\w.-]++)"
-    r"[ \t]++(?!=)(?:[\w \t.,=%+-]++|\[[\w \t.,|+-]*+\]|\([\w \t.,|+-]*+\))*+",
-    re.IGNORECASE | re.ASCII,
-)
 _NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
 _PARAMETER_NAME = re.compile(r"[\w%-]*")
 _NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
@@ -139,8 +133,9 @@ class _ScriptReader:
 
     def _translate_line(self, line: str) -> str | None:
         """Return the command that the engine runs for ``line``, if any."""
-        if "nan" not in line.lower() and (match := _PASSIVE_DEFINITION.fullmatch(line)):
-            self._active_class, self._active_name = match["class"].lower(), match["name"]
+        lower_line = line.lower()
+        if line.isascii() and "nan" not in lower_line and (match := allow_list.PLAIN_DEFINITION.fullmatch(lower_line)):
+            self._active_class, self._active_name = match["passive_class"] or match["der_class"], match["name"]
             return line
         parameters = parse_parameters(line)
         if not parameters:
