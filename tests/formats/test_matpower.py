@@ -149,6 +149,7 @@ def test_every_problem_is_listed():
     [
         ("'2'", "'1'", "mpc.version is 1"),
         ("mpc.gencost", "mpc.costs", "mpc.gencost is missing"),
+        ("mpc.gen =", "mpc.storage = [1 5 'battery']; mpc.gen =", "mpc.storage: transmission storage units"),
         ("= 100", "= 0", "mpc.baseMVA is 0"),
         (" 5 1 0 0 0 0", " 3 1 0 0 0 0", "bus 3: the bus number is defined more than once"),
         (" 80 20", " 80", "mpc.bus row 3 has 12 values, but other rows have 13"),

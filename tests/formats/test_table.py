@@ -2,6 +2,8 @@ import re
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -86,6 +88,12 @@ def test_bad_table_names_the_cause(data, message):
 @pytest.mark.parametrize("cell", ["-1,240.5", "-1.240,5", "-1\u00a0240,5", "\u22121240.5", "-1240,5"])
 def test_unambiguous_number_formats_are_read(cell):
     assert parse_records(f'feeder,bus,source_ratio\na,1,"{cell}"')[0]["source_ratio"] == -1240.5
+
+
+def test_nan_in_parquet_is_an_empty_cell(tmp_path):
+    columns = {"feeder": ["007", "NA"], "bus": [1, 20], "source_ratio": [1.025, np.nan], "hold": [1, np.nan]}
+    pq.write_table(pa.table(columns), tmp_path / "table.parquet")
+    assert table.read_table(tmp_path / "table.parquet", COLUMNS).to_records() == RECORDS
 
 
 def test_row_limit_is_checked_before_decoding(monkeypatch):

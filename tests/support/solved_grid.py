@@ -51,7 +51,7 @@ def _read_grid():
 def _solve_grid():
     grid = copy_small_grid()
     # The oracle smooths the edges of load models, and this feeder's optimum is on one unless the edge moves.
-    grid.feeders[grid.header.feeder_names.index("regulators")].circuit.loads.vmax_pu[:] = 1.1
+    grid.feeders[grid.header.feeder_names.index("regulators")].circuit.loads.vmin_pu[:] = 0.9
     result = solve_monolithic_grid(grid)
     statistics = SolveStatistics(result.objective, result.iteration_count, 0, 1e-9, 1e-9, False)
     return SolvedGrid(grid, result.transmission, result.feeders, statistics)

@@ -93,8 +93,8 @@ def parse_matpower(text: str, source: str) -> TransmissionNetwork:
     arrays = _check_structure(fields, problems)
     problems.raise_if_any()
     for name, feature in _UNSUPPORTED_FIELDS.items():
-        values = arrays.get(name, np.empty((0, 0)))
-        if (values[:, _DC_LINE_STATUS_COLUMN:][:, :1] if name == "dcline" else values).any():
+        values = fields.get(name, np.empty((0, 0)))
+        if isinstance(values, str) or (values[:, _DC_LINE_STATUS_COLUMN:][:, :1] if name == "dcline" else values).any():
             problems.add(f"mpc.{name}: {feature} are not supported")
 
     buses = _build_buses(_Matrix("bus", arrays["bus"], problems))

@@ -26,6 +26,7 @@ from tdopf.formats.table_cells import (
     convert_numbers,
     convert_text,
     find_decimal_mark,
+    replace_nan,
     trim_text,
 )
 from tdopf.model.errors import InputError
@@ -121,7 +122,7 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Tab
     )
     cells = file.read([header[position] for position in matched])
     cells.validate(full=True)  # Kernels index the buffers directly.
-    return cells.rename_columns([column.name for column in matched.values()])
+    return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()])
 
 
 def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, str]:

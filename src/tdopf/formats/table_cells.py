@@ -24,7 +24,7 @@ def convert_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
     """Return strings, or dictionary-encoded strings if they are stored that way."""
     if pa.types.is_dictionary(values.type) and values.type.value_type == pa.string():
         return values
-    return _replace_nan(values).cast(pa.string())
+    return values.cast(pa.string())
 
 
 def trim_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -77,14 +77,14 @@ def convert_integers(numbers: pa.ChunkedArray, name: str, problems: ProblemList)
 def convert_booleans(values: pa.ChunkedArray, name: str, problems: ProblemList) -> pa.ChunkedArray:
     if pa.types.is_boolean(values.type):
         return values
-    text = pc.utf8_lower(trim_text(_replace_nan(values)))
+    text = pc.utf8_lower(trim_text(values))
     word_index = pc.index_in(text, pa.array(_TRUE_WORDS + _FALSE_WORDS))
     _report_cells(pc.and_(text.is_valid(), word_index.is_null()), text, name, "expected true or false", problems)
     return pc.less(word_index, len(_TRUE_WORDS))
 
 
-def _replace_nan(values: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Replace NaN by null: data frames store an empty text or boolean column as floating-point NaN."""
+def replace_nan(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Replace NaN by null: NumPy arrays and data frames represent an empty cell as NaN."""
     return pc.if_else(pc.is_nan(values), None, values) if pa.types.is_floating(values.type) else values
 
 

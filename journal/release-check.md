@@ -1,0 +1,46 @@
+# How the release check measures a feeder's error
+
+## Problem
+
+The check must reject a voltage that is 2e-6 pu wrong at any node, and accept a solver whose voltages are good to 1e-8.
+A result has only voltages and setpoints: no branch currents and no load powers. Admittances span 0.05 pu (a service
+drop) to 2e8 pu (ckt5), so one error of 2e-6 pu is a mismatch of anything from 1e-7 to 400 MVA.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Power mismatch against 1e-6 x baseMVA | Blind below 50 pu, and rejects 1e-8 pu of noise above 1e4 pu. Kept as a second check, with stiff currents corrected. |
+| Mismatch over the node's own admittance | Not built. It finds one wrong node, but not both ends of a switch or a whole secondary shifted together. |
+| One Newton step with SciPy's SuperLU | 3.2 ms (best; median 4.3) per 1,740-node feeder for the complex admittance matrix alone, without the loads' non-analytic terms. |
+| **One Newton step with our own 2x2-block LU** | 0.96 ms (median 1.46), ordering and analysis included. Chosen. |
+
+Times are for 16 generated feeders on a machine with a load average near 20. Reverse breadth-first order leaves 4,600
+off-diagonal entries in L, so nothing is prepared or cached per feeder. Fused multiply-add and LLVM-level inlining changed nothing measurable.
+The whole feeder check takes 2.1 ms (median 2.6) against a goal of 1 ms. The arithmetic needs under 0.1 ms; the rest is
+linked lists over 15,000 entries and NumPy call overhead. A bus-block recursion should be faster, but it is the solver's own
+method, and a different method is worth more here than 40 ms per worker.
+
+The step `d` is the error, to second order. Currents are `Y v + Y d` and never `Y (v + d)`: the noise that `v` puts through a switch
+cancels, because `d` is stored with its own precision.
+
+## Evidence
+
+At the OpenDSS engine's solutions of the eight public and nine fixture feeders, the measured error is 3e-10 to 6e-8 pu
+and the draw differs by at most 2e-6 MVA (both ckt5). A planted 2e-6 pu, at up to 300 nodes per feeder, is measured as at
+least 1.89e-6. The lowest values are in floating delta buses. There a second right-hand side, machine epsilon times each
+transformer's admittance, gives the part of the common mode that is undetermined (about 1e-7), which is subtracted.
+
+## Loads on an edge
+
+Their power is anywhere between two values and is not published. Choosing it to minimize the voltage error was rejected on
+paper: near a stiff source, 1e-8 pu of noise would move it across its whole range, and the draw with it. It is fitted to the
+local current balance, after merging nodes joined by stiff lines. At a stiff source's own bus nothing determines it, so the
+draw becomes a range.
+
+## Mistakes
+
+- The first LU left each pivot in its work row. Every correct solution passed, and planted errors measured as low as
+  1e-11. Only the planted-error experiment showed it; the solver is now also tested against a dense one.
+- Two tests began to fail at 2.7e-7 pu. The engine confirmed the error (2.5e-7): the Ipopt oracle had a load on its smoothed `vminpu` edge.
+  The first guess, `vmaxpu`, was wrong. The test grid now moves that edge, and the assertions are unchanged.
