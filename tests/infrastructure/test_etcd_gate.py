@@ -4,8 +4,9 @@ import uuid
 
 import pytest
 
+from tdopf.cluster.etcd.membership import replace_with_learner
 from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, encode_key_range
-from tdopf.cluster.etcd.recovery import START_MEMBER, GateRequest
+from tdopf.cluster.etcd.recovery import START_MEMBER, GateRequest, StartMode
 from tdopf.cluster.transport.method import RemoteError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tests.support.cluster import start_cluster, wait_until, wait_until_async
@@ -66,6 +67,34 @@ async def test_damaged_and_lagging_members_form_no_quorum_without_the_only_intac
     await assert_keys_survive(cluster, context.etcd, prefix)
 
 
+@pytest.mark.parametrize("fault", ["old", "empty"])
+async def test_disk_damaged_during_the_rejoin_of_another_member(cluster, context, fault):
+    old_copy = cluster.copy_disk("etcd-1")
+    cluster.kill_node("etcd-1")  # The copy now holds a removed identity.
+    cluster.wait_until_ready()
+    cluster.stop_node("etcd-0")
+    (cluster.directory.get_node_directory("etcd-0") / "rejoining").touch()
+    await replace_with_learner(context.etcd, cluster.config.get_node("etcd-0"))
+    prefix = await write_keys(context.etcd)
+    cluster.stop_node("etcd-1")
+    damage_disk(cluster, "etcd-1", fault, old_copy)
+    cluster.start_node("etcd-0", wait=False)
+    cluster.start_node("etcd-1", wait=False)
+    await assert_keys_survive(cluster, context.etcd, prefix)
+
+
+async def test_loss_of_two_disks_blocks_recovery_until_the_operator_accepts_it(cluster, context):
+    cluster.stop_node("etcd-0")
+    prefix = await write_keys(context.etcd)
+    cluster.stop_node("etcd-1")
+    for name in MEMBERS[:2]:
+        cluster.erase_disk(name)
+        cluster.start_node(name, wait=False)
+    wait_until(lambda: "only 1 of 3 etcd members have a log" in cluster.get_process_state("etcd-0").problem)
+    (cluster.directory.get_node_directory("etcd-0") / "rejoining").touch()
+    await assert_keys_survive(cluster, context.etcd, prefix)
+
+
 @pytest.mark.parametrize("names", [MEMBERS[:1], MEMBERS[1:], MEMBERS], ids=["one", "majority", "all"])
 async def test_killed_members_recover(cluster, context, names):
     prefix = await write_keys(context.etcd)
@@ -74,7 +103,7 @@ async def test_killed_members_recover(cluster, context, names):
 
 
 async def test_start_command_of_a_superseded_recovery_is_refused(cluster, context):
-    request = GateRequest("etcd-1", "an earlier recovery", bootstrap=True)
+    request = GateRequest("etcd-1", "an earlier recovery", StartMode.BOOTSTRAP)
     with pytest.raises(RemoteError, match="superseded"):
         await context.rpc.call(cluster.config.hosts[0].address, START_MEMBER, request, timeout=60)
 

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from tdopf.cluster.etcd.recovery import MemberActivity, MemberDisk, needs_recovery, plan_recovery
+from tdopf.cluster.etcd.recovery import MemberActivity, MemberDisk, StartMode, needs_recovery, plan_recovery
 from tdopf.cluster.etcd.wal import LogPosition, read_log_position
 from tdopf.cluster.transport.method import RefusedError
 
@@ -18,16 +18,23 @@ def test_every_quorum_of_the_started_members_includes_the_newest_log(logs):
     majority = len(logs) // 2 + 1
     assume(len(logs) - logs.count(None) >= majority)
     plan = plan_recovery({str(index): MemberDisk(log) for index, log in enumerate(logs)})
-    started_logs = [logs[int(name)] for name in plan.member_names]
-    assert len(started_logs) >= majority and None not in started_logs and not plan.bootstrap
+    started_logs = [logs[int(name)] for name in plan]
+    assert len(started_logs) >= majority and None not in started_logs and set(plan.values()) == {StartMode.RESUME}
     assert all(max(filter(None, logs)) in quorum for quorum in itertools.combinations(started_logs, majority))
 
 
 def test_empty_disks_bootstrap_only_if_no_member_has_ever_served():
     new_disk = MemberDisk(None, may_bootstrap=True)
-    assert plan_recovery(dict.fromkeys("abc", new_disk)).bootstrap
+    assert plan_recovery(dict.fromkeys("abc", new_disk)) == dict.fromkeys("abc", StartMode.BOOTSTRAP)
     with pytest.raises(RefusedError, match="only 0 of 3"):
         plan_recovery({"a": new_disk, "b": new_disk, "c": MemberDisk(None)})
+
+
+def test_single_log_is_trusted_only_if_a_minority_of_disks_was_lost():
+    survivor, lost, rejoining = MemberDisk(LogPosition(2, 9)), MemberDisk(None), MemberDisk(None, is_rejoining=True)
+    assert plan_recovery({"a": rejoining, "b": lost, "c": survivor}) == {"b": StartMode.EMPTY, "c": StartMode.RESUME}
+    with pytest.raises(RefusedError, match="only 1 of 3"):
+        plan_recovery({"a": lost, "b": lost, "c": survivor})
 
 
 def test_recovery_interrupts_neither_a_serving_cluster_nor_an_election():

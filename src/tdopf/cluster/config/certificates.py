@@ -70,8 +70,7 @@ def issue_certificate(
 
 
 def _build_name(subject: str) -> x509.Name:
-    # With a common name in the certificate, etcd logs a warning for every request.
-    return x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, subject)])
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, subject)])
 
 
 def _build_alternative_name(hostname: str) -> x509.GeneralName:

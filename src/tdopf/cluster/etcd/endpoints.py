@@ -3,7 +3,8 @@
 import asyncio
 import ssl
 import time
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import cached_property, partial
 
 import aiohttp
@@ -21,7 +22,6 @@ _RETRY_DELAY_SECONDS = 0.05
 _FIRST_ROUND_TIMEOUT_SECONDS = 1.0
 # A member without a leader then refuses a request at once instead of holding it.
 _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
-_CONNECTION_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 
 
 class EtcdEndpoints:
@@ -42,11 +42,9 @@ class EtcdEndpoints:
 
     async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
         """Send one request to one member. The caller sets the timeout."""
-        try:
+        with _translate_connection_errors(address):
             async with self._session.post(f"https://{address}/v3/{path}", data=msgspec.json.encode(body)) as response:
                 result = _decode_response(address, await response.read())
-        except _CONNECTION_ERRORS as error:
-            raise EtcdUnavailableError(f"etcd member {address}: {type(error).__name__}") from error
         self.response_times[address] = time.monotonic()
         return result
 
@@ -78,18 +76,30 @@ class EtcdEndpoints:
 
     async def stream_from_member(self, address: Address, path: str, body: Json) -> AsyncGenerator[Json, None]:
         """Yield the messages of a streaming call, one per line of the response."""
-        try:
+        with _translate_connection_errors(address):
             async with self._session.post(f"https://{address}/v3/{path}", data=msgspec.json.encode(body)) as response:
                 incomplete_line = b""
                 async for data in response.content.iter_any():
                     *lines, incomplete_line = (incomplete_line + data).split(b"\n")
                     for line in lines:
                         yield _decode_response(address, line)
-        except _CONNECTION_ERRORS as error:
-            raise EtcdUnavailableError(f"etcd member {address}: {type(error).__name__}") from error
+
+    async def list_peers(self, peer_url: str) -> list[Json]:
+        """Return one member's view of the membership. Its peer port answers without a quorum."""
+        with _translate_connection_errors(peer_url):
+            async with self._session.get(f"{peer_url}/members") as response:
+                return msgspec.json.decode(await response.read(), type=list[Json] | None) or []
 
     async def close(self) -> None:
         await self._session.close()
+
+
+@contextmanager
+def _translate_connection_errors(member: Address | str) -> Iterator[None]:
+    try:
+        yield
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        raise EtcdUnavailableError(f"etcd member {member}: {type(error).__name__}") from error
 
 
 def _decode_response(address: Address, data: bytes) -> Json:

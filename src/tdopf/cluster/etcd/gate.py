@@ -19,10 +19,16 @@ from pathlib import Path
 from tdopf.cluster.config.files import create_directory, remove_durably, write_durably
 from tdopf.cluster.config.schema import Address, NodeConfig, Role
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.membership import get_peer_url, lock_membership, promote_learner, replace_with_learner
+from tdopf.cluster.etcd.membership import (
+    fetch_peer_urls,
+    get_peer_url,
+    lock_membership,
+    promote_learner,
+    replace_with_learner,
+)
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.process import get_data_directory, run_etcd
-from tdopf.cluster.etcd.recovery import REQUEST_RECOVERY, GateRequest, MemberActivity, MemberDisk
+from tdopf.cluster.etcd.recovery import REQUEST_RECOVERY, GateRequest, MemberActivity, MemberDisk, StartMode
 from tdopf.cluster.etcd.wal import read_log_position
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
@@ -54,10 +60,12 @@ class EtcdGate:
         self._lock = asyncio.Lock()
         # The recovery that stopped this member and read its log, if the directory is unchanged since.
         self._recovery_id: str | None = None
+        self._is_permitted = False  # A recovery has chosen this member, which is starting or running.
         self._is_closed = False
 
     async def run(self) -> None:
         """Keep the member running until cancelled."""
+        create_directory(self._data_directory.parent)
         self._activity.start(self._keep_running())
         try:
             await asyncio.Event().wait()
@@ -68,7 +76,7 @@ class EtcdGate:
                 await self._peers.close()
 
     async def probe_member(self) -> MemberActivity:
-        is_running = self._state.pid is not None
+        is_running = self._is_permitted or self._state.pid is not None
         return MemberActivity(is_running, is_serving=is_running and await self._is_serving(self._member.address))
 
     async def stop_member(self, request: GateRequest) -> MemberDisk:
@@ -77,7 +85,8 @@ class EtcdGate:
             try:
                 position = await asyncio.to_thread(read_log_position, self._data_directory)
                 self._recovery_id = request.recovery_id
-                return MemberDisk(None if self._rejoin_marker.exists() else position, self._bootstrap_marker.exists())
+                is_rejoining = self._rejoin_marker.exists()
+                return MemberDisk(None if is_rejoining else position, self._bootstrap_marker.exists(), is_rejoining)
             finally:
                 self._activity.start(self._keep_running(delay=_RETRY_SECONDS))
 
@@ -95,16 +104,18 @@ class EtcdGate:
         while not self._is_closed:
             try:
                 if permission is not None:
-                    exit_status = await self._run_on_own_directory(permission.bootstrap)
+                    self._is_permitted = True
+                    exit_status = await self._run_recovered(permission.mode)
                 else:
                     await self._wait_for_quorum()
                     exit_status = await self._rejoin_cluster()
                 self._state.record_exit(exit_status)
             except EtcdError as error:
-                self._state.record_problem(f"rejoin failed: {error}")
+                self._state.record_problem(f"cannot join etcd: {error}")
             except Exception as error:
                 self._state.record_failure(f"cannot start etcd: {error!r}")
-            permission = None
+            finally:
+                permission, self._is_permitted = None, False
             await backoff.wait()
 
     async def _wait_for_quorum(self) -> None:
@@ -123,23 +134,31 @@ class EtcdGate:
         if (error := call.exception()) and self._state.pid is None and not self._is_closed:
             self._state.record_problem(f"etcd has no quorum, and recovery is blocked: {error}")
 
-    async def _run_on_own_directory(self, bootstrap: bool) -> int:
-        if bootstrap:
-            self._discard_data()
-            remove_durably(self._rejoin_marker)
-        peer_urls = {member.name: get_peer_url(member) for member in self._context.config.get_nodes(Role.ETCD)}
-        async with self._run_process(peer_urls, bootstrap) as process:
+    async def _run_recovered(self, mode: StartMode) -> int:
+        members = self._context.config.get_nodes(Role.ETCD)
+        peer_urls = {member.name: get_peer_url(member) for member in members}
+        if mode is StartMode.EMPTY:
+            peer_urls = await fetch_peer_urls(self._peers, self._member, members)
+        if mode is not StartMode.RESUME:
+            self._discard_data(is_rejoining=False)
+        log_path = self._context.directory.get_log_path(self._member.name)
+        log_offset = log_path.stat().st_size if log_path.exists() else 0
+        async with self._run_process(peer_urls, bootstrap=mode is StartMode.BOOTSTRAP) as process:
             while process.returncode is None and self._bootstrap_marker.exists():
                 if await self._is_serving(self._member.address):
                     remove_durably(self._bootstrap_marker)
                 await asyncio.sleep(_POLL_SECONDS)
-            return await process.wait()
+            exit_status = await process.wait()
+        # A copy from before a rejoin holds an identity that the cluster has removed; only etcd's log says so.
+        if b"permanently removed" in log_path.read_bytes()[log_offset:]:
+            self._discard_data(is_rejoining=mode is StartMode.EMPTY)
+        return exit_status
 
     async def _rejoin_cluster(self) -> int:
         async with AsyncExitStack() as process_scope:
             async with lock_membership(self._peers, self._member.name), asyncio.timeout(_CATCH_UP_TIMEOUT_SECONDS):
                 self._recovery_id = None
-                self._discard_data()
+                self._discard_data(is_rejoining=True)
                 remove_durably(self._bootstrap_marker)
                 learner_id, peer_urls = await replace_with_learner(self._peers, self._member)
                 process = await process_scope.enter_async_context(self._run_process(peer_urls, bootstrap=False))
@@ -162,7 +181,7 @@ class EtcdGate:
         finally:
             self._state.pid = None
 
-    def _discard_data(self) -> None:
+    def _discard_data(self, *, is_rejoining: bool) -> None:
         """Delete the data directory. This runs on the event loop, so that no recovery reads a partly deleted log."""
         create_directory(self._rejoin_marker.parent)
         write_durably(self._rejoin_marker)
@@ -170,6 +189,8 @@ class EtcdGate:
             shutil.rmtree(self._data_directory)
         # etcd does not fsync the parents of the directories that it creates.
         create_directory(self._data_directory / "member" / "snap")
+        if not is_rejoining:
+            remove_durably(self._rejoin_marker)
 
     async def _is_serving(self, address: Address) -> bool:
         return await self._peers.is_member_serving(address, timeout=_READ_TIMEOUT_SECONDS)

@@ -3,15 +3,18 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 
 from tdopf.cluster.config.schema import Address, NodeConfig
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Json, Put
-from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.cluster.transport.tasks import AttemptsFailedError, cancel_tasks, run_hedged
 
 _LOCK_KEY = "etcd/membership-lock"
 _LOCK_TTL_SECONDS = 5
 _HEDGE_SECONDS = 0.5
+_REPLAY_POLL_SECONDS = 1.0
+_REPLAY_TIMEOUT_SECONDS = 60.0
 
 
 def get_peer_url(member: NodeConfig, hostname: str | None = None) -> str:
@@ -28,10 +31,12 @@ async def lock_membership(etcd: EtcdClient, member_name: str) -> AsyncIterator[N
     lease = await etcd.grant_lease(_LOCK_TTL_SECONDS)
     renewal = asyncio.create_task(etcd.hold_lease(lease, _LOCK_TTL_SECONDS))
     try:
-        result = await etcd.transact(
-            [Compare.create_revision(_LOCK_KEY, 0)], [Put(_LOCK_KEY, member_name.encode(), lease)]
-        )
-        if not result.succeeded:
+        # The lock may still be held by an earlier process of the same member.
+        acquire = Put(_LOCK_KEY, member_name.encode(), lease)
+        for comparison in (Compare.create_revision(_LOCK_KEY, 0), Compare.value(_LOCK_KEY, acquire.value)):
+            if (await etcd.transact([comparison], [acquire])).succeeded:
+                break
+        else:
             raise EtcdError("another etcd member is rejoining")
         yield
     finally:
@@ -65,6 +70,22 @@ async def promote_learner(etcd: EtcdClient, learner_id: str) -> bool:
         if "can only promote a learner member" not in str(error):
             raise
     return True
+
+
+async def fetch_peer_urls(etcd: EtcdClient, voter: NodeConfig, members: list[NodeConfig]) -> dict[str, str]:
+    """Return the peer URLs by name, as known to a restarted member that has no quorum; ``voter`` must have a vote."""
+    attempts = [partial(etcd.endpoints.list_peers, get_peer_url(member)) for member in members if member != voter]
+    previous, peers = None, None
+    async with asyncio.timeout(_REPLAY_TIMEOUT_SECONDS):
+        # The list changes while that member replays its log.
+        while not peers or peers != previous:
+            await asyncio.sleep(_REPLAY_POLL_SECONDS)
+            with suppress(AttemptsFailedError):
+                previous, peers = peers, await run_hedged(attempts, _HEDGE_SECONDS, (EtcdError,))
+    voter_url = get_peer_url(voter)
+    if not any(voter_url in peer["peerURLs"] and not peer.get("isLearner") for peer in peers):
+        raise EtcdError(f"the surviving etcd members know no voter at {voter_url}")
+    return {voter.name if voter_url in peer["peerURLs"] else str(peer["id"]): peer["peerURLs"][0] for peer in peers}
 
 
 async def _post(etcd: EtcdClient, operation: str, body: Json) -> Json:

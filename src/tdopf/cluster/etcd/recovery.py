@@ -6,8 +6,10 @@ newest log. The supervisor of the first configured member coordinates; all of th
 
 import asyncio
 import logging
+import random
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
+from enum import StrEnum
 from types import NoneType
 
 import msgspec
@@ -23,10 +25,16 @@ _PROBE_TIMEOUT_SECONDS = 3.0
 _COMMAND_TIMEOUT_SECONDS = 30.0
 
 
+class StartMode(StrEnum):
+    RESUME = "resume"  # On the member's own directory.
+    EMPTY = "empty"  # With its identity and no log: it can vote for a member that has one, but cannot campaign.
+    BOOTSTRAP = "bootstrap"  # As a founder of a new cluster.
+
+
 class GateRequest(msgspec.Struct, frozen=True):
     member_name: str
     recovery_id: str
-    bootstrap: bool = False
+    mode: StartMode = StartMode.RESUME
 
 
 class MemberActivity(msgspec.Struct, frozen=True):
@@ -37,11 +45,7 @@ class MemberActivity(msgspec.Struct, frozen=True):
 class MemberDisk(msgspec.Struct, frozen=True):
     log_position: LogPosition | None  # None if the directory is empty or belongs to an unfinished rejoin.
     may_bootstrap: bool = False
-
-
-class RecoveryPlan(msgspec.Struct, frozen=True):
-    member_names: list[str]
-    bootstrap: bool = False
+    is_rejoining: bool = False  # It discarded its log only after a majority of the others held every write.
 
 
 # The request says whether the caller has already waited longer than an election can take.
@@ -57,8 +61,8 @@ def needs_recovery(members: list[MemberActivity], is_election_overdue: bool) -> 
     return is_election_overdue or sum(member.is_running for member in members) < compute_majority(len(members))
 
 
-def plan_recovery(disks: Mapping[str, MemberDisk]) -> RecoveryPlan:
-    """Choose the members that start on their own directories; the others rejoin with empty ones.
+def plan_recovery(disks: Mapping[str, MemberDisk]) -> dict[str, StartMode]:
+    """Choose the members that start now; the others rejoin once those serve.
 
     An acknowledged write was on a majority, so the newest log holds it if only a minority of disks is damaged. Exactly
     a majority starts, so an election needs the vote of the newest log. More start only if all of them have that log.
@@ -68,10 +72,16 @@ def plan_recovery(disks: Mapping[str, MemberDisk]) -> RecoveryPlan:
     if len(logs) >= majority:
         ranking = sorted(logs, key=lambda name: logs[name], reverse=True)
         newest_count = sum(position == logs[ranking[0]] for position in logs.values())
-        return RecoveryPlan(ranking[: max(majority, newest_count)])
+        return dict.fromkeys(ranking[: max(majority, newest_count)], StartMode.RESUME)
     if all(disk.may_bootstrap for disk in disks.values()):
-        return RecoveryPlan(list(disks), bootstrap=True)
-    raise RefusedError(f"only {len(logs)} of {len(disks)} etcd members have a log; {majority} are required to recover")
+        return dict.fromkeys(disks, StartMode.BOOTSTRAP)
+    lost = [name for name, disk in disks.items() if name not in logs and not disk.is_rejoining]
+    if len(lost) >= majority or not logs:
+        raise RefusedError(f"only {len(logs)} of {len(disks)} etcd members have a log, so writes may have been lost")
+    # An unfinished rejoin may have ended a member's vote. If the choice yields no quorum, the next recovery differs.
+    rejoining = [name for name, disk in disks.items() if disk.is_rejoining]
+    candidates = random.sample(lost, len(lost)) + random.sample(rejoining, len(rejoining))
+    return dict.fromkeys(logs, StartMode.RESUME) | dict.fromkeys(candidates[: majority - len(logs)], StartMode.EMPTY)
 
 
 async def recover_cluster(config: ClusterConfig, rpc: RpcClient, is_election_overdue: bool) -> None:
@@ -80,14 +90,15 @@ async def recover_cluster(config: ClusterConfig, rpc: RpcClient, is_election_ove
     recovery_id = uuid.uuid4().hex
 
     async def call_gates(
-        method: Method[GateRequest, Reply], names: Iterable[str], timeout: float, bootstrap: bool = False
+        method: Method[GateRequest, Reply], requests: list[GateRequest], timeout: float
     ) -> list[Reply]:
-        requests = [GateRequest(name, recovery_id, bootstrap) for name in names]
         calls = [rpc.call(addresses[request.member_name], method, request, timeout=timeout) for request in requests]
         return await asyncio.gather(*calls)
 
-    if needs_recovery(await call_gates(PROBE_MEMBER, addresses, _PROBE_TIMEOUT_SECONDS), is_election_overdue):
-        disks = dict(zip(addresses, await call_gates(STOP_MEMBER, addresses, _COMMAND_TIMEOUT_SECONDS), strict=True))
+    requests = [GateRequest(name, recovery_id) for name in addresses]
+    if needs_recovery(await call_gates(PROBE_MEMBER, requests, _PROBE_TIMEOUT_SECONDS), is_election_overdue):
+        disks = dict(zip(addresses, await call_gates(STOP_MEMBER, requests, _COMMAND_TIMEOUT_SECONDS), strict=True))
         plan = plan_recovery(disks)
         logger.info("starting etcd", extra={"disks": disks, "plan": plan})
-        await call_gates(START_MEMBER, plan.member_names, _COMMAND_TIMEOUT_SECONDS, plan.bootstrap)
+        starts = [GateRequest(name, recovery_id, mode) for name, mode in plan.items()]
+        await call_gates(START_MEMBER, starts, _COMMAND_TIMEOUT_SECONDS)

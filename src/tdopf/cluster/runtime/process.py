@@ -49,7 +49,7 @@ class ProcessState(msgspec.Struct):
             self.record_failure(f"exited with status {exit_status}")
         else:
             self.restart_count += 1
-            self.record_problem(f"ended by signal {-exit_status or signal.SIGTERM}")
+            self.record_problem(f"ended by signal {-exit_status}" if exit_status else "exited with status 0")
 
 
 class RestartBackoff:
