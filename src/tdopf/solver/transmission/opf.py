@@ -17,6 +17,7 @@ COLD_BARRIER = 10.0
 FINAL_BARRIER = TOLERANCE / 10
 BARRIER_RATIO_MIN = 0.1
 BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
+SOFTNESS_PER_BARRIER = 1e-5  # Bounds the prices while the linearized balances conflict with the limits.
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,9 +31,10 @@ def solve_opf(
 ) -> OpfResult:
     """Solve from a cold start, or from ``start``, whose mean ``s * z`` is the first barrier value."""
     iterate = build_cold_start(problem, COLD_BARRIER) if start is None else start.copy()
-    regularization = primal_length = dual_length = 0.0
+    barrier = regularization = primal_length = dual_length = 0.0
     for iteration in range(ITERATION_LIMIT):
-        point = problem.evaluate_point(iterate, softness=softness)
+        balance_softness = softness.balance + SOFTNESS_PER_BARRIER * barrier
+        point = problem.evaluate_point(iterate, softness=Softness(softness.limits, balance_softness))
         is_stationary = point.primal_error <= TOLERANCE and point.dual_error <= DUAL_TOLERANCE
         if is_stationary and point.compute_complementarity_error(0.0) <= TOLERANCE:
             return OpfResult(point, iteration)
