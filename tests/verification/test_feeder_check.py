@@ -3,11 +3,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from tdopf.model.minimal import build_minimal_feeder
 from tdopf.model.result import build_feeder_tables
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.feeder import verify_feeder
 from tdopf.verification.loads import compute_port_powers, compute_port_voltages
-from tdopf.verification.warmup import build_minimal_feeder
 from tests.support.grids import FEEDER_FIXTURES
 
 

@@ -19,6 +19,7 @@ from tdopf.formats.result_encoding import (
 )
 from tdopf.formats.result_nodes import PartLayout, encode_node_footer, encode_node_part
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader
+from tdopf.model.minimal import build_minimal_feeder
 from tdopf.model.result import (
     FEEDER_SCHEMAS,
     LIMITS_SCHEMA,
@@ -32,7 +33,6 @@ from tdopf.solver.interface import SolveError
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import verify_grid
-from tdopf.verification.warmup import build_minimal_feeder
 
 _QUOTED_VIOLATION_COUNT = 5
 

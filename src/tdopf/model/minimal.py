@@ -1,9 +1,10 @@
-"""The smallest feeder whose check calls every kernel."""
+"""The smallest models, on which kernels are run once to compile them."""
 
 import numpy as np
 
 from tdopf.model.circuit import GROUND, AdmittanceElements, Circuit, Ders, Lines, Loads, Nodes, Source, VoltageLimits
 from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
 
 
 def build_minimal_feeder() -> Feeder:
@@ -26,3 +27,15 @@ def build_minimal_feeder() -> Feeder:
     )
     conditions = FeederConditions(one, one, floats, floats, floats, floats, 0.9, 1.1, 1.0, floats, floats, floats)
     return Feeder("minimal", 1, 1.0, circuit, conditions)
+
+
+def build_minimal_network() -> TransmissionNetwork:
+    """Return buses 1 and 2, each with a load, one branch and one generator."""
+    one, pair, zero, true = np.ones(1), np.ones(2), np.zeros(1, np.int32), np.ones(1, bool)
+    numbers = np.array([1, 2])
+    return TransmissionNetwork(
+        100.0,
+        Buses(numbers, numbers > 0, numbers == 1, pair, pair, pair, pair, pair, 0.9 * pair, 1.1 * pair),
+        Generators(zero, true, 0 * one, 99 * one, -99 * one, 99 * one, np.ones((1, 3)), zero[:0], one[:0], one[:0]),
+        Branches(zero, zero + 1, true, one / 100, one / 10, 0 * one, one, 0 * one, 99 * one, -30 * one, 30 * one),
+    )
