@@ -8,6 +8,7 @@ from pathlib import Path
 from tdopf.formats.grid_directory import read_grid_directory
 from tdopf.formats.result import SUMMARY_FILE
 from tdopf.local.solve import solve_grid
+from tdopf.solver.interface import SolveError
 from tests.support.grids import read_itd_cases, write_itd_grid
 from tests.support.public_data import PUBLIC_DATA_DIRECTORY
 
@@ -21,7 +22,11 @@ def main() -> None:
     for case in cases:
         with tempfile.TemporaryDirectory() as directory:
             grid = read_grid_directory(write_itd_grid(case, Path(directory)))
-        summary = json.loads(solve_grid(grid, None, model_digest="", forecast_digest="")[SUMMARY_FILE])
+        try:
+            summary = json.loads(solve_grid(grid, None, model_digest="", forecast_digest="")[SUMMARY_FILE])
+        except SolveError as error:
+            print(f"{case.name:<28}failed: {error}")
+            continue
         difference = summary["objective"] - case.objective
         matched_count += abs(difference) <= case.tolerance
         print(
