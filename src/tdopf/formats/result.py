@@ -6,6 +6,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from tdopf.formats.table import copy_to_arrow
 from tdopf.model.errors import InputError
 
 FORMAT_VERSION = 1
@@ -30,7 +31,8 @@ def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
     """Decode a result table or a node part; with ``feeder``, only the row groups and rows of that feeder."""
     if feeder is None:
         return pq.ParquetFile(pa.BufferReader(data), pre_buffer=False).read(use_threads=False)  # Starts no threads.
-    return pq.read_table(pa.BufferReader(data), filters=[("feeder", "=", feeder.lower())], use_threads=False)
+    reader = pa.BufferReader(copy_to_arrow(data))
+    return pq.read_table(reader, filters=[("feeder", "=", feeder.lower())], use_threads=False)
 
 
 def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:

@@ -82,6 +82,13 @@ def read_file(path: Path) -> bytes:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
+def copy_to_arrow(data: bytes) -> pa.Buffer:
+    """Copy ``data`` for Arrow's threads, which abort the process if they release a Python buffer while it exits."""
+    buffer = pa.allocate_buffer(len(data))
+    pa.FixedSizeBufferWriter(buffer).write(data)
+    return buffer
+
+
 def read_table(path: Path, columns: Sequence[Column]) -> Table:
     """Read the CSV or Parquet file at ``path``."""
     return parse_table(read_file(path), str(path), columns)
@@ -105,7 +112,8 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
 
 
 def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Table:
-    file = pq.ParquetFile(pa.BufferReader(data))
+    reader = pa.BufferReader(copy_to_arrow(data))
+    file = pq.ParquetFile(reader)
     metadata = file.metadata
     # Never call row_group(...).column(...) on user input: PyArrow aborts the process if that metadata is corrupt.
     byte_count = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
@@ -117,9 +125,7 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Tab
     header = file.schema_arrow.names
     matched = _match_header(header, source, columns)
     dictionary_names = [header[position] for position, column in matched.items() if column.is_categorical]
-    file = pq.ParquetFile(
-        pa.BufferReader(data), metadata=metadata, read_dictionary=dictionary_names, page_checksum_verification=True
-    )
+    file = pq.ParquetFile(reader, metadata=metadata, read_dictionary=dictionary_names, page_checksum_verification=True)
     cells = file.read([header[position] for position in matched])
     cells.validate(full=True)  # Kernels index the buffers directly.
     return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()])
@@ -132,7 +138,7 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
     text_types = {column.name: pa.string() for column in matched.values()}
     if body_offset >= len(data):
         return pa.schema(text_types).empty_table(), delimiter
-    body = pa.py_buffer(data).slice(body_offset)
+    body = copy_to_arrow(data).slice(body_offset)
     number_types = {column.name: pa.float64() for column in matched.values() if column.kind in _NUMERIC_KINDS}
     has_decimal_comma = delimiter == ";" and b"," in data[body_offset : body_offset + _HEADER_SEARCH_BYTES]
     read_options = arrow_csv.ReadOptions(column_names=names, block_size=_CSV_BLOCK_BYTES)
@@ -209,7 +215,7 @@ def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Bu
             writer.writerow(row[:width] + [""] * (width - len(row)))
     except csv.Error as error:
         raise InputError(f"{source}: {error}") from error
-    return pa.py_buffer(output.getvalue().encode())
+    return copy_to_arrow(output.getvalue().encode())
 
 
 def _convert_column(
