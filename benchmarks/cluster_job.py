@@ -21,7 +21,7 @@ import psutil
 from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid
-from tests.support.cluster import RunningCluster, start_cluster
+from tests.support.cluster import RunningCluster
 from tests.support.solving_cluster import wait_until_replicated
 
 
@@ -55,12 +55,13 @@ def prepare_grid(options: argparse.Namespace, work_directory: Path, seed: int) -
 
 @contextmanager
 def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[RunningCluster]:
-    directory.mkdir(parents=True, exist_ok=True)
     settings = {"coordinator": dict(setting.split("=", 1) for setting in options.set)}
-    with start_cluster(
-        directory, options.workers, failure_domain_count=options.failure_domains, settings=settings
-    ) as cluster:
+    cluster = RunningCluster(directory)
+    try:
+        cluster.start(worker_count=options.workers, failure_domain_count=options.failure_domains, settings=settings)
         yield cluster
+    finally:
+        cluster.stop()
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """The main job and its faults on a cluster of real processes, with the real solver."""
 
+import asyncio
 import json
 import re
 import uuid
@@ -7,11 +8,18 @@ from contextlib import ExitStack
 
 import pytest
 
+from tdopf.api.errors import NotFoundError
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.coordinator import case_runner
 from tdopf.cluster.coordinator.audit import AUDIT_FILE
+from tdopf.cluster.coordinator.node import preload, run_coordinator
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.formats.grid_directory import read_grid_directory
 from tdopf.local.verify import verify_result_directory
+from tdopf.solver.interface import Operation
+from tdopf.solver.two_stage import solve_two_stage
 from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 from tests.support.cluster import start_cluster, wait_until
@@ -44,7 +52,11 @@ class Grid:
         self.cluster, self.client, self.directory, self.name = cluster, client, directory, uuid.uuid4().hex
         copy_grid(source, directory, self.name)
         self.series = ForecastSeries(directory)
+        self.time_offset = 0
         self.add_model()
+
+    def format_time(self, index):
+        return self.series.format_time(self.time_offset + index)
 
     def add_model(self):
         self.client.add_grid(self.directory)
@@ -52,10 +64,10 @@ class Grid:
 
     def submit_forecast(self, index, table=None, deadline=300):
         table = table or self.series.encode_forecast(index)
-        return self.client.submit_forecast(self.name, table, self.series.format_time(index), deadline=deadline)
+        return self.client.submit_forecast(self.name, table, self.format_time(index), deadline=deadline)
 
     def submit_study(self, index):
-        table, forecast_time = self.series.encode_forecast(index), self.series.format_time(index)
+        table, forecast_time = self.series.encode_forecast(index), self.format_time(index)
         return self.client.submit_study(self.name, table, forecast_time, deadline=300)
 
     def get_status(self, case):
@@ -81,20 +93,37 @@ class Grid:
         ).violations
 
 
-@pytest.fixture
-def grid(cluster, generated_directory, tmp_path):
-    cluster.wait_until_ready()
+@pytest.fixture(scope="module")
+def create_grid(cluster, generated_directory, tmp_path_factory):
     with Client(cluster.urls, cluster.tokens.admin) as client:
-        yield Grid(cluster, client, generated_directory, tmp_path / "grid")
+        yield lambda: Grid(cluster, client, generated_directory, tmp_path_factory.mktemp("grid") / "grid")
+
+
+@pytest.fixture(scope="module")
+def shared_grid(create_grid):
+    return create_grid()
+
+
+@pytest.fixture
+def grid(shared_grid):
+    """The shared grid, with forecast times after those of the earlier tests."""
+    shared_grid.cluster.wait_until_ready()
+    shared_grid.time_offset += 100
+    return shared_grid
 
 
 def read_audit_log(grid):
     directories = map(grid.cluster.directory.get_node_directory, grid.cluster.get_node_names(Role.COORDINATOR))
     entries = [json.loads(line) for path in directories for line in (path / AUDIT_FILE).read_text().splitlines()]
-    return [entry for entry in entries if entry["tag"]["grid"] == grid.name]
+    return [
+        entry
+        for entry in entries
+        if entry["tag"]["grid"] == grid.name and entry["operation"] in Operation.__members__ and entry["seconds"]
+    ]
 
 
-def test_cold_then_warm_results_pass_the_verifier_as_downloaded(grid):
+def test_cold_then_warm_results_pass_the_verifier_as_downloaded(create_grid):
+    grid = create_grid()
     cold, warm = grid.publish_and_replicate(0), grid.publish_and_replicate(1)
     assert [result.info.counters["cold_feeders"] for result in (cold, warm)] == [FEEDER_COUNT, 0]
     grid.verify_result(cold, 0)
@@ -182,7 +211,38 @@ def test_failed_case_and_study_case_leave_the_next_solve_unchanged(grid):
     assert grid.publish_and_replicate(2).info.summary.digest == expected.info.summary.digest
 
 
-def test_new_model_starts_only_changed_feeders_cold_and_a_replay_uses_the_old_one(grid):
+def test_solution_that_the_verifier_rejects_is_failed_and_never_published(grid, monkeypatch):
+    first = grid.publish_and_replicate(0)
+
+    def solve_with_boundary_error(network, *arguments, **options):
+        result = solve_two_stage(network, *arguments, **options)
+        result.solution.boundary_p_mw[2] += 2e-6 * network.base_mva
+        return result
+
+    async def coordinate_in_this_process():
+        async with NodeContext(grid.cluster.directory, "coordinator-0") as context:
+            coordinator = asyncio.create_task(run_coordinator(context))
+            try:
+                return await asyncio.to_thread(lambda: grid.client.wait_for_case(grid.submit_forecast(1)))
+            finally:
+                await cancel_tasks([coordinator])
+
+    monkeypatch.setattr(case_runner, "solve_two_stage", solve_with_boundary_error)
+    preload()
+    with ExitStack() as restarts:
+        for name in grid.cluster.get_node_names(Role.COORDINATOR):
+            grid.cluster.stop_node(name)
+            restarts.callback(grid.cluster.start_node, name)
+        case = asyncio.run(coordinate_in_this_process())
+    assert case.status == "failed" and "release check failed" in case.reason and "f0003" in case.reason
+    latest = grid.client.get_latest(grid.name)
+    assert latest.stale and latest.digest == first.info.summary.digest
+    with pytest.raises(NotFoundError):
+        grid.client.get_result(grid.name, case.case_id)
+
+
+def test_new_model_starts_only_changed_feeders_cold_and_a_replay_uses_the_old_one(create_grid):
+    grid = create_grid()
     original = grid.publish_and_replicate(0).info
     script = grid.directory / "feeders" / "f0002.dss"
     load = re.search(r"New (Load\.\S+)", script.read_text(), re.IGNORECASE)[1]
@@ -197,7 +257,9 @@ def test_new_model_starts_only_changed_feeders_cold_and_a_replay_uses_the_old_on
     assert grid.client.get_latest(grid.name).digest == changed.info.summary.digest
 
 
-def test_ramp_limits_apply_from_the_last_result_and_a_replay_keeps_them(grid):
+def test_ramp_limits_apply_from_the_last_result_and_a_replay_keeps_them(create_grid):
+    grid = create_grid()
+
     def read_outputs(result):
         return result.read_table("generators")["p_mw"]
 
@@ -215,7 +277,8 @@ def test_ramp_limits_apply_from_the_last_result_and_a_replay_keeps_them(grid):
         assert abs(read_outputs(result)[row] - first[row]) == pytest.approx(ramp_mw, abs=1e-3)
 
 
-def test_grid_without_feeders_is_solved_on_the_coordinator(grid):
+def test_grid_without_feeders_is_solved_on_the_coordinator(create_grid):
+    grid = create_grid()
     (grid.directory / "grid.toml").write_text(f'name = "{grid.name}"\ntransmission = "transmission.m"\n')
     grid.client.add_grid(grid.directory)
     result = grid.wait_for_result(grid.submit_forecast(0, b"feeder,element,scale\n,bus.*,1\n"))

@@ -35,7 +35,7 @@ from tdopf.cluster.storage.messages import StorageError
 
 logger = logging.getLogger(__name__)
 
-_REFRESH_SECONDS = 1.0
+_REFRESH_SECONDS = 2.0
 
 
 @dataclass(frozen=True, slots=True)

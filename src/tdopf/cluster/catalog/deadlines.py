@@ -9,8 +9,8 @@ class DeadlineTracker:
     """Converts the deadlines of one grid's pending cases to this process's monotonic clock.
 
     A case's age when it is first seen is estimated from the wall clocks, but it cannot be negative, nor exceed the time
-    since the start of the last read that did not contain the case. In a process that reads the grid every second, clock
-    skew therefore moves a deadline by at most a second.
+    since the start of the last read that did not contain the case. Clock skew therefore moves a deadline by at most the
+    interval between reads.
     """
 
     def __init__(self) -> None:

@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 
 # The watch on the grid's record normally wakes the leader; these bound the delay of a deadline or of a broken watch.
 _BUSY_POLL_SECONDS = 0.5
-_IDLE_POLL_SECONDS = 1.0
+_IDLE_POLL_SECONDS = 5.0
 _HEALTH_INTERVAL_SECONDS = 0.25
 _RETRY_SECONDS = 0.2
 # A leader that reaches etcd but not the workers or the storage nodes resigns, in case another coordinator does.

@@ -7,7 +7,7 @@ from msgspec import Raw, Struct
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.local.release import FeederResult
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
@@ -22,11 +22,11 @@ def changes_state(command: FeederCommand) -> bool:
     return command.operation is not Operation.PROBE
 
 
-class FencedError(Exception):
+class FencedError(RefusedError):
     """The request belongs to a leader or an attempt that has been replaced."""
 
 
-class MissingStateError(Exception):
+class MissingStateError(RefusedError):
     """The worker's feeder is not in the state that the request builds on."""
 
 
