@@ -22,3 +22,7 @@ text converters, which accept or report each cell.
 
 After the first change, 50-second mutation runs raised nothing but `InputError`: 59,928 MATPOWER cases, 48,208 CSV tables,
 2,640 CSV forecasts and 2,838 Parquet forecasts. Parquet is still decoded by native code in the gateway's own process.
+
+One of about 120 short processes aborted at exit after reading a CSV, on an overloaded machine. The likely cause is an Arrow
+thread that releases a Python-owned buffer during finalization, so the input is now copied into Arrow's memory. The cause is
+unconfirmed: 350 runs each with and without the copy did not abort.
