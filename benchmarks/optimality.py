@@ -47,6 +47,8 @@ def run_benchmark(grid_count: int, first_seed: int, process_count: int) -> None:
         print(f"{sum(feature in each.features for each in comparisons):5d} grids: {feature}")
     for name in ("objective_gap", "controllable_gap", "price_error"):
         print(f"largest {name}: {max((abs(getattr(each, name)) for each in comparisons), default=float('nan')):.1e}")
+    lower_count = sum(each.objective_gap < 0 and not each.passed for each in comparisons)
+    print(f"failed grids whose verified objective is below Ipopt's: {lower_count}")
     print(f"{grid_count - len(failed_seeds)} of {grid_count} passed; failed seeds: {failed_seeds}")
     sys.exit(bool(failed_seeds))
 

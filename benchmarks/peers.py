@@ -25,7 +25,6 @@ from tdopf.local.solve import LocalSolver
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import Grid
 from tdopf.solver.interface import SolveError
-from tdopf.solver.warmup import load_kernels
 from tdopf.synthetic.generate import generate_grid
 from tests.support.grids import write_grid_directory
 from tests.support.monolithic import INITIAL_EDGE_WIDTH_PU, IpoptError, resolve_forecast, solve_monolithic_grid
@@ -60,6 +59,8 @@ def pin_to_one_core() -> Iterator[None]:
 
 def run_tdopf(grid: Grid, forecast: Forecast | None) -> Run:
     with LocalSolver(grid, len(os.sched_getaffinity(0))) as solver:
+        solver.solve_forecast(forecast)  # Keeps first-call costs out of the timed solve.
+        solver.warm_start = None
         start_time = time.perf_counter()
         summary = json.loads(solver.solve_forecast(forecast)[SUMMARY_FILE])
         return Run(time.perf_counter() - start_time, summary["objective"], summary["master_iterations"])
@@ -130,7 +131,6 @@ def run_benchmark(
     seed: int,
 ) -> None:
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")  # Read when Ipopt is first loaded.
-    load_kernels()
     peer_names = [*IPOPT_SETTINGS, *([NESTED] if nested else [])]
     for feeder_count in map(int, filter(None, feeder_counts.split(","))):
         with tempfile.TemporaryDirectory() as name:

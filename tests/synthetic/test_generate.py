@@ -1,3 +1,6 @@
+import re
+from pathlib import Path
+
 import numpy as np
 import pytest
 from scipy import sparse
@@ -52,6 +55,20 @@ def test_feeders_cover_every_kind_of_equipment(generated):
     assert min(collect_values(lambda circuit: np.abs(circuit.lines.impedance)) - {0}) < 1e-7
     assert {len(circuit.regulators) for circuit in circuits} == {0, 1, 3, 4}
     assert any(circuit.capacitors for circuit in circuits)
+
+
+def test_import_leaves_every_device_at_its_written_setting(generated):
+    for feeder in generated.grid.feeders:
+        script = (generated.directory / "feeders" / f"{feeder.name}.dss").read_text()
+        written = [float(value) for value in re.findall(r"(?:taps=\[1 |states=\[)([\d.]+)", script)]
+        assert feeder.conditions.device_setting.tolist() == pytest.approx(written)
+
+
+def test_relative_directory_is_written_under_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    generate_grid(Path("grid"), bus_count=10, feeder_count=1, node_range=(30, 30), forecast_count=0)
+    assert Path.cwd() == tmp_path
+    assert (tmp_path / "grid" / "grid.toml").is_file()
 
 
 def test_full_scale_plan_is_large_and_uneven():

@@ -1,0 +1,59 @@
+# Generating grids that are feasible and still hard
+
+## Problem
+
+A benchmark of 300 forecasts means nothing if a failure could be the instance's fault. Limits are static, load runs from 0.6 to 1.15,
+taps do not move, and up to 45 feeders share one bus voltage. Limits wide enough for all of that by guesswork would never bind.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Draw instances and keep those that our solver solves | Not built: it filters out exactly the cases that the benchmark should find |
+| Size limits from a linearized feeder model | Used only to scale line lengths; it misses load edges, loops and transformer connections |
+| **Size limits from exact power flows of a witness dispatch** | Chosen. 22 engine solves per feeder; no optimizer takes part, so the instances are not shaped by ours |
+
+The argument is in `docs/generator.md`.
+
+## Measurements
+
+All on a shared 32-core machine. Full scale, seed 1, 12 forecasts: 42 s with 20 processes; 4,208,368 nodes, 1,369,898 loads, 183,304 DERs.
+Feeders take 592 core-seconds; the transmission network and 12 forecasts take 18, serially. One forecast of 1,521,420 rows takes 0.26-0.33
+core-seconds and 4.0 MB as Parquet, 0.46 and 40 MB as CSV. Element names repeat between feeders and scales have four decimals, so a
+utility's file with unique names and absolute values would be larger.
+
+Smallest slack of the witness, recomputed from the files with the importer and the verifier's power flow, over forecasts that include both events:
+
+| grids | forecasts each | feeder voltage, pu | feeder current | bus voltage, pu | branch flow |
+|---|---|---|---|---|---|
+| 20 of 12 buses, 6 feeders | 12 | 0.007 | 8.9% | 0.020 | 8.2% |
+| 3 of 3,000 buses, 6 feeders | 24 | 0.013 | 13.8% | 0.0075 | 5.0% |
+| 1 of 1,000 buses, 200 feeders | 12 | 0.0105 | 6.9% | 0.015 | 5.7% |
+
+This was not repeated at full scale.
+
+Off-diagonal factor entries per bus under a minimum-degree ordering:
+
+| generated, 12,000 | 13659_pegase | 9241_pegase | 10000_goc | 10192_epigrids | 9591_goc | 10480_goc |
+|---|---|---|---|---|---|---|
+| 4.6 | 2.4 | 3.1 | 3.5 | 6.2 | 6.8 | 7.5 |
+
+Given cases with 2,400 feeders:
+
+| | 9241_pegase | 9591_goc | 10000_goc | 10192_epigrids | 10480_goc | 13659_pegase |
+|---|---|---|---|---|---|---|
+| range of total load | 8% | 8% | 15% | 30% | 8% | 8% |
+| solved without the largest generator | yes | no | yes | yes | yes | yes |
+
+These do depend on our transmission solver: a range that it fails to solve is dropped, feasible or not.
+
+## What failed
+
+- The first full-scale witness power flow diverged: nine buses collapsed before any compensator was placed. Damping Newton's step did not
+  help. A voltage below 0.8 pu now ends the power flow and places compensators at the local minima.
+- With one branch in five rated at the witness's flow, 215 of 17,114 branches bound at load level 0.9. That was judged more than a real
+  network has, and the share was halved before any combined solve had been run.
+- On given cases, a flat start did not converge in 200 iterations once the feeders' buses were narrowed to ±0.9% (three cases, at a load known
+  to be feasible), nor with softened limits (four cases). From the case's optimum with recentred slacks it took 39-59.
+- 0.95-1.05 pu cannot hold on every feeder with fixed taps over this load range. The median lower limit is 0.949 pu, the first
+  percentile 0.896, the least 0.858; the ten lowest all have a line regulator and service transformers. Shorter feeders would meet the band but make the problem easier.
