@@ -24,6 +24,7 @@ from benchmarks.cluster_job import GridJob
 from tdopf.formats.result import RESULT_FILES
 from tests.support.cluster import RunningCluster
 from tests.support.service import open_http, run_tdopf
+from tests.support.solving_cluster import wait_until_replicated
 
 
 class Timings(defaultdict[str, list[float]]):
@@ -80,7 +81,7 @@ def measure_submissions(job: GridJob, http: httpx.Client, work_directory: Path, 
         path.write_bytes(table)
         status = timings.time_call(f"submit until published, {interface}", submit, forecast_time)
         assert status == "published", status
-        job.wait_until_replicated()
+        wait_until_replicated(job.cluster, job.name)
 
 
 def measure_reads(job: GridJob, http: httpx.Client, work_directory: Path, timings: Timings) -> None:

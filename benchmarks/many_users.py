@@ -29,6 +29,7 @@ import tomli_w
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob, Sample, summarize_values
 from tests.support.cluster import RunningCluster
+from tests.support.solving_cluster import wait_until_replicated
 
 Read = tuple[float, float]  # The monotonic start time and the duration, in seconds.
 
@@ -115,7 +116,7 @@ def measure_pairs(options: argparse.Namespace, job: GridJob, studies: list[GridJ
             time.sleep(_RAMP_UP_SECONDS * random.uniform(1, 3))
             started = time.monotonic()
             loaded.append(job.time_forecast(*forecast).latency_seconds)
-        job.wait_until_replicated()
+        wait_until_replicated(job.cluster, job.name)
         read_milliseconds += [1000 * duration for start, duration in reads if 0 <= start - started <= loaded[-1]]
         study_latencies += [sample.latency_seconds for sample in itertools.chain(*study_samples)]
     return {

@@ -204,6 +204,7 @@ class Client:
     def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
         if isinstance(forecast, str | os.PathLike):
             body = Path(forecast).read_bytes()
+            query = query | {"file_name": os.fsencode(Path(forecast).name).decode(errors="replace")}
         else:
             body = forecast if isinstance(forecast, bytes) else forecast.to_parquet(index=False)
         headers = {"Content-Type": types.detect_table_media_type(body)}

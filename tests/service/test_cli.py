@@ -8,7 +8,12 @@ from functools import partial
 import pytest
 
 from tdopf.cli.main import COMMAND_SECTIONS
+from tdopf.formats.forecast import read_forecast
+from tdopf.formats.grid_directory import read_grid_directory
 from tdopf.formats.result import RESULT_FILES, read_result_directory
+from tests.support.grids import write_public_grid
+from tests.support.public_data import requires_public_data
+from tests.support.replay import assert_replay_agrees
 from tests.support.service import (
     FEEDER_ROWS,
     INFEASIBLE_FORECAST,
@@ -65,6 +70,18 @@ def test_cluster_result_verifies_and_equals_the_one_machine_solve(tdopf, forecas
     assert (local["model_digest"], local["forecast_digest"]) == (summary["model_digest"], summary["forecast_digest"])
 
 
+@requires_public_data
+def test_public_feeders_solved_on_the_cluster_replay_in_the_engine(tdopf, forecast_path, tmp_path):
+    directory = write_public_grid(tmp_path / "grid")
+    tdopf("grid", "add", directory)
+    tdopf("submit", "public", forecast_path, "--time", format_interval(0), "--wait")
+    tdopf("latest", "public", "--output", tmp_path / "latest")
+    grid = read_grid_directory(directory)
+    assert_replay_agrees(
+        directory, grid, read_result_directory(tmp_path / "latest"), read_forecast(forecast_path, grid)
+    )
+
+
 def test_unpublished_case_exits_with_1(tdopf, grid, forecast_path):
     submit = partial(tdopf, "submit", grid, forecast_path, "--wait", "--json", expected_status=1)
     assert submit("--time", format_interval(0), "--deadline", 0.001)["status"] == "missed_deadline"
@@ -73,12 +90,16 @@ def test_unpublished_case_exits_with_1(tdopf, grid, forecast_path):
     assert case["status"] == "failed"
     assert "radial" in case["reason"]
     assert tdopf("status", grid, format_interval(1), "--json", expected_status=1) == case
+    assert case["reason"] in tdopf("result", grid, format_interval(1), expected_status=1)
+    assert "no published result" in tdopf("latest", grid, expected_status=1)
 
 
 def test_bad_input_exits_with_2_and_names_the_cause(tdopf, grid, forecast_path, tmp_path):
     forecast_path.write_text("feeder,element,scale\nradial,load.missing,1\n")
     refused = partial(tdopf, expected_status=2)
-    assert "load.missing" in refused("submit", grid, forecast_path, "--time", format_interval(0), "--json")["error"]
+    error = refused("submit", grid, forecast_path, "--time", format_interval(0), "--json")["error"]
+    assert "forecast.csv" in error
+    assert "load.missing" in error
     assert "'noon'" in refused("submit", grid, forecast_path, "--time", "noon")
     assert "'unknown'" in refused("latest", "unknown")
     assert "token" in refused("latest", grid, "--token", "wrong")

@@ -23,9 +23,18 @@ from tdopf.cli.terminal import print_fields, show_progress
 @click.option(
     "--format", "forecast_format", type=click.Choice(["parquet", "csv"]), default="parquet", help="Forecast format."
 )
+@click.option("--load-step-at", type=click.IntRange(min=0), metavar="INDEX", help="Step the load up at this forecast.")
+@click.option(
+    "--generator-loss-at",
+    type=click.IntRange(min=0),
+    metavar="INDEX",
+    help="Lose the largest generator at this forecast.",
+)
 @processes_option
 @json_option
-def generate_files(directory: Path, start: str, as_json: bool, **options: Any) -> None:
+def generate_files(
+    directory: Path, start: str, load_step_at: int | None, generator_loss_at: int | None, as_json: bool, **options: Any
+) -> None:
     """Write a synthetic grid directory to DIR, with its forecasts in DIR/forecasts."""
     from dataclasses import asdict
 
@@ -33,7 +42,9 @@ def generate_files(directory: Path, start: str, as_json: bool, **options: Any) -
     from tdopf.synthetic.forecasts import ForecastSchedule
     from tdopf.synthetic.generate import generate_grid
 
-    schedule = ForecastSchedule(start_time=parse_time(start))
+    schedule = ForecastSchedule(
+        start_time=parse_time(start), load_step_index=load_step_at, generator_loss_index=generator_loss_at
+    )
     with show_progress("Generating") as report_progress:
         grid = generate_grid(directory, schedule=schedule, report_progress=report_progress, **options)
     if as_json:

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 from tdopf.cli.connection import pass_client
-from tdopf.cli.output import print_json
+from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
 from tdopf.cli.summaries import print_summary
 from tdopf.cli.terminal import print_fields, print_table, show_progress
@@ -28,7 +28,9 @@ _output_option = click.option(
 @pass_client
 def show_latest(client: "Client", grid: str, output_directory: Path | None, follow: bool, as_json: bool) -> None:
     """Show the newest published result of GRID, and whether it is stale."""
-    latest = client.wait_for_latest(grid) if follow else client.get_latest(grid)
+    latest = client.wait_for_latest(grid, timeout=float("inf") if follow else 0)
+    if latest is None:
+        raise CommandError(f"grid {grid!r} has no published result")
     while latest:
         if output_directory and latest.forecast_time:
             _download_result(client.get_result(grid, latest.forecast_time), output_directory)
@@ -47,7 +49,10 @@ def show_latest(client: "Client", grid: str, output_directory: Path | None, foll
 @pass_client
 def show_result(client: "Client", grid: str, time: str, output_directory: Path | None, as_json: bool) -> None:
     """Show the result of GRID for TIME, which is a forecast time or a study ID."""
-    result = client.get_result(grid, time)
+    case = client.get_case(grid, time)
+    if case.status != "published":
+        raise CommandError(f"case {case.case_id} is {case.status}: {case.reason or 'it has no result yet'}")
+    result = client.get_result(grid, case.case_id)
     if output_directory:
         _download_result(result, output_directory)
     if as_json:

@@ -20,6 +20,7 @@ class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_future_seconds: float = 3600.0
     max_forecast_bytes: int = 512 << 20
     max_buffered_bytes: int = 1 << 30  # Of all the forecasts being received or validated.
+    max_download_bytes: int = 2 << 30  # Of all the distinct result files being sent.
     max_bundle_bytes: int = MAX_BUNDLE_BYTES
     max_concurrent_imports: int = 4
     max_long_polls: int = 2000

@@ -1,5 +1,10 @@
 """What a gateway's handlers share: its clients, limits and caches. None of it is durable."""
 
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar, TypeVarTuple
+
 from tdopf.api.types import LATEST, parse_time
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
@@ -10,6 +15,12 @@ from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
 from tdopf.service.metrics import RequestMetrics
 from tdopf.service.read_batcher import ReadBatcher
+from tdopf.service.result_reader import ResultReader
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+_VIEW_THREAD_COUNT = 2
 
 
 class Gateway:
@@ -25,6 +36,12 @@ class Gateway:
         self.buffered_bytes = Quota("max_buffered_bytes", self.settings.max_buffered_bytes)
         self.imports = Quota("max_concurrent_imports", self.settings.max_concurrent_imports)
         self.long_polls = Quota("max_long_polls", self.settings.max_long_polls)
+        self.results = ResultReader(self.catalog, Quota("max_download_bytes", self.settings.max_download_bytes))
+        self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
+
+    async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        """Run a reader's computation off the event loop, in a queue that submissions never wait in."""
+        return await asyncio.get_running_loop().run_in_executor(self._view_executor, function, *arguments)
 
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""

@@ -39,6 +39,7 @@ _TABLE_MEDIA_TYPES = (CSV_MEDIA_TYPE, PARQUET_MEDIA_TYPE)
 _SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types": _TABLE_MEDIA_TYPES}
 
 ForecastTime = Annotated[str, Meta(description="The forecast time (RFC 3339).")]
+TableName = Annotated[str, Meta(max_length=255, description="What error messages call the table.")]
 PageStart = Annotated[str, Meta(description="The last case_id of the previous page.")]
 
 
@@ -49,6 +50,7 @@ async def submit_forecast(
     grid: GridName,
     time: ForecastTime,
     deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
+    file_name: TableName = "forecast",
 ) -> Case:
     """Submit a forecast.
 
@@ -70,7 +72,7 @@ async def submit_forecast(
             if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
                 raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
             return describe_case(await gateway.catalog.get_case(grid, case_id))
-        forecast = await _validate_and_store(gateway, record, table, is_announced=True)
+        forecast = await _validate_and_store(gateway, record, table, file_name, is_announced=True)
     case = await gateway.catalog.accept_forecast(
         grid, forecast_time, forecast, model=record.model, received_at=received_at, deadline_seconds=deadline
     )
@@ -142,6 +144,7 @@ async def submit_study(
     time: ForecastTime | None = None,
     deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
     request_id: RequestId | None = None,
+    file_name: TableName = "forecast",
 ) -> Case:
     """Submit a study.
 
@@ -152,7 +155,7 @@ async def submit_study(
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
     async with _receive_table(gateway, request) as table:
-        forecast = await _validate_and_store(gateway, record, table, is_announced=False)
+        forecast = await _validate_and_store(gateway, record, table, file_name, is_announced=False)
     case = await gateway.catalog.accept_study(
         grid,
         forecast_time,
@@ -187,7 +190,9 @@ async def _receive_table(gateway: Gateway, request: web.Request) -> AsyncIterato
         yield table
 
 
-async def _validate_and_store(gateway: Gateway, grid: GridRecord, table: bytes, *, is_announced: bool) -> BlobRef:
+async def _validate_and_store(
+    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, *, is_announced: bool
+) -> BlobRef:
     """Validate ``table`` during its majority write. An invalid table leaves only an unreferenced blob."""
 
     async def store_table() -> BlobRef:
@@ -199,7 +204,7 @@ async def _validate_and_store(gateway: Gateway, grid: GridRecord, table: bytes, 
     storing = asyncio.create_task(store_table())
     try:
         model = await gateway.inputs.load_model(grid.name, grid.model)
-        await asyncio.to_thread(parse_forecast, table, model.index)
+        await asyncio.to_thread(parse_forecast, table, model.index, file_name)
         return await storing
     finally:
         await cancel_tasks([storing])

@@ -37,7 +37,7 @@ async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, 
     feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
     node_part = await gateway.catalog.read_node_part(case, feeder_index)
     model, conditions = await gateway.inputs.load_feeder(case, feeder_index)
-    return await asyncio.to_thread(build_voltage_profile, model, conditions, node_part)
+    return await gateway.compute_view(build_voltage_profile, model, conditions, node_part)
 
 
 @ROUTES.add("GET", f"{_PATH}/opendss", Access.READ, other_statuses=(410,), response_media_types=("text/plain",))
@@ -54,14 +54,14 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
         der_q_kvar=np.array([der.q_kvar for der in setpoints.ders]),
         device_setting=np.array([device.setting for device in setpoints.devices]),
     )
-    script = await asyncio.to_thread(format_setpoint_script, model, conditions, solution, setpoints.vm_pu)
+    script = await gateway.compute_view(format_setpoint_script, model, conditions, solution, setpoints.vm_pu)
     return web.Response(text=script)
 
 
 async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:
     async def read_rows(table_name: str) -> list[dict[str, object]]:
-        data = await gateway.catalog.read_result_file(case, f"{table_name}.parquet")
-        return (await asyncio.to_thread(decode_table, data, feeder_name)).to_pylist()
+        data = await gateway.results.read_small_file(case, f"{table_name}.parquet")
+        return (await gateway.compute_view(decode_table, data, feeder_name)).to_pylist()
 
     (boundary,), ders, devices = await asyncio.gather(*map(read_rows, ("boundaries", "ders", "devices")))
     return msgspec.convert(boundary | {"ders": ders, "devices": devices}, FeederSetpoints)

@@ -1,6 +1,5 @@
 """The latest result, result files, and views of a whole result."""
 
-import asyncio
 from typing import Annotated
 
 import msgspec
@@ -98,8 +97,8 @@ async def list_binding_limits(
     case = await gateway.find_case(grid, time)
     if feeder:
         await gateway.inputs.find_feeder_index(case, feeder)
-    data = await gateway.catalog.read_result_file(case, LIMITS_FILE)
-    return await asyncio.to_thread(_select_binding_limits, data, feeder, limit)
+    data = await gateway.results.read_small_file(case, LIMITS_FILE)
+    return await gateway.compute_view(_select_binding_limits, data, feeder, limit)
 
 
 @ROUTES.add(
@@ -113,10 +112,10 @@ async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> w
     """Export a result as a solved MATPOWER case, with the feeders' draws added to the bus loads."""
     case = await gateway.find_case(grid, time)
     names = ("buses.parquet", "generators.parquet", "boundaries.parquet")
-    files = {name: await gateway.catalog.read_result_file(case, name) for name in names}
+    files = {name: await gateway.results.read_small_file(case, name) for name in names}
     model = await gateway.inputs.load_model(grid, case.model)
     forecast = await gateway.inputs.load_forecast(case)
-    text = await asyncio.to_thread(export.export_matpower, model.header, forecast.transmission, files)
+    text = await gateway.compute_view(export.export_matpower, model.header, forecast.transmission, files)
     return web.Response(text=text)
 
 
@@ -132,8 +131,8 @@ async def get_result_file(
     gateway: Gateway, request: web.Request, grid: GridName, time: CaseName, file: str
 ) -> web.StreamResponse:
     """Download a result file. It has the same bytes every time."""
-    data = await gateway.catalog.read_result_file(await gateway.find_case(grid, time), file)
-    return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
+    async with gateway.results.open_file(await gateway.find_case(grid, time), file) as data:
+        return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
 
 
 def _format_etag(latest: Latest) -> str:

@@ -1,0 +1,44 @@
+"""Reads result files for many clients at once, in bounded memory."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager
+
+from async_lru import alru_cache
+
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.service.limits import Quota
+
+FileKey = tuple[CaseRecord, str]  # The record includes the expiry flags, so an expired file has another key.
+
+
+class ResultReader:
+    def __init__(self, catalog: Catalog, download_bytes: Quota) -> None:
+        self._catalog = catalog
+        self._download_bytes = download_bytes
+        self._open_files: dict[FileKey, tuple[asyncio.Task[bytes], ExitStack]] = {}
+        self._reference_counts: Counter[FileKey] = Counter()
+        # For the tables of a few megabytes, from which every feeder's controller selects its own rows.
+        self.read_small_file = alru_cache(maxsize=24)(catalog.read_result_file)
+
+    @asynccontextmanager
+    async def open_file(self, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:
+        """Yield a file's bytes. Concurrent downloads of one file share one read, one copy and one reservation."""
+        key = (case, file_name)
+        stored = (await self._catalog.read_result_manifest(case)).files.get(file_name)
+        if key not in self._open_files:
+            reservation = ExitStack()
+            reservation.enter_context(self._download_bytes.reserve(stored.size if stored else 0))
+            self._open_files[key] = (asyncio.create_task(self._catalog.read_result_file(*key)), reservation)
+        read, reservation = self._open_files[key]
+        self._reference_counts[key] += 1
+        try:
+            yield await asyncio.shield(read)
+        finally:
+            self._reference_counts[key] -= 1
+            if not self._reference_counts[key]:
+                del self._reference_counts[key], self._open_files[key]
+                read.cancel()
+                reservation.close()
