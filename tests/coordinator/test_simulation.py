@@ -10,7 +10,10 @@ from msgspec.structs import replace
 
 from tdopf.cluster.coordinator.feeder_pool import WorkersUnavailableError
 from tdopf.cluster.coordinator.settings import StandbyMode
+from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
+from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.protocol.work import FeederComputationError
+from tdopf.cluster.transport.method import RemoteError
 from tdopf.cluster.worker import session
 from tdopf.solver.interface import FeederStateLostError
 from tests.support.simulated_cluster import (
@@ -130,6 +133,16 @@ async def test_draining_both_replicas_hands_over_the_warm_starts():
 
 
 @simulate
+async def test_assignment_that_arrives_after_a_newer_one_drops_nothing():
+    cluster, leader, first = await start_warm_cluster()
+    delayed = Assignment(GridVersion("grid", leader.epoch, COLD_START), 0, {}, {})
+    for node in cluster.config.nodes:
+        with pytest.raises(RemoteError, match="FencedError"):
+            await cluster.call(node.address, ASSIGN_FEEDERS, delayed, timeout=1)
+    assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@simulate
 async def test_new_model_version_keeps_the_warm_starts_of_unchanged_feeders():
     cluster, leader, first = await start_warm_cluster()
     cluster.model = cluster.create_model(["added", *list(cluster.model.blobs)[:-1]], number=2)
@@ -229,10 +242,11 @@ def test_random_faults_never_give_the_master_a_wrong_row(seed):
 
 
 def test_simulation_detects_a_standby_that_skips_the_replay(monkeypatch):
-    def replay_start_only(self, state, history, row_index, feeder_index):
-        for step in history.steps[:1]:
-            state.execute_command(history.steps[-1].round_number, step.command, step.rows[row_index])
+    replay_steps = session.Session._replay_steps
 
-    monkeypatch.setattr(session.Session, "_replay_steps", replay_start_only)
+    def replay_first_and_last_step(self, request, steps, priority):
+        return replay_steps(self, request, [steps[0], steps[-1]], priority)
+
+    monkeypatch.setattr(session.Session, "_replay_steps", replay_first_and_last_step)
     with pytest.raises(AssertionError, match="another state"):
         run_in_virtual_time(run_fault_campaign(0))

@@ -1,6 +1,7 @@
 """Keeps one grid's feeders loaded and their warm starts replicated, in the background."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Hashable
 from functools import partial
@@ -49,6 +50,7 @@ class Replicator:
         # The incarnation and the published solve as of which each worker's inventory is known.
         self._inventory_stamps: dict[str, tuple[str | None, int]] = {}
         self._finished_call_count = 0
+        self._sequence_numbers = itertools.count()
         self._last_inventory_at = 0.0
         self._placement_inputs: Hashable = None
         self._plan_inputs: Hashable = None
@@ -172,7 +174,7 @@ class Replicator:
         if plan == call.plan if call else plan.replicas == self.directory.inventories[worker]:
             return
         sources = {key: self._membership.get_address(source) for key, source in plan.warm_sources.items()}
-        assignment = Assignment(self._version, plan.replicas, sources)
+        assignment = Assignment(self._version, next(self._sequence_numbers), plan.replicas, sources)
         future = self._membership.call_node(worker, ASSIGN_FEEDERS, assignment, WORK_TIMEOUT_SECONDS)
         self._track_call(worker, _Call(future, plan))
 

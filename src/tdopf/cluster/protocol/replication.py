@@ -35,6 +35,7 @@ class Assignment(Struct, frozen=True):
     """The complete inventory that a worker should have. It replaces an assignment that is still being loaded."""
 
     version: GridVersion
+    sequence_number: int  # Increases within an epoch. A connection that was given up on may still deliver an older one.
     replicas: Inventory
     warm_sources: dict[str, Address]  # By feeder key: a worker that has the warm start that this one lacks.
 

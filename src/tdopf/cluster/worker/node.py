@@ -32,6 +32,7 @@ class _GridState:
         self.replicas = replicas
         self.epoch = 0  # The highest that any request has carried.
         self.session: Session | None = None  # Of the newest attempt, also after it has ended.
+        self.assignment_order = (0, 0)  # The epoch and sequence number of the newest assignment.
         self.assignment_task: asyncio.Task[None] | None = None
 
 
@@ -85,6 +86,10 @@ class Worker:
 
     async def _assign_feeders(self, assignment: Assignment) -> Inventory:
         grid = self._enter_version(assignment.version)
+        order = (assignment.version.epoch, assignment.sequence_number)
+        if order < grid.assignment_order:
+            raise FencedError(f"assignment {order} has been replaced by {grid.assignment_order}")
+        grid.assignment_order = order
         if grid.assignment_task:
             grid.assignment_task.cancel()
         task = grid.assignment_task = asyncio.create_task(grid.replicas.apply_assignment(assignment))

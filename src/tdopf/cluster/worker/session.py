@@ -24,6 +24,7 @@ from tdopf.cluster.protocol.work import (
     MissingStateError,
     Release,
     ReleasedFeeders,
+    Step,
     WorkReply,
     WorkRequest,
     changes_state,
@@ -75,6 +76,7 @@ class Session:
         self._rpc = rpc
         self._blobs = blobs
         self._is_closed = False
+        self._newest_round = self._newest_hedged_round = 0
         self._feeders: dict[int, _FeederState] = {}
         self._checkpoints: dict[int, tuple[int, FloatArray]] = {}  # By feeder index: the round and its state.
         # Each request builds on the one before it, which may still be waiting for a model. Hedged requests concern
@@ -83,9 +85,14 @@ class Session:
 
     async def execute_work(self, request: WorkRequest) -> WorkReply:
         priority = Priority((Priority.FORECAST if request.is_priority else Priority.STUDY) + request.is_hedge)
+        self._newest_round = max(self._newest_round, request.tag.round_number)
+        if request.is_hedge:
+            self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)
         async with self._queues[priority]:
             if request.history:
                 await self._set_up_feeders(request, request.history, priority)
+                if request.history.steps:
+                    await self._replay_steps(request, request.history.steps, priority)
             match request.task:
                 case Exchange(command):
                     execute = partial(_execute_exchange, request.tag.round_number, command)
@@ -140,37 +147,48 @@ class Session:
     def _map_feeders(
         self, request: WorkRequest, priority: Priority, function: Callable[[_FeederState, FloatArray], T]
     ) -> asyncio.Future[list[T]]:
-        """Bring each feeder to ``request.state_round``, then apply ``function`` to it and its row."""
+        """Apply ``function`` to each feeder and its row, provided that the feeder is at ``request.state_round``."""
 
-        def process_feeder(row_index: int, feeder_index: int) -> T:
-            self._check_open()
-            state = self._feeders.get(feeder_index)
-            if state is None:
-                raise MissingStateError(f"feeder {feeder_index} has not been set up for attempt {self.tag}")
-            try:
-                if request.history:
-                    self._replay_steps(state, request.history, row_index, feeder_index)
-                if _can_answer(state.state_round, request):
-                    return function(state, request.rows[row_index])
-            except MissingStateError:
-                raise
-            except Exception as error:
-                raise FeederComputationError(f"feeder {state.feeder.name}: {error!r}") from error
-            raise MissingStateError(f"feeder {state.key} is at round {state.state_round}, not {request.state_round}")
+        def apply_function(state: _FeederState, row: FloatArray) -> T:
+            if not _can_answer(state.state_round, request):
+                raise MissingStateError(
+                    f"feeder {state.key} is at round {state.state_round}, not {request.state_round}"
+                )
+            return function(state, row)
 
+        call_feeder = partial(self._call_feeder, apply_function)
+        return self._scheduler.map_items(priority, call_feeder, request.feeder_indices.tolist(), request.rows)
+
+    def _call_feeder(self, function: Callable[..., T], feeder_index: int, *arguments: object) -> T:
+        self._check_open()
+        state = self._feeders.get(feeder_index)
+        if state is None:
+            raise MissingStateError(f"feeder {feeder_index} has not been set up for attempt {self.tag}")
+        try:
+            return function(state, *arguments)
+        except MissingStateError:
+            raise
+        except Exception as error:
+            raise FeederComputationError(f"feeder {state.feeder.name}: {error!r}") from error
+
+    async def _replay_steps(self, request: WorkRequest, steps: list[Step], priority: Priority) -> None:
+        """Execute the steps that each feeder has not. Each is scheduled alone, so that it delays no urgent request."""
         indices = request.feeder_indices.tolist()
-        return self._scheduler.map_items(priority, process_feeder, range(len(indices)), indices)
-
-    def _replay_steps(self, state: _FeederState, history: History, row_index: int, feeder_index: int) -> None:
-        checkpoint_round, checkpoint = self._checkpoints.pop(feeder_index, (0, None))
         # The last step is always executed here, because a release compares its reply.
-        earlier_rounds = [step.round_number for step in history.steps[:-1]]
-        if checkpoint is not None and checkpoint_round > state.state_round and checkpoint_round in earlier_rounds:
-            state.solver.import_state(checkpoint)
-            state.state_round = checkpoint_round
-        for step in history.steps:
+        checkpoint_rounds = {step.round_number for step in steps[:-1]}
+
+        def replay_step(state: _FeederState, row_index: int, step: Step) -> None:
+            if request.is_hedge and self._newest_hedged_round < self._newest_round:
+                raise MissingStateError(f"round {request.tag.round_number} ended without this replay")
+            checkpoint_round, checkpoint = self._checkpoints.pop(indices[row_index], (0, _NO_ROWS))
+            if checkpoint_round > state.state_round and checkpoint_round in checkpoint_rounds:
+                state.solver.import_state(checkpoint)
+                state.state_round = checkpoint_round
             if step.round_number > state.state_round:
                 state.execute_command(step.round_number, step.command, step.rows[row_index])
+
+        items = [(index, row_index, step) for row_index, index in enumerate(indices) for step in steps]
+        await self._scheduler.map_items(priority, lambda item: self._call_feeder(replay_step, *item), items)
 
     def _release_feeder(self, task: Release, state: _FeederState, row: FloatArray) -> tuple[FeederResult, bytes, float]:
         if state.reply.tobytes() != row[1:].tobytes():
