@@ -1,5 +1,6 @@
 """The Numba options of the solver's kernels, and a disk cache that notices changes in the modules they import."""
 
+import fcntl
 import hashlib
 import re
 import sys
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from numba import njit
+from numba.core.caching import FunctionCache
 from numba.extending import register_jitable
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -24,12 +26,30 @@ def _compute_source_digest(module_name: str) -> bytes:
     return hashlib.sha256(source.encode() + b"".join(imported_digests)).digest()
 
 
+class _KernelCache(FunctionCache):
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        # Numba's own stamp covers only the kernel's file, so an upgrade could otherwise run stale inlined code.
+        self._cache_file._source_stamp = _compute_source_digest(function.__module__)
+
+    def save_overload(self, signature: Any, data: Any) -> None:
+        # Unlocked, two processes can store different specializations under one file name.
+        self._impl.locator.ensure_cache_path()
+        with Path(self.cache_path, "kernels.lock").open("w") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            super().save_overload(signature, data)
+
+
 def compile_kernel(function: Function) -> Function:
     """Compile a function that Python calls. It releases the GIL and is cached on disk."""
-    kernel = njit(cache=True, nogil=True, **_OPTIONS)(function)
-    # Numba's own stamp covers only the kernel's file, so an upgrade could otherwise run stale inlined code.
-    kernel._cache._cache_file._source_stamp = _compute_source_digest(function.__module__)
+    kernel = njit(nogil=True, **_OPTIONS)(function)
+    kernel._cache = _KernelCache(function)
     return kernel
+
+
+def is_cached(kernel: Any) -> bool:
+    """Return whether the disk cache holds a specialization of ``kernel`` for the present source."""
+    return bool(kernel._cache._cache_file._load_index())
 
 
 def compile_inline(function: Function) -> Function:

@@ -97,10 +97,31 @@ def _solve(network, feeder_bus_numbers, pool, warm_start, observe_iteration):
         target = max(
             final,
             min(
-                mu, max(float((it.s * it.z).mean()) * max(K("SIG", 0.2), (1 - min(a, b)) ** 2), error / K("KAPPA", 1e4))
+                mu,
+                max(
+                    float((it.s * it.z).mean()) * max(K("SIG", 0.2), (1 - min(a, b)) ** 2),
+                    max(error / K("KAPPA", 1e4), mismatch / K("KM", 1e4)),
+                ),
             ),
         )
-        system = NewtonSystem(point, *models.compute_matrix_terms(), previous_regularization=reg)
+        curvature, *terms = models.compute_matrix_terms()
+        if k and K("SEC", 0):
+            dv = it.voltage[bus] - old_v
+            surprise = (
+                R[:, 4]
+                - old_R[:, 4]
+                - old_R[:, 7] * (R[:, 1] - old_R[:, 1])
+                + (old_R[:, 8:10] * (R[:, 5:7] - old_R[:, 5:7])).sum(1)
+                - (mu - old_mu) * old_R[:, 13]
+            )
+            actual = R[:, 4] - old_R[:, 4] + (old_R[:, 8:10] * (R[:, 5:7] - old_R[:, 5:7])).sum(1)
+            secant = np.minimum(abs(surprise), abs(actual)) / (abs(dv) + K("SECV", 1e-4))
+            rho = np.maximum(rho / K("SECD", 4), K("SEC", 0) * secant * ((dv * old_dv < 0) | (K("REV", 1) == 0)))
+            old_dv = dv
+        else:
+            rho = old_dv = np.zeros(len(bus))
+        old_R, old_v, old_mu = R, it.voltage[bus], mu
+        system = NewtonSystem(point, curvature + attachment.sum_by_bus(rho), *terms, previous_regularization=reg)
         reg = system.regularization or reg
         target = max(target, min(mu, 1e-3 * system.regularization))
         d, a, b = compute_corrected_direction(
@@ -110,10 +131,10 @@ def _solve(network, feeder_bus_numbers, pool, warm_start, observe_iteration):
         step = models.compute_step(d)
         ff = K("FF", 2)
         lengths = np.ones((1, 2))
-        if K("Q", 1) < 1:
-            lengths = ff / np.maximum(send(Operation.PROBE, target, (), step), ff)
-            a, b = map(float, np.minimum((a, b), np.quantile(lengths, K("Q", 0.05), axis=0, method="lower")))
-        if K("V", 0):
+        if K("Q", 0.02) < 1 and len(bus):
+            lengths = send(Operation.PROBE, target, (), step)[:, [0, 0]]
+            a, b = map(float, np.minimum((a, b), np.quantile(lengths, K("Q", 0.02), axis=0, method="lower")))
+        if K("V", 0) and problem.bus_count > 2:
             print(
                 f"{k:3} mu {mu:.0e} obj {objective:.8e} M {point.primal_error:.0e} {point.dual_error / 100:.0e} {top(it.s * it.z):.0e} F {top(R[:, 19]):.0e} {top(R[:, 20]):.0e}@{R[:, 20].argmax():<4} {top(R[:, 21]):.0e} mis {mismatch:.0e} {top(models.price_mismatch) / 100:.0e} aM {a0:.2f} {b0:.2f} a {a:.2f} {b:.2f} min {lengths.min():.0e}@{lengths.min(1).argmin():<4} reg {system.regularization:.0e} f {R[:, 23].mean():.1f} {R[:, 23].max():.0f} y {it.y[:, 0].min():.0f} {np.median(it.y[:, 0]):.0f} {it.y[:, 0].max():.0f}",
                 flush=True,

@@ -1,2 +1,68 @@
+"""Compilation of all the solver's kernels ahead of the first solve."""
+
+import multiprocessing
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache, partial
+from typing import Any
+
+import numpy as np
+from numba import typeof
+
+from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
+from tdopf.solver.blocks import make_size
+from tdopf.solver.compilation import is_cached
+from tdopf.solver.feeder import recursion, transfers
+from tdopf.solver.feeder.formulation import Formulation
+from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.two_stage import solve_two_stage
+
+
+def _solve_minimal_grid() -> None:
+    feeder = build_minimal_feeder()
+    with suppress(Exception):
+        solve_two_stage(build_minimal_network(), [feeder.name], [feeder.bus_number], SerialPool([FeederSolver(feeder)]))
+
+
+def _list_specializations() -> list[Callable[[], None]]:
+    """Return a function that compiles each kernel specialization that a feeder may need, slowest first."""
+    feeder = build_minimal_feeder()
+    formulation = Formulation(feeder)
+    subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0))
+    tree, work, point, sensitivities = (
+        subproblem.tree,
+        subproblem.work,
+        subproblem.iterate.point,
+        subproblem.sensitivities,
+    )
+    calls: list[tuple[Any, ...]] = []
+    for size in (0, *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
+        calls.append((recursion.eliminate_clusters, size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
+        calls.append((recursion.substitute_clusters, size, 0, 0, *tree, sensitivities.point))
+    calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
+    calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
+    return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
+
+
+def _run_task(index: int) -> None:
+    _list_tasks()[index]()
+
+
+@cache
+def _list_tasks() -> list[Callable[[], None]]:
+    return [_solve_minimal_grid, *_list_specializations()]
+
+
+@cache
 def load_kernels() -> None:
-    pass
+    """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
+    tasks = _list_tasks()
+    if not is_cached(recursion.eliminate_clusters) and not multiprocessing.current_process().daemon:
+        with multiprocessing.get_context("fork").Pool(min(len(tasks), len(os.sched_getaffinity(0)))) as pool:
+            pool.map(_run_task, range(len(tasks)), chunksize=1)
+    for task in tasks:
+        task()

@@ -88,7 +88,7 @@ def assemble_current_limits(
     blocks: FloatArray,
     vectors: FloatArray,
 ) -> None:
-    """Add the limits ``(1 - scale * |current|**2) / 2``, whose inequalities start at ``position``."""
+    """Add the limits ``(constant - scale * |current|**2) / 2``, whose inequalities start at ``position``."""
     for index in monitored:
         cluster = clusters[index]
         count, size = cluster.conductor_count, 2 * cluster.conductor_count

@@ -33,6 +33,9 @@ from tdopf.solver.feeder.layout import (
 )
 from tdopf.solver.feeder.ports import add_port_matrix, add_port_value, get_port_value
 
+# A current's whole range changes its limit's value about as much as it changes a voltage.
+CURRENT_LIMIT_SCALE = 0.1
+
 
 @compile_inline
 def compute_limited_current(cluster: Record, limit: int, matrices: ComplexArray, point: FloatArray) -> complex:
@@ -75,12 +78,16 @@ def evaluate_inequalities(
         value[position], change[position] = (squared - problem.voltage_min**2) / 2, rise
         value[position + 1], change[position + 1] = (problem.voltage_max**2 - squared) / 2, -rise
         position += 2
-    scale, clusters, matrices = 1 / problem.ampacity_scale**2, network.clusters, network.limit_matrices
+    scale, clusters, matrices = (
+        CURRENT_LIMIT_SCALE / problem.ampacity_scale**2,
+        network.clusters,
+        network.limit_matrices,
+    )
     for index in iterate.monitored:
         for limit in range(clusters[index].limit_count):
             current = compute_limited_current(clusters[index], limit, matrices, point)
             step = compute_limited_current(clusters[index], limit, matrices, point_step)
-            value[position] = (1 - scale * compute_dot(current, current)) / 2
+            value[position] = (CURRENT_LIMIT_SCALE - scale * compute_dot(current, current)) / 2
             change[position] = -scale * compute_dot(current, step)
             position += 1
 
@@ -178,24 +185,28 @@ def recover_inequalities(
     hard_count: int,
     barrier: float,
     softness: float,
-    terms: FloatArray,
-    hard_scale: float,
     damping: float,
-) -> tuple[float, float]:
-    """Write SLACK_STEP and DUAL_STEP toward ``barrier``; return the largest relative decrease of a slack and a dual."""
+    overshoots: tuple[float, float, float],
+    terms: FloatArray,
+) -> tuple[float, float, float]:
     value, change, slack_step, dual_step = terms[VALUE], terms[CHANGE], terms[SLACK_STEP], terms[DUAL_STEP]
     for index in range(len(slack)):
         s, z = slack[index], dual[index]
-        relaxation = softness if index >= hard_count else 0.0
+        relaxation, compliance = (softness, softness + damping) if index >= hard_count else (0.0, 0.0)
         linearized = value[index] + change[index] + relaxation * z
-        dual_step[index] = step = (barrier - z * linearized) / (s + (relaxation + (index >= hard_count) * damping) * z)
-        slack_step[index] = linearized + (relaxation + (index >= hard_count) * damping) * step - s
-    slack_decrease, dual_decrease = 0.0, 0.0
+        dual_step[index] = step = (barrier - z * linearized) / (s + compliance * z)
+        slack_step[index] = linearized + compliance * step - s
+    length, decrease, hard_decrease = 1.0, 0.0, 0.0
     for index in range(len(slack)):
         if index == hard_count:
-            slack_decrease, dual_decrease = slack_decrease * hard_scale, dual_decrease * hard_scale
-        if -slack_step[index] > slack_decrease * slack[index]:
-            slack_decrease = -slack_step[index] / slack[index]
-        if -dual_step[index] > dual_decrease * dual[index]:
-            dual_decrease = -dual_step[index] / dual[index]
-    return slack_decrease, dual_decrease
+            hard_decrease, decrease = decrease, 0.0
+        if -slack_step[index] > decrease * slack[index]:
+            decrease = -slack_step[index] / slack[index]
+        if -dual_step[index] > decrease * dual[index]:
+            decrease = -dual_step[index] / dual[index]
+        room = overshoots[0] * max(slack[index], abs(value[index])) + (
+            overshoots[1] if index < hard_count else overshoots[2]
+        )
+        if -length * change[index] > room:
+            length = -room / change[index]
+    return length, hard_decrease, decrease

@@ -1,11 +1,12 @@
 """Voltage-dependent loads, whose models have a kink or a jump at ``vmin`` and ``vmax``.
 
-The equations are never smoothed. Instead, each port has two states in ``Iterate.load_edges``, both in units of
-regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
+The equations are never smoothed. Instead, each port has three states in ``Iterate.load_edges``. The first two
+count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
 
 - BLEND is fractional while the optimum lies on an edge. It selects the subgradient, and is updated like the multiplier
   of an augmented Lagrangian, which drives the distance to the edge to zero.
 - SIDE selects the formula for the value. Its hysteresis keeps a load that sits on a jump from alternating.
+- WIDTH is that augmented Lagrangian's inverse penalty, about the size of the last step; zero off the edges.
 """
 
 import numpy as np
@@ -16,13 +17,14 @@ from tdopf.solver.compilation import compile_inline, compile_kernel
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, scale_complex
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
 
-BLEND, SIDE = range(2)
+BLEND, SIDE, WIDTH = range(3)
 BELOW_VLOW, BELOW_VMIN, IN_BAND, ABOVE_VMAX = range(4)
 # A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent for P and then for Q.
 # Its last row holds vlow, vmin, vmax and the ZIPV cut-off voltage.
 _EDGES, _CUT_OFF = 4, 3
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
+_EDGE_RANGE_PU = 0.01
 
 
 def _build_shape(model: int, vlow: float, vmin: float, vmax: float, parameters: FloatArray) -> FloatArray:
@@ -100,11 +102,16 @@ def assemble_loads(
     shapes: FloatArray,
     point: FloatArray,
     edges: FloatArray,
-    edge_width: float,
+    step_size: float,
+    lifts_jumps: bool,
     blocks: FloatArray,
     vectors: FloatArray,
 ) -> float:
-    """Add the loads' derivatives and update ``edges``; return the largest distance of a blended port to its edge."""
+    """Add the loads' derivatives and update ``edges``; return the largest distance of a blended port to its edge.
+
+    Where power jumps down at an edge, the power flow can have a solution on each side. ``lifts_jumps`` evaluates the
+    ports just below such an edge as if they were above it, which leads to the solution with the highest voltages.
+    """
     edge_error = 0.0
     for index in range(len(ports)):
         port, load = ports[index], loads[index]
@@ -118,25 +125,29 @@ def assemble_loads(
         if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
             side = below + (distance > 0) if u > vlow else BELOW_VLOW
         power, slope, curvature = _evaluate_power(shapes, shape, side, load.power, u)
-        blend = float(side)
-        if abs(distance) < edge_width and u > vlow:
-            fraction = min(max(edges[index, BLEND] - below + distance / edge_width, 0.0), 1.0)
-            if below + fraction != side:
+        blend, width = float(side), 0.0
+        if abs(distance) < _EDGE_RANGE_PU and u > vlow:
+            fraction = edges[index, BLEND] - below + distance / (edges[index, WIDTH] or step_size)
+            is_lifted = lifts_jumps and side == below
+            if 0 < fraction < 1 or is_lifted:
                 lower = _evaluate_power(shapes, shape, below, load.power, u - distance)
                 upper = _evaluate_power(shapes, shape, below + 1, load.power, u - distance)
                 jump, kink = upper[0] - lower[0], upper[1] - lower[1]
-                steepness = (0 < fraction < 1) / edge_width
+                rise = (jump.real - jump.imag) * (abs(jump) > 1e-9 * abs(load.power))
+                if is_lifted and rise < 0:
+                    power += jump
                 # A jump up leaves a range of conditions with no solution on either side. A minimum lies on a kink
                 # only if the kink is convex in the Lagrangian.
-                has_gap = jump.real - jump.imag > 1e-9 * abs(load.power)
-                if has_gap or compute_dot(multiplier, kink * voltage) > 0:
-                    blend, edge_error = below + fraction, max(edge_error, abs(distance))
-                    slope += scale_complex(blend - side, kink)
-                    curvature += scale_complex(steepness, kink)
-                if has_gap:
-                    power += scale_complex(blend - side, jump)
-                    slope += scale_complex(steepness, jump)
-        edges[index, BLEND], edges[index, SIDE] = blend, side
+                elif 0 < fraction < 1 and (rise > 0 or compute_dot(multiplier, kink * voltage) > 0):
+                    blend, width = below + fraction, max(step_size, 2 * abs(distance))
+                    weight = blend + distance / width - side
+                    slope += scale_complex(weight, kink)
+                    curvature += scale_complex(1 / width, kink) if rise <= 0 else 0.0
+                    if rise > 0:
+                        power += scale_complex(weight, jump)
+                        slope += scale_complex(1 / width, jump)
+                    edge_error = max(edge_error, abs(distance))
+        edges[index, BLEND], edges[index, SIDE], edges[index, WIDTH] = blend, side, width
         inverse = 1 / (magnitude * magnitude)
         slope, curvature = scale_complex(u, slope), scale_complex(u * u, curvature)
         admittance = (

@@ -108,30 +108,42 @@ class FeederSolver:
     def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> None:
         """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""
         subproblem, fraction = self._subproblem, parameters.fraction
-        decreases = self._compute_master_step(barrier, request)
-        primal_length, dual_length = (fraction / max(decrease, fraction) for decrease in decreases)
+        length = self._compute_master_step(barrier, request)[0]
         alpha = parameters.primal_length
         by_voltage = subproblem.response[0]
         weights = subproblem._weights
         marginal = subproblem.marginal + alpha * complex(*weights[2:])
         gradient = by_voltage[-1] + alpha * (by_voltage[0] + sum(a * b for a, b in zip(weights, by_voltage[1:])))
-        subproblem.take_step(
-            barrier, min(primal_length, alpha), min(dual_length, max(K("FREEDUAL", 0), parameters.dual_length))
-        )
+        lowest, highest = sorted((gradient, by_voltage[-1] + by_voltage[0] if K("DZ", 1) else gradient))
+        radius = K("PRAD", 1) * abs(marginal - subproblem.marginal)
+        subproblem.take_step(barrier, min(length, alpha))
         subproblem.linearize()
         voltage = request[Request.BOUNDARY_V]
+        kappa = K("KV", 1e-4) / subproblem.size_mva * barrier ** K("KVP", 0)
+        kp = K("KP", 1) * subproblem.size_mva
         for _ in range(int(parameters.step_limit)):
-            by_voltage = subproblem.response[0]
+            by_voltage, p, q = subproblem.response
             marginal_step = marginal - subproblem.marginal
             g = by_voltage[-1] + by_voltage[0] + by_voltage[3] * marginal_step.real + by_voltage[4] * marginal_step.imag
-            kappa = K("KV", 1e-4) / subproblem.size_mva * barrier ** K("KVP", 0)
-            rise = (voltage - subproblem.voltage - kappa * (g - gradient)) / (1 + kappa * max(by_voltage[2], 0))
-            decreases = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step)
-            if max(decreases) < (K("CD", 1) if barrier > K("FINAL", 1e-6) else 0.05):
+            rise, h = voltage - subproblem.voltage, max(by_voltage[2], 0)
+            g += h * rise
+            rise -= kappa * (g - min(max(g, lowest), highest)) / (1 + kappa * h)
+            ep, eq = (
+                r[-1] + r[0] + r[2] * rise + r[3] * marginal_step.real + r[4] * marginal_step.imag - x
+                for r, x in zip((p, q), request[4:])
+            )
+            a, b, c = kp - p[3], -p[4], kp - q[4]
+            shift = complex(c * ep - b * eq, a * eq - b * ep) / (a * c - b * b)
+            marginal_step += shift * min(1, radius / (abs(shift) + 1e-300))
+            length, hard, soft = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step)
+            if (
+                max(hard * K("HS", 1), soft) < (K("CD", 1) if barrier > K("FINAL", 1e-6) else K("CDF", 0.5))
+                and max(subproblem.residuals.dual / 100, subproblem.residuals.balance) < K("LT", 1e4) * barrier
+            ):
                 break
             if _ >= K("LMS", 99):
                 subproblem.regularization *= K("LMF", 12)
-            subproblem.take_step(barrier, *(fraction / max(decrease, fraction) for decrease in decreases))
+            subproblem.take_step(barrier, length)
             subproblem.linearize()
 
     def _build_reply(self) -> list[float]:

@@ -67,14 +67,14 @@ class Subproblem:
             control=np.zeros(control_count),
             slack=np.ones(self.permanent_count),
             dual=np.zeros(self.permanent_count),
-            load_edges=np.full((len(problem.loads), 2), float(loads.IN_BAND)),
+            load_edges=np.tile([loads.IN_BAND, loads.IN_BAND, 0.0], (len(problem.loads), 1)),
             monitored=np.zeros(0, np.int32),
         )
         self.sensitivities = Sensitivities(
             np.empty((3, COLUMN_COUNT, slot_count)), np.empty((COLUMN_COUNT, control_count))
         )
         self._ratio_changes = self.iterate.control[self.first_ratio :]
-        self._tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
+        self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.barrier = 0.0
@@ -82,6 +82,7 @@ class Subproblem:
         self.regularization = 0.0
         self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
         self.factorization_count = 0
+        self.lifts_jumps = False
 
     def set_boundary(self, voltage: float, marginal: complex, *, propagate: bool) -> None:
         self.voltage, self.marginal = voltage, marginal
@@ -123,15 +124,15 @@ class Subproblem:
             self.barrier,
             self.softness * self.barrier,
             work.terms,
-            K("DAMP", 1e-10),
+            self.damping,
         )
-        assembly.assemble_network(*self._tree, iterate.point)
+        assembly.assemble_network(*self.tree, iterate.point)
         assembly.assemble_current_limits(
             network.clusters,
             network.limit_matrices,
             iterate.monitored,
             self.permanent_count,
-            problem.ampacity_scale**-2,
+            inequalities.CURRENT_LIMIT_SCALE / problem.ampacity_scale**2,
             iterate.point,
             work.terms,
             work.blocks,
@@ -147,6 +148,7 @@ class Subproblem:
             iterate.point,
             iterate.load_edges,
             self.edge_width,
+            self.lifts_jumps,
             work.blocks,
             work.vectors,
         )
@@ -166,7 +168,7 @@ class Subproblem:
         negative_count, balance_error = 0, 0.0
         for conductors, start, end, is_stage in reversed(self._runs):
             count, error = recursion.eliminate_clusters(
-                conductors, start, end, *self._tree, iterate.point, work.is_monitored, work.reduced_hessian
+                conductors, start, end, *self.tree, iterate.point, work.is_monitored, work.reduced_hessian
             )
             negative_count, balance_error = negative_count + count, balance_error + error
             if is_stage:
@@ -213,25 +215,13 @@ class Subproblem:
                     work,
                     sensitivities,
                 )
-            recursion.substitute_clusters(conductors, start, end, *self._tree, sensitivities.point)
+            recursion.substitute_clusters(conductors, start, end, *self.tree, sensitivities.point)
         controls.recover_ders(network.der_ports, network.der_offset, work.couplings, work.pivots, *sensitivities)
 
     def linearize(self) -> None:
         """Factor the KKT system, with the least tried regularization that makes it convex, and solve for the columns."""
         self.monitor_currents()
         regularization = max(self.regularization / K("RD", 4), K("RC", 1) * self.barrier ** K("RP", 0.5))
-        if K("RESET", 0):
-            c, s, z = self.evaluate_limits(), self.iterate.slack, self.iterate.dual
-            if K("RESET", 0) == 1:
-                np.copyto(s, c, where=c > 0.1 * s)
-            if K("RESET", 0) == 2:
-                np.copyto(s, c, where=(c > 0.1 * s) & (c < s))
-            if K("RESET", 0) == 3:
-                np.copyto(s, -c, where=(-c > s))
-            if K("RESET", 0) == 4:
-                np.copyto(s, abs(c), where=(abs(c) > s))
-        if K("ZF", 0):
-            np.maximum(self.iterate.dual, K("ZF", 0) * self.barrier / self.iterate.slack, out=self.iterate.dual)
         while not self._factor(regularization) and regularization < _FROZEN_REGULARIZATION:
             regularization = max(8 * regularization, 1e-3)
         self.regularization = regularization
@@ -247,27 +237,31 @@ class Subproblem:
             self.sensitivities, self._weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
         )
         self.evaluate_limits()
-        r = inequalities.recover_inequalities(
+        overshoots = (K("FF", 2), K("TH", 0.5), K("TS", 0.03) * self.barrier ** K("TP", 0.5))
+        return inequalities.recover_inequalities(
             self.iterate.slack,
             self.iterate.dual,
             self.hard_count,
             barrier,
             self.softness * self.barrier,
+            self.damping,
+            overshoots,
             work.terms,
-            K("HS", 1),
-            K("DAMP", 1e-10),
         )
-        self.decrease = r[0]
-        return r
 
-    def take_step(self, barrier: float, primal_length: float, dual_length: float) -> None:
+    @property
+    def damping(self) -> float:
+        return K("DAMP", 1e-13) * (self.barrier * 1e6) ** K("DP", 0)
+
+    def take_step(self, barrier: float, primal_length: float) -> None:
         """Take a fraction of the step that was just computed."""
         work, (_, voltage_step, p_step, q_step) = self.work, self._weights
         iterate = self.iterate
-        steps.add_scaled(iterate.point, primal_length, work.point_step)
+        steps.add_scaled(iterate.point[:MULTIPLIER], primal_length, work.point_step)
+        radius = K("LR", 30) + K("LRR", 0.5) * steps.find_largest_magnitude(iterate.point[MULTIPLIER])
+        length = min(primal_length, radius / (1e-300 + steps.find_largest_magnitude(work.point_step[MULTIPLIER])))
+        steps.add_scaled(iterate.point[MULTIPLIER], length, work.point_step[MULTIPLIER])
         steps.add_scaled(iterate.control, primal_length, work.control_step)
-        if barrier and self.decrease > K("RT", 1e99):
-            self.regularization = max(self.regularization * 16, K("RM", 100) * barrier)
         if barrier:
             step_pairs(
                 iterate.slack,
@@ -275,13 +269,13 @@ class Subproblem:
                 work.terms[SLACK_STEP],
                 work.terms[DUAL_STEP],
                 primal_length,
-                dual_length,
+                max(K("FREEDUAL", 0), primal_length),
                 barrier,
                 K("PM", 1),
                 K("PR", 0.5),
             )
         rise = primal_length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
-        self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
+        self.edge_width = min(max(K("EW", 1) * rise, K("EMIN", 1e-6)), K("EMAX", 3e-3))
         self.barrier = barrier
         marginal = self.marginal + primal_length * complex(p_step, q_step)
         self.set_boundary(self.voltage + primal_length * voltage_step, marginal, propagate=len(self._ratio_changes) > 0)
@@ -300,7 +294,7 @@ class Subproblem:
             self._factor(_FROZEN_REGULARIZATION)
             self._substitute()
             self.compute_step(0.0, voltage, 0j)
-            self.take_step(0.0, 1.0, 0.0)
+            self.take_step(0.0, 1.0)
             self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
             if self.residuals.balance < 0.05:
                 break

@@ -5,6 +5,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND
 from tdopf.solver.feeder.formulation import Formulation
+from tdopf.solver.feeder.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.subproblem import Subproblem
 
 
@@ -13,7 +14,9 @@ def measure_limits(subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
     values = subproblem.evaluate_limits()
     squared_voltage = 2 * values[subproblem.hard_count : subproblem.permanent_count : 2]
     squared_voltage += subproblem.problem.voltage_min**2
-    return np.sqrt(abs(squared_voltage)), np.sqrt(abs(1 - 2 * values[subproblem.permanent_count :]))
+    return np.sqrt(abs(squared_voltage)), np.sqrt(
+        abs(1 - 2 * values[subproblem.permanent_count :] / CURRENT_LIMIT_SCALE)
+    )
 
 
 def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> str:
