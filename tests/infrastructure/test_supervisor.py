@@ -1,6 +1,8 @@
 import json
 import logging
+import signal
 import socket
+import subprocess
 import sys
 
 import numpy as np
@@ -117,3 +119,18 @@ def test_reserved_port_is_not_given_to_another_cluster():
     port, lock = ports.reserve_gateway_port(ports.sample_gateway_ports())
     with lock, pytest.raises(InputError, match=f"port {port} is not available"):
         ports.reserve_gateway_port([port])
+
+
+def test_cluster_stops_with_a_caller_that_is_killed(tmp_path):
+    script = f"""
+import os, pathlib, signal
+from tdopf.cluster.supervisor.local_cluster import start_local_cluster
+start_local_cluster(pathlib.Path({str(tmp_path)!r}), roles=["storage"], stop_with_caller=True)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+    cluster = RunningCluster(tmp_path)
+    try:
+        assert subprocess.run([sys.executable, "-c", script]).returncode == -signal.SIGKILL
+        wait_until(lambda: get_supervisor_pid(cluster.directory) is None)
+    finally:
+        cluster.stop()

@@ -14,7 +14,7 @@ from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, Node
 from tdopf.model.errors import InputError
 
 DEFAULT_SUPERVISOR_PORT = 7400
-# Above this worker count, a fan-out through one relay per failure domain is faster than a flat one.
+# Above this worker count, relays run by default, so that coordinator.use_relays can be turned on while serving.
 RELAY_WORKER_THRESHOLD = 64
 
 PortFilter = Callable[[Address], bool]
