@@ -37,6 +37,7 @@ replica verifies the assembled file against the digest before the rename, so it 
 wrote 30 MB in 38-50 ms but was rejected: not every file system has it, and the forecast is read again at once.
 
 80 MB in 32 blobs from 8 processes took 238 ms (maximum 408), above the 150 ms aimed for; it is 240 MB onto one disk here.
+Later runs beside the whole service and other jobs were worse: 411 ms for the 80 MB, and 216-275 ms for the 30 MB put.
 
 The digest is a two-level BLAKE3 tree over 256 KiB chunks. The prototype hashed 100 MB in 18 ms with BLAKE3 and 82 ms
 with SHA-256, and the tree lets a reader verify a 30 kB range (1.0-2.1 ms) without the rest.
@@ -58,6 +59,11 @@ Timer slack was left out as too small a gain for one noisy run. Since each reque
 interval, a watch probes its member only when the process has had no other reply from it for 2.5 s. The JSON gateway is
 over half of a request's cost (2.8 ms of CPU for a local read, 0.4 ms for `/version`, 4.4 ms for a linearizable read, back
 to back), so speaking gRPC directly is the next lever.
+
+## Forked workers
+
+With the kernels cached, a cluster of 32 workers started in 5.4 s, and one of 1,000 in 34 s, at 7.9 MiB per idle worker.
+A status call to all of them took 5.0 ms and 122 ms.
 
 ## Addresses on one machine
 
