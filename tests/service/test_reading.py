@@ -95,7 +95,7 @@ def test_binding_limits_are_filtered_by_feeder(result):
     groups = {feeder: result.list_binding_limits(feeder=feeder) for feeder in ("", "radial", "regulators")}
     assert sum(group.total_count for group in groups.values()) == len(result.read_table("limits"))
     assert all(limit.feeder == (feeder or None) for feeder, group in groups.items() for limit in group.limits)
-    assert ("voltage_min", 0.97) in [(limit.limit, limit.bound) for limit in groups["regulators"].limits]
+    assert ("voltage_min", 0.95) in [(limit.limit, limit.bound) for limit in groups["regulators"].limits]
     assert len(result.list_binding_limits(limit=1).limits) == 1
 
 

@@ -18,7 +18,6 @@ FEEDER_ROWS = (
         "bus": 3,
         "model": FEEDER_FIXTURES["regulators"],
         "source_ratio": 0.98,
-        "voltage_min_pu": 0.97,
     },
 )
 DER_COST_ROWS = ({"feeder": "*", "element": "generator.*", "cost_per_mwh": 10},)
