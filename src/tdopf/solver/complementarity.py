@@ -6,7 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_inline, compile_kernel
 
 # A step may leave a product no smaller than this fraction of its value on the straight path to the barrier.
-_SMALLEST_RELATIVE_PRODUCT = 0.1
+_SMALLEST_RELATIVE_PRODUCT = 0.5
 
 
 @compile_inline
@@ -25,20 +25,18 @@ def step_pairs(
     primal_length: float,
     dual_length: float,
     barrier: float,
-    mode: float = 1.0,
-    relative: float = 0.5,
 ) -> None:
     """Step in place, then move each pair that came too close to zero, or passed it, back into the interior.
 
     Only that pair's residuals change, so a few blocking inequalities need not shorten the step of all the others.
     """
-    length = max(primal_length, dual_length) if mode else min(primal_length, dual_length)
+    length = max(primal_length, dual_length)
     for index in range(len(slack)):
         s, z = slack[index], dual[index]
         new_s, new_z = s + primal_length * slack_step[index], z + dual_length * dual_step[index]
-        smallest = relative * ((1 - length) * s * z + length * barrier)
+        smallest = _SMALLEST_RELATIVE_PRODUCT * ((1 - length) * s * z + length * barrier)
         if new_s * new_z < smallest or new_s < 0:
-            if new_z * s > new_s * z or not mode:
+            if new_z * s > new_s * z:
                 slack_ratio, dual_ratio = _shift_to_product(new_s / s, new_z / z, smallest / (s * z))
                 new_s, new_z = slack_ratio * s, dual_ratio * z
             else:

@@ -43,8 +43,10 @@ class Reply(IntEnum):
     PRIMAL_RESIDUAL = 19
     DUAL_RESIDUAL = 20
     LARGEST_PRODUCT = 21  # Of a slack and its dual.
-    VIOLATION = 22  # Of a voltage limit in pu, or of a current limit relative to it.
+    VIOLATION = 22  # Of a voltage limit in pu, or a tenth of the relative excess of a current or a DER.
     FACTORIZATION_COUNT = 23  # Since START.
+    RELAXED_DEVICE_COUNT = 24
+    VOLTAGE_ELASTICITY = 25
 
 
 class Request(IntEnum):
@@ -60,24 +62,31 @@ class Request(IntEnum):
     BOUNDARY_Q = 5
 
 
-class StartMode(IntEnum):
-    COLD = 0
-    WARM = 1
-
-
 class StartParameters(NamedTuple):
-    mode: float
+    is_warm: float
+    holds_devices: float  # If nonzero, every discrete device stays at its present setting.
     price_scale: float  # The scaled cost of 1 $/MWh.
-    softness: float  # Of the feeder's limits, per unit of barrier.
+    softness: float  # Of the voltage and current limits; see feeder/inequalities.py.
+
+
+class Action(IntEnum):
+    """What an ADVANCE does before the feeder solves its barrier problem."""
+
+    STEP = 0
+    TRIAL_STEP = 1  # A step that a RETRY may replace.
+    RETRY = 2
+    RECENTER = 3  # Stay, and move the slacks and duals to the command's barrier.
+    ROUND = 4  # Recenter, and fix each discrete device at a whole setting.
 
 
 class AdvanceParameters(NamedTuple):
-    primal_length: float
-    dual_length: float
-    fraction: float  # The largest relative decrease of a slack or a dual; above 1, step_pairs repairs it.
-    tolerance: float  # Of the barrier problem.
-    step_limit: float  # Newton steps at the new boundary values.
-    requires_contraction: float  # If nonzero, take only the Newton steps that need no damping.
+    """The parameters of ADVANCE and PROBE. ``Strategy`` documents the last three."""
+
+    action: float
+    length: float  # Of the master's step.
+    overshoot: float
+    feeder_step_limit: float
+    boundary_stiffness: float
 
 
 # The largest marginal cost in the scaled objective. Stationarity residuals are measured relative to it.

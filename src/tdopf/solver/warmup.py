@@ -3,7 +3,6 @@
 import multiprocessing
 import os
 from collections.abc import Callable
-from contextlib import suppress
 from functools import cache, partial
 from typing import Any
 
@@ -24,8 +23,7 @@ from tdopf.solver.two_stage import solve_two_stage
 
 def _solve_minimal_grid() -> None:
     feeder = build_minimal_feeder()
-    with suppress(Exception):
-        solve_two_stage(build_minimal_network(), [feeder.name], [feeder.bus_number], SerialPool([FeederSolver(feeder)]))
+    solve_two_stage(build_minimal_network(), [feeder.name], [feeder.bus_number], SerialPool([FeederSolver(feeder)]))
 
 
 def _list_specializations() -> list[Callable[[], None]]:

@@ -97,7 +97,7 @@ def assemble_ders(
     blocks: FloatArray,
     vectors: FloatArray,
 ) -> tuple[float, float]:
-    """Add and condense the DERs; return their cost and their largest stationarity residual."""
+    """Add and condense the DERs; return their cost and their stationarity residuals, weighted by range and summed."""
     cost, dual_error = 0.0, 0.0
     couplings[:] = 0.0
     for der in range(len(offset) - 1):
@@ -132,7 +132,7 @@ def assemble_ders(
         for index in (q, p):
             diagonal = get_control_curvature(controls, terms, index, regularization) + isotropic
             is_free = controls[index].lower < controls[index].upper
-            dual_error = max(dual_error, is_free * abs(pivots[index, RESIDUAL]))
+            dual_error += is_free * abs(pivots[index, RESIDUAL]) * controls[index].scale
             pivots[index, NEWTON] += pivots[index, RESIDUAL]
             pivots[index, INVERSE_PIVOT] = inverse = 1 / (diagonal + radial * control[index] ** 2) if is_free else 0.0
             condense_control(index, _locate_cluster(ports[offset[der]]), couplings, pivots, blocks, vectors)

@@ -1,7 +1,8 @@
 """Translation of a feeder and its conditions into the kernels' arrays."""
 
+from typing import Any
+
 import numpy as np
-from knobs import K
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
@@ -15,9 +16,9 @@ _SMALLEST_RANGE_MW = 1e-9
 # The barrier weight of each voltage or current limit, per MVA of the feeder's size.
 
 
-def convert_to_control(device: Device, setting: float) -> float:
-    """Return the control value that represents ``setting``."""
-    ratio = float(np.interp(setting, device.settings, device.ratios))
+def convert_to_control(device: Device, setting: Any) -> Any:
+    """Return the control value that represents ``setting``, a number or an array."""
+    ratio = np.interp(setting, device.settings, device.ratios)
     return (1 / ratio if device.is_reversed else ratio) - 1
 
 
@@ -90,5 +91,5 @@ class Formulation:
             voltage_min=float(conditions.voltage_min_pu),
             voltage_max=float(conditions.voltage_max_pu),
             ampacity_scale=float(conditions.ampacity_scale),
-            limit_weight=K("LW", 1e-3) * self.size_mva,
+            limit_weight=1e-3 * self.size_mva,
         )

@@ -1,7 +1,8 @@
 """Values and Newton terms of the inequalities ``c + softness * dual = slack``, ``slack * dual = barrier``.
 
-Softness applies to voltage and current limits. It is a quadratic penalty on their violation, so that the barrier
-problem has a solution at every boundary voltage, and it caps the curvature that an active limit adds.
+Two parameters apply to voltage and current limits only. Softness replaces a limit by a quadratic penalty on its
+violation. Damping is the same term in the matrix but not in the residual: it caps the curvature that an active limit
+adds, and leaves the solution unchanged.
 """
 
 import numpy as np
@@ -35,6 +36,8 @@ from tdopf.solver.feeder.ports import add_port_matrix, add_port_value, get_port_
 
 # A current's whole range changes its limit's value about as much as it changes a voltage.
 CURRENT_LIMIT_SCALE = 0.1
+_CONTROL_MARGIN = 0.5  # Of the control's range.
+_LIMIT_MARGIN = 0.03  # In pu, at a barrier of 1.
 
 
 @compile_inline
@@ -114,6 +117,11 @@ def find_loaded_clusters(
     return found[:count]
 
 
+@compile_inline
+def _compute_padding(is_soft, value, dual, damping):
+    return damping[0] * dual + damping[1] * max(-value, 0.0) + damping[2] if is_soft else damping[3] * max(-value, 0.0)
+
+
 @compile_kernel
 def condense_inequalities(
     problem: Problem,
@@ -123,11 +131,10 @@ def condense_inequalities(
     softness: float,
     terms: FloatArray,
     damping: float,
-) -> tuple[float, float, float, float, float]:
+) -> tuple[float, float, float]:
     """Eliminate the slack and dual steps.
 
-    Return the largest slack residual, the largest violation, the smallest and largest complementarity product,
-    and the barrier and penalty terms of the Lagrangian.
+    Return the largest violation, the largest complementarity product, and the inequalities' terms of the Lagrangian.
     """
     controls = problem.controls
     hard_count = INEQUALITIES_PER_CONTROL * len(controls)
@@ -140,22 +147,24 @@ def condense_inequalities(
         multiplier[first + 1] = control.weight * (is_free and np.isfinite(control.upper))
         multiplier[first + 2] = control.weight * (control.inverse_rating_squared > 0)
     multiplier[hard_count : len(slack)] = problem.limit_weight
-    residual, violation, smallest, largest, lagrangian, product = 0.0, 0.0, barrier, barrier, 0.0, 1.0
+    violation, largest, lagrangian, product = 0.0, barrier, 0.0, 1.0
     for index in range(len(slack)):
         s, z, weight = slack[index], dual[index], multiplier[index]
         relaxation = softness * z if index >= hard_count else 0.0
-        inverse = weight / (s + relaxation + (index >= hard_count) * damping * z)
+        inverse = weight / (
+            s + relaxation + _compute_padding(index >= hard_count, value[index] + relaxation, z, damping)
+        )
         newton[index], by_barrier[index] = (z * (value[index] + relaxation) - barrier) * inverse, -inverse
         multiplier[index], curvature[index] = -weight * z, z * inverse
         if weight:
-            residual, violation = max(residual, abs(value[index] + relaxation - s)), max(violation, -value[index])
-            smallest, largest = min(smallest, s * z), max(largest, s * z)
+            violation = max(violation, -value[index] * (1.0 if index >= hard_count else CURRENT_LIMIT_SCALE))
+            largest = max(largest, max(s, value[index]) * z)
         lagrangian -= weight * z * (value[index] + relaxation / 2 - s)
         # One logarithm serves many limits, which all have the same weight.
         product *= s
         if index < hard_count or not 1e-200 < product < 1e200 or index == len(slack) - 1:
             lagrangian, product = lagrangian - barrier * weight * np.log(product), 1.0
-    return residual, violation, smallest, largest, lagrangian
+    return violation, largest, lagrangian
 
 
 @compile_kernel
@@ -186,27 +195,35 @@ def recover_inequalities(
     barrier: float,
     softness: float,
     damping: float,
-    overshoots: tuple[float, float, float],
+    overshoot: float,
     terms: FloatArray,
-) -> tuple[float, float, float]:
+) -> tuple[float, float]:
+    """Write SLACK_STEP and DUAL_STEP toward ``barrier``.
+
+    Return the largest step length, and the largest relative decrease of a slack or a dual. With ``overshoot`` 1 a
+    step may cross a limit by the present distance from it plus a margin; with 0 it stops just short of the limit.
+    """
     value, change, slack_step, dual_step = terms[VALUE], terms[CHANGE], terms[SLACK_STEP], terms[DUAL_STEP]
     for index in range(len(slack)):
         s, z = slack[index], dual[index]
-        relaxation, compliance = (softness, softness + damping) if index >= hard_count else (0.0, 0.0)
+        relaxation = softness if index >= hard_count else 0.0
+        compliance = relaxation + _compute_padding(index >= hard_count, value[index] + relaxation * z, z, damping) / z
         linearized = value[index] + change[index] + relaxation * z
         dual_step[index] = step = (barrier - z * linearized) / (s + compliance * z)
         slack_step[index] = linearized + compliance * step - s
-    length, decrease, hard_decrease = 1.0, 0.0, 0.0
+    length, decrease = 1.0, 0.0
+    margin = overshoot * _CONTROL_MARGIN
     for index in range(len(slack)):
         if index == hard_count:
-            hard_decrease, decrease = decrease, 0.0
+            margin = overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
+            overshoot *= damping[4]
         if -slack_step[index] > decrease * slack[index]:
             decrease = -slack_step[index] / slack[index]
         if -dual_step[index] > decrease * dual[index]:
             decrease = -dual_step[index] / dual[index]
-        room = overshoots[0] * max(slack[index], abs(value[index])) + (
-            overshoots[1] if index < hard_count else overshoots[2]
-        )
+        room = (0.99 + overshoot) * min(slack[index], 1.0) + margin
+        if index >= hard_count:
+            room += softness * (dual[index] + max(dual_step[index], 0.0)) - min(value[index], 0.0)
         if -length * change[index] > room:
             length = -room / change[index]
-    return length, hard_decrease, decrease
+    return length, decrease

@@ -114,7 +114,7 @@ class Iterate(NamedTuple):
     control: FloatArray
     slack: FloatArray
     dual: FloatArray  # Divided by the barrier weight, so that slack * dual is the barrier on the central path.
-    load_edges: FloatArray  # [port, 2]; see loads.py.
+    load_edges: FloatArray  # See loads.py.
     monitored: IndexArray  # The clusters whose current limits are inequalities.
 
 

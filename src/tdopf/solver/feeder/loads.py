@@ -17,6 +17,7 @@ from tdopf.solver.compilation import compile_inline, compile_kernel
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, scale_complex
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
 
+PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
 BLEND, SIDE, WIDTH = range(3)
 BELOW_VLOW, BELOW_VMIN, IN_BAND, ABOVE_VMAX = range(4)
 # A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent for P and then for Q.
@@ -106,13 +107,16 @@ def assemble_loads(
     lifts_jumps: bool,
     blocks: FloatArray,
     vectors: FloatArray,
-) -> float:
-    """Add the loads' derivatives and update ``edges``; return the largest distance of a blended port to its edge.
+) -> tuple[float, float]:
+    """Add the loads' derivatives and update ``edges``.
+
+    Return the largest distance from a jump of a port that is between its sides, and the cost that blended ports
+    could change by moving onto their edges.
 
     Where power jumps down at an edge, the power flow can have a solution on each side. ``lifts_jumps`` evaluates the
     ports just below such an edge as if they were above it, which leads to the solution with the highest voltages.
     """
-    edge_error = 0.0
+    jump_distance, kink_error = 0.0, 0.0
     for index in range(len(ports)):
         port, load = ports[index], loads[index]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
@@ -121,13 +125,13 @@ def assemble_loads(
         shape = load["shape"]
         vlow, vmin, vmax = shapes[shape, _EDGES, 0], shapes[shape, _EDGES, 1], shapes[shape, _EDGES, 2]
         below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
-        side = int(edges[index, SIDE])
+        side = int(edges[PREVIOUS, index, SIDE])
         if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
             side = below + (distance > 0) if u > vlow else BELOW_VLOW
         power, slope, curvature = _evaluate_power(shapes, shape, side, load.power, u)
         blend, width = float(side), 0.0
         if abs(distance) < _EDGE_RANGE_PU and u > vlow:
-            fraction = edges[index, BLEND] - below + distance / (edges[index, WIDTH] or step_size)
+            fraction = edges[PREVIOUS, index, BLEND] - below + distance / (edges[PREVIOUS, index, WIDTH] or step_size)
             is_lifted = lifts_jumps and side == below
             if 0 < fraction < 1 or is_lifted:
                 lower = _evaluate_power(shapes, shape, below, load.power, u - distance)
@@ -146,8 +150,9 @@ def assemble_loads(
                     if rise > 0:
                         power += scale_complex(weight, jump)
                         slope += scale_complex(1 / width, jump)
-                    edge_error = max(edge_error, abs(distance))
-        edges[index, BLEND], edges[index, SIDE], edges[index, WIDTH] = blend, side, width
+                        jump_distance = max(jump_distance, abs(distance))
+                    kink_error += abs(compute_dot(multiplier, kink * voltage) * distance)
+        edges[PRESENT, index, BLEND], edges[PRESENT, index, SIDE], edges[PRESENT, index, WIDTH] = blend, side, width
         inverse = 1 / (magnitude * magnitude)
         slope, curvature = scale_complex(u, slope), scale_complex(u * u, curvature)
         admittance = (
@@ -156,4 +161,4 @@ def assemble_loads(
             scale_complex(inverse**3, curvature - scale_complex(5.0, slope) + scale_complex(8.0, power)),
         )
         add_port_current(blocks, vectors, port, voltage, multiplier, admittance)
-    return edge_error
+    return jump_distance, kink_error

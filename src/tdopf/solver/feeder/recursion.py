@@ -70,10 +70,13 @@ def eliminate_clusters(
     point: FloatArray,
     is_monitored: BoolArray,
     reduced_hessian: FloatArray,
-) -> tuple[int, float]:
-    """Sweep up a run of clusters; return its negative eigenvalue count and its summed balance residual."""
+) -> tuple[int, float, float]:
+    """Sweep up a run of clusters; return its negative eigenvalue count and its summed balance and dual residuals.
+
+    Each dual residual is weighted by its current, which makes it a cost.
+    """
     size, count, stride = conductors + conductors, 2 * get_count(conductors), point.shape[1]
-    negative_count, balance_error, area = 0, 0.0, count * count
+    negative_count, balance_error, dual_error, area = 0, 0.0, 0.0, count * count
     for index in range(end - 1, start - 1, -1):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
@@ -126,6 +129,10 @@ def eliminate_clusters(
         )
         store_block(vectors, at_current, stride, t)
         store_block(vectors, at_current + residual, stride, current_residual)
+        for offset in range(count):
+            dual_error += abs(
+                vectors.flat[at_current + residual + offset] * point.flat[CURRENT * stride + slot + offset]
+            )
 
         if cluster.is_identity:
             at_p, at_a, at_d = (
@@ -142,7 +149,7 @@ def eliminate_clusters(
         else:
             store_block(reduced_hessian, 0, count, p)
             transfer_to_parent(cluster, count, parent, transfers, ratio_changes, reduced_hessian, blocks, vectors)
-    return negative_count, balance_error
+    return negative_count, balance_error, dual_error
 
 
 @compile_kernel

@@ -6,7 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.subproblem import Subproblem
 
 _FORMAT_VERSION = 1
-_SCALAR_COUNT = 8
+_SCALAR_COUNT = 10
 
 
 def _get_signature(subproblem: Subproblem) -> list[int]:
@@ -15,26 +15,35 @@ def _get_signature(subproblem: Subproblem) -> list[int]:
         _FORMAT_VERSION,
         iterate.point.size,
         len(iterate.control),
-        len(iterate.load_edges),
+        iterate.load_edges.size,
         subproblem.permanent_count,
     ]
 
 
 def export_iterate(subproblem: Subproblem) -> FloatArray:
     iterate, marginal = subproblem.iterate, subproblem.marginal
-    scalars = [subproblem.voltage, marginal.real, marginal.imag, len(iterate.monitored)]
+    scalars = [
+        subproblem.voltage,
+        marginal.real,
+        marginal.imag,
+        len(iterate.monitored),
+        subproblem.lifts_jumps,
+        subproblem.barrier_floor,
+    ]
     scalars += [subproblem.barrier, subproblem.softness, subproblem.regularization, subproblem.edge_width]
     arrays = (iterate.point, iterate.control, iterate.load_edges, iterate.monitored, iterate.slack, iterate.dual)
     return np.concatenate([_get_signature(subproblem), scalars, *arrays], axis=None)
 
 
 def import_iterate(subproblem: Subproblem, state: FloatArray) -> bool:
-    """Overwrite a new subproblem's iterate. Return False, changing nothing, if ``state`` is of another network."""
+    """Overwrite the subproblem's iterate. Return False, changing nothing, if ``state`` is of another network."""
     signature, iterate = _get_signature(subproblem), subproblem.iterate
     if state[: len(signature)].tolist() != signature:
         return False
     start = len(signature) + _SCALAR_COUNT
-    voltage, marginal_p, marginal_q, monitored_count, *scalars = state[len(signature) : start].tolist()
+    voltage, marginal_p, marginal_q, monitored_count, subproblem.lifts_jumps, subproblem.barrier_floor, *scalars = (
+        state[len(signature) : start].tolist()
+    )
     subproblem.voltage, subproblem.marginal = voltage, complex(marginal_p, marginal_q)
     subproblem.barrier, subproblem.softness, subproblem.regularization, subproblem.edge_width = scalars
     for array in (iterate.point, iterate.control, iterate.load_edges):
@@ -43,5 +52,6 @@ def import_iterate(subproblem: Subproblem, state: FloatArray) -> bool:
     monitored = state[start : start + int(monitored_count)].astype(np.int32)
     slack, dual = state[start + len(monitored) :].reshape(2, -1).copy()
     subproblem.iterate = iterate._replace(slack=slack, dual=dual, monitored=monitored)
+    subproblem.work.is_monitored[:] = False
     subproblem.work.is_monitored[monitored] = True
     return True

@@ -1,9 +1,9 @@
 """One feeder's primal-dual iterate, with the operations of Newton's method on it."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
-from knobs import K
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.complementarity import center_pairs, step_pairs
@@ -12,11 +12,9 @@ from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import (
     CHANGE,
     COLUMN_COUNT,
-    CURRENT_ROWS,
     DUAL_STEP,
     INEQUALITIES_PER_CONTROL,
     MULTIPLIER,
-    RESIDUAL,
     SLACK_STEP,
     VALUE,
     Iterate,
@@ -24,24 +22,27 @@ from tdopf.solver.feeder.layout import (
     Sensitivities,
 )
 from tdopf.solver.feeder.workspace import create_workspace
+from tdopf.solver.messages import PRICE_SCALE
 
 # A cluster's current limits become inequalities once this fraction of the DERs' range could load it this heavily.
 _MONITORED_LOADING = 0.9
 _MONITORED_RANGE_FRACTION = 0.25
 _SMALLEST_NEW_SLACK = 1e-2
+# By this barrier the voltages have settled, and several iterations remain. See loads.assemble_loads.
+_JUMP_LIFT_BARRIER = 2e-5
+_DAMPING = 1e-13
+_VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
+_LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
 _EDGE_WIDTH_RANGE_PU = (1e-7, 3e-3)
 
 
 class Residuals(NamedTuple):
-    balance: float  # Summed over the nodes, per MVA of the feeder's size.
-    slack: float
-    dual: float
-    smallest_product: float  # Of a slack and its dual.
-    largest_product: float
+    primal: float  # About the voltage error in pu that the balance residuals cause.
+    dual: float  # The first-order gain from moving each variable by its own size, relative to the feeder's cost.
+    largest_product: float  # Of a slack and its dual.
     violation: float
-    edge_distance: float
     der_cost: float
     lagrangian: float
 
@@ -49,7 +50,6 @@ class Residuals(NamedTuple):
 class Subproblem:
     """After ``linearize``, ``response`` and ``residuals`` describe the iterate, and steps can be computed."""
 
-    response: list[list[float]]  # See assembly.close_source.
     residuals: Residuals
 
     def __init__(self, formulation: Formulation, problem: Problem) -> None:
@@ -67,7 +67,7 @@ class Subproblem:
             control=np.zeros(control_count),
             slack=np.ones(self.permanent_count),
             dual=np.zeros(self.permanent_count),
-            load_edges=np.tile([loads.IN_BAND, loads.IN_BAND, 0.0], (len(problem.loads), 1)),
+            load_edges=np.tile([loads.IN_BAND, loads.IN_BAND, 0.0], (2, len(problem.loads), 1)),
             monitored=np.zeros(0, np.int32),
         )
         self.sensitivities = Sensitivities(
@@ -77,7 +77,9 @@ class Subproblem:
         self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
+        self.response = [[0.0]]  # See assembly.close_source.
         self.barrier = 0.0
+        self.barrier_floor = 0.0
         self.softness = 0.0
         self.regularization = 0.0
         self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
@@ -116,13 +118,20 @@ class Subproblem:
     def _factor(self, regularization: float) -> bool:
         """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
         network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
-        self.evaluate_limits()
-        slack_error, violation, smallest, largest, lagrangian = inequalities.condense_inequalities(
+        values = self.evaluate_limits()
+        self.damping = (
+            1e-13 * (self.barrier * 1e6) ** 1.0,
+            0.0,
+            -0.1 * float(values[self.hard_count :].min(initial=0.0)),
+            0.0,
+            0.2,
+        )
+        violation, largest, lagrangian = inequalities.condense_inequalities(
             problem,
             iterate.slack,
             iterate.dual,
             self.barrier,
-            self.softness * self.barrier,
+            self.softness,
             work.terms,
             self.damping,
         )
@@ -141,7 +150,7 @@ class Subproblem:
         inequalities.assemble_voltage_limits(
             network.voltage_ports, problem, iterate.point, work.terms, work.blocks, work.vectors
         )
-        edge_distance = loads.assemble_loads(
+        jump_distance, kink_error = loads.assemble_loads(
             network.load_ports,
             problem.loads,
             problem.load_shapes,
@@ -167,10 +176,10 @@ class Subproblem:
         )
         negative_count, balance_error = 0, 0.0
         for conductors, start, end, is_stage in reversed(self._runs):
-            count, error = recursion.eliminate_clusters(
+            count, error, dual = recursion.eliminate_clusters(
                 conductors, start, end, *self.tree, iterate.point, work.is_monitored, work.reduced_hessian
             )
-            negative_count, balance_error = negative_count + count, balance_error + error
+            negative_count, balance_error, dual_error = negative_count + count, balance_error + error, dual_error + dual
             if is_stage:
                 count, error = transfers.condense_ratio(
                     start,
@@ -182,20 +191,13 @@ class Subproblem:
                     regularization,
                     work,
                 )
-                negative_count, dual_error = negative_count + count, max(dual_error, error)
-        source_size = 2 * len(self.phasor)
-        dual_error = max(dual_error, steps.find_largest_magnitude(work.vectors[CURRENT_ROWS + RESIDUAL, source_size:]))
-        self.residuals = Residuals(
-            balance_error / self.size_mva,
-            slack_error,
-            dual_error,
-            smallest,
-            largest,
-            violation,
-            edge_distance,
-            der_cost,
-            der_cost + lagrangian,
+                negative_count, dual_error = negative_count + count, dual_error + error
+        primal = max(balance_error / self.size_mva * _VOLTAGE_DROP_PU, jump_distance / 100)
+        price = max(
+            PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
         )
+        dual = (dual_error + kink_error) / (self.size_mva * price)
+        self.residuals = Residuals(primal, dual, largest, violation, der_cost, der_cost + lagrangian)
         self.factorization_count += 1
         return negative_count <= 0
 
@@ -219,66 +221,49 @@ class Subproblem:
         controls.recover_ders(network.der_ports, network.der_offset, work.couplings, work.pivots, *sensitivities)
 
     def linearize(self) -> None:
-        """Factor the KKT system, with the least tried regularization that makes it convex, and solve for the columns."""
+        """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
         self.monitor_currents()
-        regularization = max(self.regularization / K("RD", 4), K("RC", 1) * self.barrier ** K("RP", 0.5))
-        while not self._factor(regularization) and regularization < _FROZEN_REGULARIZATION:
-            regularization = max(8 * regularization, 1e-3)
+        # The floor limits steps along directions that are almost flat, as between two DERs of equal cost.
+        regularization = max(min(self.regularization, 1e3) / 4, 1.0 * math.sqrt(self.barrier))
+        while not self._factor(regularization) and regularization < _LARGEST_REGULARIZATION:
+            regularization *= 8
         self.regularization = regularization
         self._substitute()
 
     def compute_step(
-        self, barrier: float, voltage: float, marginal_step: complex, *, is_probe: bool = False
+        self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0, *, is_probe: bool = False
     ) -> tuple[float, float]:
-        """Compute the Newton step to a new barrier and boundary; return the largest decrease of a slack and a dual."""
-        work = self.work
-        self._weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
+        """Compute the Newton step to a new barrier and boundary; return what ``recover_inequalities`` does."""
+        work, iterate = self.work, self.iterate
+        self.weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
         steps.combine_columns(
-            self.sensitivities, self._weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
+            self.sensitivities, self.weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
         )
         self.evaluate_limits()
-        overshoots = (K("FF", 2), K("TH", 0.5), K("TS", 0.03) * self.barrier ** K("TP", 0.5))
         return inequalities.recover_inequalities(
-            self.iterate.slack,
-            self.iterate.dual,
-            self.hard_count,
-            barrier,
-            self.softness * self.barrier,
-            self.damping,
-            overshoots,
-            work.terms,
+            iterate.slack, iterate.dual, self.hard_count, barrier, self.softness, self.damping, overshoot, work.terms
         )
 
-    @property
-    def damping(self) -> float:
-        return K("DAMP", 1e-13) * (self.barrier * 1e6) ** K("DP", 0)
-
-    def take_step(self, barrier: float, primal_length: float) -> None:
+    def take_step(self, barrier: float, length: float) -> None:
         """Take a fraction of the step that was just computed."""
-        work, (_, voltage_step, p_step, q_step) = self.work, self._weights
-        iterate = self.iterate
-        steps.add_scaled(iterate.point[:MULTIPLIER], primal_length, work.point_step)
-        radius = K("LR", 30) + K("LRR", 0.5) * steps.find_largest_magnitude(iterate.point[MULTIPLIER])
-        length = min(primal_length, radius / (1e-300 + steps.find_largest_magnitude(work.point_step[MULTIPLIER])))
-        steps.add_scaled(iterate.point[MULTIPLIER], length, work.point_step[MULTIPLIER])
-        steps.add_scaled(iterate.control, primal_length, work.control_step)
+        work, iterate, (_, voltage_step, p_step, q_step) = self.work, self.iterate, self.weights
+        steps.add_scaled(iterate.point[:MULTIPLIER], length, work.point_step)
+        steps.add_scaled(iterate.control, length, work.control_step)
+        # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
+        # weight the next Hessian, so they may lag.
+        radius = 30.0 + 0.5 * steps.find_largest_magnitude(iterate.point[MULTIPLIER])
+        largest = max(steps.find_largest_magnitude(work.point_step[MULTIPLIER]), radius)
+        steps.add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), work.point_step[MULTIPLIER])
         if barrier:
             step_pairs(
-                iterate.slack,
-                iterate.dual,
-                work.terms[SLACK_STEP],
-                work.terms[DUAL_STEP],
-                primal_length,
-                max(K("FREEDUAL", 0), primal_length),
-                barrier,
-                K("PM", 1),
-                K("PR", 0.5),
+                iterate.slack, iterate.dual, work.terms[SLACK_STEP], work.terms[DUAL_STEP], length, length, barrier
             )
-        rise = primal_length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
-        self.edge_width = min(max(K("EW", 1) * rise, K("EMIN", 1e-6)), K("EMAX", 3e-3))
-        self.barrier = barrier
-        marginal = self.marginal + primal_length * complex(p_step, q_step)
-        self.set_boundary(self.voltage + primal_length * voltage_step, marginal, propagate=len(self._ratio_changes) > 0)
+        rise = length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
+        self.edge_width = min(max(rise, 1e-5), _EDGE_WIDTH_RANGE_PU[1])
+        self.lifts_jumps, self.barrier = barrier <= _JUMP_LIFT_BARRIER < self.barrier, barrier
+        iterate.load_edges[loads.PREVIOUS] = iterate.load_edges[loads.PRESENT]
+        marginal = self.marginal + length * complex(p_step, q_step)
+        self.set_boundary(self.voltage + length * voltage_step, marginal, propagate=len(self._ratio_changes) > 0)
 
     def start_cold(self, voltage: float, marginal: complex, barrier: float) -> None:
         """Solve the power flow with every control inside its bounds, and centre the inequalities there."""
@@ -296,7 +281,7 @@ class Subproblem:
             self.compute_step(0.0, voltage, 0j)
             self.take_step(0.0, 1.0)
             self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
-            if self.residuals.balance < 0.05:
+            if self.residuals.primal < 0.005:
                 break
         self.barrier = barrier
         self.iterate.slack[:] = np.maximum(abs(self.evaluate_limits()), _SMALLEST_NEW_SLACK)
@@ -316,9 +301,20 @@ class Subproblem:
         np.clip(iterate.control, bounds["lower"], bounds["upper"], out=iterate.control)
         self.set_boundary(self.voltage, self.marginal, propagate=True)
         iterate.slack[:] = np.maximum(self.evaluate_limits(), 0.0)
-        center_pairs(iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, K("CH", 10))
-        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, K("CS", 1e4))
+        center_pairs(iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, 10.0)
+        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, 1e4)
         self.barrier, self.regularization = barrier, 0.0
+
+    def limit_barrier(self, barrier: float) -> float:
+        """Return the feeder's own barrier for the master's ``barrier``."""
+        return max(barrier, self.barrier_floor, self.barrier * 0.1) if self.barrier_floor else barrier
+
+    def loosen_barrier(self) -> None:
+        barrier = max(self.barrier, min(100.0 * self.barrier, 1e-2))
+        self.barrier_floor = min(barrier / 10, 2e-5)
+        dual = self.iterate.dual
+        np.minimum(dual, barrier / np.maximum(self.evaluate_limits(), barrier / 1e5), out=dual)
+        self.start_warm(barrier)
 
     def restore_linearization(self) -> None:
         """Repeat the last ``linearize`` of an imported iterate."""

@@ -154,7 +154,7 @@ def condense_ratio(
             add_complex(couplings, (2 * index + side) * products.shape[1] + transfer.upstream, value)
     control = controls[index]
     is_free = control.lower < control.upper
-    residual = is_free * abs(pivots[index, RESIDUAL]) * control.scale / control.weight
+    residual = is_free * abs(pivots[index, RESIDUAL]) * control.scale
     pivots[index, NEWTON] += pivots[index, RESIDUAL]
     pivots[index, INVERSE_PIVOT] = 1 / pivot if is_free else 0.0
     location = (parent.slot + 0, parent.block + 0, 2 * parent.conductor_count)

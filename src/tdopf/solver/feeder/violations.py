@@ -40,3 +40,13 @@ def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> st
     element = np.concatenate([elements[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
     name = [*circuit.lines.name, b"vsource.source", *circuit.elements.name][element].decode()
     return f"{name} carries a current {100 * excess[worst]:.3g}% above normamps x ampacity_scale {problem.ampacity_scale:g}"
+
+
+def compute_admitting_limits(subproblem: Subproblem) -> tuple[float, float, float]:
+    voltages, loadings = measure_limits(subproblem)
+    problem = subproblem.problem
+    return (
+        float(voltages.min(initial=problem.voltage_min)),
+        float(voltages.max(initial=problem.voltage_max)),
+        float(loadings.max(initial=1.0)) * problem.ampacity_scale,
+    )

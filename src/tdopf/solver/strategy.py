@@ -1,0 +1,67 @@
+"""The step and barrier rules of one attempt, and the sequence of attempts for each coupling."""
+
+from dataclasses import dataclass, replace
+
+from tdopf.solver.interface import Coupling
+
+
+@dataclass(frozen=True, slots=True)
+class Strategy:
+    # How far a step may cross a limit, from 0 (never: a classical interior-point step) to 1.
+    overshoot: float = 1.0
+    # The master's step is no longer than this quantile of the feeders' lengths. None: feeders are not asked.
+    length_quantile: float | None = 0.02
+    # Newton steps that a feeder may take on its barrier problem after following the master's step.
+    feeder_step_limit: int = 12
+    # Divides the compliance of the elastic coupling.
+    boundary_stiffness: float = 1.0
+    # Halve each step until the exact penalty function of the barrier problem decreases.
+    searches_line: bool = False
+    # The barrier falls by at most this factor, and only while every residual is within level_tolerance times it.
+    barrier_ratio: float = 0.2
+    level_tolerance: float = 1e3
+    # Without progress for stall_limit iterations, the attempt returns to a larger barrier, recovery_limit times.
+    stall_limit: int = 8
+    recovery_limit: int = 2
+    iteration_limit: int = 120
+
+
+def make_cautious(strategy: Strategy) -> Strategy:
+    """Return rules closer to Newton's method on the whole problem, which converges locally but takes longer."""
+    quantile = strategy.length_quantile and strategy.length_quantile / 4
+    return replace(
+        strategy,
+        overshoot=strategy.overshoot / 3,
+        length_quantile=quantile,
+        barrier_ratio=strategy.barrier_ratio**0.7,
+        stall_limit=strategy.stall_limit + 4,
+    )
+
+
+def list_strategies(coupling: Coupling) -> tuple[Strategy, ...]:
+    """Return the strategies to try from a cold start, in order. A warm start tries the first before them."""
+    # Both alternatives to the default are slower and less reliable, and are for comparison; see journal/coupling.md.
+    if coupling == Coupling.EXACT:
+        return (
+            Strategy(1.0, None, 50, 1e3, searches_line=True, level_tolerance=100, stall_limit=30, iteration_limit=300),
+        )
+    if coupling == Coupling.SINGLE_STEP:
+        return (Strategy(feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
+    default = Strategy(
+        1.0,
+        0.02 if 0.02 < 1 else None,
+        int(16.0),
+        1.0,
+        bool(0.0),
+        0.2,
+        1e3,
+        int(8.0),
+        int(2.0),
+        int(120.0),
+    )
+    if 0.0:
+        return (default,)
+    cautious = replace(
+        make_cautious(default), feeder_step_limit=30, level_tolerance=100, stall_limit=30, iteration_limit=200
+    )
+    return default, cautious, replace(cautious, searches_line=True, length_quantile=0.0, iteration_limit=300)
