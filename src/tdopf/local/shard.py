@@ -2,14 +2,13 @@
 
 from collections.abc import Sequence
 
-import numpy as np
-
 from tdopf.local.release import FeederResult, release_feeder
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand
+from tdopf.solver.serial_pool import SerialPool
 
 
 class FeederShard:
@@ -26,10 +25,16 @@ class FeederShard:
         return [None] * len(overrides)
 
     def execute_command(self, rows: FloatArray, command: FeederCommand) -> FloatArray:
-        return np.array([solver.execute_command(command, row) for solver, row in zip(self._solvers, rows, strict=True)])
+        return SerialPool(self._solvers).exchange(command, rows)
 
     def describe_violations(self, is_selected: BoolArray) -> list[str]:
         return [solver.describe_violation() if is_selected[index] else "" for index, solver in enumerate(self._solvers)]
+
+    def compute_admitting_limits(self, is_selected: BoolArray) -> list[tuple[float, ...]]:
+        return [
+            solver.compute_admitting_limits() if is_selected[index] else ()
+            for index, solver in enumerate(self._solvers)
+        ]
 
     def release_solutions(self, bus_voltage_pu: FloatArray, base_mva: float) -> list[tuple[FeederResult, bytes]]:
         """Encode and verify the converged solutions, and keep them as the next case's warm starts."""
