@@ -1,9 +1,13 @@
 """The worker's entry point and RPC handlers, which fence off replaced leaders and attempts."""
 
 import asyncio
+import math
+import os
 import uuid
+from contextlib import suppress
 from typing import Any
 
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
     FETCH_WARM_STARTS,
@@ -25,6 +29,8 @@ from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.session import Session
 from tdopf.local.release import load_release_kernels
 from tdopf.solver.warmup import load_kernels
+
+_WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # In the Linux scheduler.
 
 
 class _GridState:
@@ -107,6 +113,18 @@ def preload() -> None:
     load_release_kernels()
 
 
+def _lower_cpu_priority(context: NodeContext) -> None:
+    """Keep this machine's workers from delaying its other nodes. See journal/fan-out.md."""
+    worker_count = sum(node.host == context.node.host for node in context.config.get_nodes(Role.WORKER))
+    workers_per_core = max(worker_count / len(os.sched_getaffinity(0)), 1.0)
+    # However many workers there are, together they weigh as much as one ordinary process per core.
+    os.nice(round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))
+    # A batch process preempts no other on waking, so a coordinator can finish sending its round.
+    with suppress(OSError):  # Some container runtimes support only the default policy.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
 async def run_worker(context: NodeContext) -> None:
+    _lower_cpu_priority(context)
     worker = Worker(context.rpc, context.blobs)
     await context.serve(worker.get_handlers(), get_details=worker.get_details)
