@@ -89,3 +89,6 @@ for a rare command that is inside its 60 s target, so it was not built.
 `--help` takes 0.11 s because the descriptions are in a table and no subcommand is imported. A client command takes
 0.4-0.5 s, of which httpx and httpcore are 0.19 s. Importing urllib3 instead measured 0.10 s against httpx's 0.14 s, too
 little for another dependency.
+
+On a 60-feeder grid, in single runs: `generate` 6.0 s, `grid check` 8.7 s, `solve` 11.1 s, `verify` 8.2 s, `cluster up`
+5.8 s. With an empty kernel cache, `solve` took 67 s and the demo's cluster start 56 s.
