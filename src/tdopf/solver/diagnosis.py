@@ -15,7 +15,7 @@ from tdopf.solver.transmission.report import describe_violations
 _SOFTNESS = (1e-2, 1e-7)  # Of the master's constraints and of the feeders' limits.
 _BARRIER_RANGE = (1e-9, 10.0)
 _STRATEGY = Strategy(barrier_ratio=0.1, iteration_limit=80)
-_RELEASE_TOLERANCE = 1e-6
+RELEASE_TOLERANCE = 1e-6
 # A violation that the barrier causes shrinks with it. One that changes less than this while the barrier falls
 # tenfold is a property of the problem.
 _SETTLED_CHANGE = 0.03
@@ -38,7 +38,7 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
                 -point.inequality.min(initial=0.0),
             )
             error = max(residuals.primal, residuals.mismatch)
-            if max(violation, error) <= _RELEASE_TOLERANCE:
+            if max(violation, error) <= RELEASE_TOLERANCE:
                 return False
             if error <= _SETTLED_CHANGE * violation and iterate.length > 0.5:
                 earlier = [value for barrier, value in history if barrier >= 9 * iterate.barrier]
@@ -64,8 +64,8 @@ def describe_infeasibility(iterate: CoupledIterate, feeder_names: Sequence[str])
     """Name the largest violations at the point that ``minimize_violations`` found."""
     violations, reasons = iterate.replies[:, Reply.VIOLATION], []
     largest = compute_max_norm(violations)
-    if largest > _RELEASE_TOLERANCE:
-        violated = np.argsort(-violations)[: np.count_nonzero(violations > max(largest / 100, _RELEASE_TOLERANCE))]
+    if largest > RELEASE_TOLERANCE:
+        violated = np.argsort(-violations)[: np.count_nonzero(violations > max(largest / 100, RELEASE_TOLERANCE))]
         quoted = violated[:_QUOTED_COUNT].tolist()
         if pair := find_exclusive_pair(iterate, violations):
             bus = iterate.problem.network.buses.number[iterate.attachment.bus_index[pair[0]]]
@@ -77,5 +77,5 @@ def describe_infeasibility(iterate: CoupledIterate, feeder_names: Sequence[str])
         reasons += [f"feeder {feeder_names[index]}: {text}" for index, text in zip(quoted, descriptions, strict=True)]
         if len(violated) > len(quoted):
             reasons.append(f"{len(violated) - len(quoted)} more feeders exceed a limit")
-    reasons += describe_violations(iterate.point, _QUOTED_COUNT, max(_RELEASE_TOLERANCE, min(largest / 10, 1e-3)))
+    reasons += describe_violations(iterate.point, _QUOTED_COUNT, max(RELEASE_TOLERANCE, min(largest / 10, 1e-3)))
     return "infeasible: " + "; ".join(reasons)
