@@ -14,10 +14,12 @@ from tdopf.cluster.transport.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-_HEARTBEAT_INTERVAL_SECONDS = 1.0
-_MAX_HEARTBEATS_PER_SECOND = 250
+# A node is probed early when a call to it fails or stays unanswered, so the periodic heartbeat can be rare.
+_HEARTBEAT_INTERVAL_SECONDS = 5.0
+_MAX_HEARTBEATS_PER_SECOND = 50
+_EARLY_PROBES_PER_INTERVAL = 20
 _HEARTBEAT_TIMEOUT_SECONDS = 3.0
-_CONFIG_POLL_SECONDS = 1.0
+_POLL_SECONDS = 0.5
 _SLOW_SOLVES_BEFORE_DEMOTION = 2
 # If more workers than this seem slow, the cause is not in the workers.
 _MAX_DEMOTED_FRACTION = 0.25
@@ -28,12 +30,19 @@ class _Member:
         self.node = node
         self.incarnation: str | None = None
         self.calls: set[asyncio.Future[Any]] = set()
+        self._checked_calls: set[asyncio.Future[Any]] = set()
         self.is_suspected = asyncio.Event()
 
     def finish_call(self, call: asyncio.Future[Any]) -> None:
         self.calls.discard(call)
-        if not call.cancelled() and isinstance(call.exception(), UnavailableError):
+        if not call.cancelled() and call.exception():
             self.is_suspected.set()
+
+    def check_unanswered_calls(self) -> None:
+        """Suspect the node if a call has been pending since the previous check."""
+        if self.calls & self._checked_calls:
+            self.is_suspected.set()
+        self._checked_calls = set(self.calls)
 
 
 class Membership:
@@ -68,7 +77,9 @@ class Membership:
                             probes[name] = asyncio.create_task(self._probe_member(self._members[name]))
                     self.workers = {node.name: node for node in config.get_nodes(Role.WORKER)}
                     self.changed_at = self._loop.time()
-                await asyncio.sleep(_CONFIG_POLL_SECONDS)
+                for member in self._members.values():
+                    member.check_unanswered_calls()
+                await asyncio.sleep(_POLL_SECONDS)
         finally:
             await cancel_tasks(probes.values())
 
@@ -121,9 +132,9 @@ class Membership:
                 self._mark_unreachable(member, str(error))
                 member.is_suspected.set()
             interval = max(_HEARTBEAT_INTERVAL_SECONDS, len(self.workers) / _MAX_HEARTBEATS_PER_SECOND)
-            await asyncio.sleep(interval / 4)
+            await asyncio.sleep(interval / _EARLY_PROBES_PER_INTERVAL)
             with suppress(TimeoutError):
-                async with asyncio.timeout(interval * 3 / 4):
+                async with asyncio.timeout(interval):
                     await member.is_suspected.wait()
 
     def _mark_reachable(self, member: _Member, incarnation: str | None) -> None:

@@ -27,7 +27,8 @@ from tdopf.solver.warmup import load_kernels
 logger = logging.getLogger(__name__)
 
 _LEASE_SECONDS = 2
-_ELECTION_POLL_SECONDS = 0.1
+_NEW_GRID_POLL_SECONDS = 0.25
+_CAMPAIGN_DELAY_SECONDS = 0.2
 # After losing a grid, a coordinator lets the others campaign first.
 _RESIGNATION_SECONDS = 1.0
 # Each grid that is being solved blocks one thread.
@@ -41,11 +42,14 @@ class _Coordinator:
         self._services = services
         self._inputs: dict[str, CaseInputs] = {}
         self._grids_with_leader: set[str] = set()
+        self._leaders_changed = asyncio.Condition()
         self.led_grids: set[str] = set()
 
     async def watch_leaders(self) -> None:
         async for snapshot in self._services.etcd.watch_prefix(keys.LEADERS):
             self._grids_with_leader = {key.removeprefix(keys.LEADERS) for key in snapshot}
+            async with self._leaders_changed:
+                self._leaders_changed.notify_all()
 
     async def campaign_for_grids(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -53,7 +57,7 @@ class _Coordinator:
                 for grid in self._services.catalog.watched_grids.keys() - self._inputs.keys():
                     self._inputs[grid] = CaseInputs(self._services.catalog, self._services.blobs)
                     tasks.create_task(self._campaign_for_grid(grid))
-                await asyncio.sleep(_ELECTION_POLL_SECONDS)
+                await asyncio.sleep(_NEW_GRID_POLL_SECONDS)
 
     async def prefetch_forecasts(self) -> None:
         """Fetch and parse each announced forecast while its gateway is still validating it."""
@@ -86,10 +90,10 @@ class _Coordinator:
 
     async def _campaign_for_grid(self, grid: str) -> None:
         while True:
-            while grid in self._grids_with_leader:
-                await asyncio.sleep(_ELECTION_POLL_SECONDS)
+            async with self._leaders_changed:
+                await self._leaders_changed.wait_for(lambda: grid not in self._grids_with_leader)
             # The coordinator that leads the fewest grids campaigns first.
-            await asyncio.sleep(2 * _ELECTION_POLL_SECONDS * min(len(self.led_grids), 4))
+            await asyncio.sleep(_CAMPAIGN_DELAY_SECONDS * min(len(self.led_grids), 4))
             try:
                 await self._serve_term(grid)
             except Exception:
