@@ -16,16 +16,16 @@ IGNORED_COMMANDS = frozenset(
     "calcincmatrix_o calclaplacian cktlosses classes cleanup clearbusmarkers closedi comhelp comparecases currents "
     "cvrtloadshapes di_plot dump export exportoverloads exportvviolations fileedit finishtimestep formedit get "
     "giscoords help interpolate latlongcoords losses next nodediff nodelist panel phaselosses plot powers pstcalc "
-    "puvoltages quit refine_buslevels relcalc reset rotate sample save seqcurrents seqpowers seqvoltages setbusxy show "
+    "puvoltages quit refine_buslevels relcalc rotate sample save seqcurrents seqpowers seqvoltages setbusxy show "
     "summary top totalpowers totals userclasses uuids variable varnames varvalues vdiff visualize voltages wait "
     "yearlycurves ysc zsc zsc012 zsc10 zscrefresh".split()
 )
 
 # The engine's other options concern output, plots, parallelism and time series, and are ignored.
 FORWARDED_OPTIONS = frozenset(
-    "%growth algorithm allocationfactors allowduplicates basefrequency cfactors cktmodel controlmode "
-    "defaultbasefrequency earthmodel frequency genmult loadmodel loadmult longlinecorrection maxcontroliter "
-    "maxiterations miniterations tolerance voltagebases year".split()
+    "%growth %normal algorithm allocationfactors allowduplicates basefrequency cfactors cktmodel controlmode "
+    "defaultbasefrequency earthmodel frequency genmult hour loadmodel loadmult longlinecorrection maxcontroliter "
+    "maxiterations miniterations numallociterations pricesignal sec time tolerance voltagebases year".split()
 )
 
 # No property of these classes names a file or a library.

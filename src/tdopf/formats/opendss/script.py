@@ -171,6 +171,8 @@ class _ScriptReader:
             case "set" | "solve":
                 options = list(self._translate_options(parameters))
                 return " ".join([command, *options]) if options or command == "solve" else None
+            case "reset":  # Its other targets are meters, monitors and logs.
+                return "reset controls" if not parameters or parameters[0].value.lower().startswith("c") else None
             case "clearall":
                 return "clear"
             case _ if command in allow_list.FORWARDED_COMMANDS:
