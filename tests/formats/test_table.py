@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tdopf.formats import table
+from tdopf.formats import parquet_input, table
 from tdopf.formats.table import Column, ColumnKind, parse_table
 from tdopf.model.errors import InputError
 from tests.support.fuzzing import fuzz_settings, mutate_bytes
@@ -97,7 +97,7 @@ def test_nan_in_parquet_is_an_empty_cell(tmp_path):
 
 
 def test_row_limit_is_checked_before_decoding(monkeypatch):
-    monkeypatch.setattr(table, "MAX_ROW_COUNT", 1)
+    monkeypatch.setattr(parquet_input, "MAX_ROW_COUNT", 1)
     with pytest.raises(InputError, match="exceed the limit of 1 rows"):
         parse_records(pd.DataFrame(RECORDS).to_parquet())
 

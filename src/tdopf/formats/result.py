@@ -6,7 +6,8 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tdopf.formats.table import copy_to_arrow
+from tdopf.formats.durability import sync_path
+from tdopf.formats.parquet_input import copy_to_arrow
 from tdopf.model.errors import InputError
 
 FORMAT_VERSION = 1
@@ -25,6 +26,7 @@ RESULT_FILES = (
     LIMITS_FILE,
     NODES_FILE,
 )
+_PENDING_SUMMARY_FILE = f"{SUMMARY_FILE}.tmp"
 
 
 def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
@@ -36,12 +38,19 @@ def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
 
 
 def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
-    """Write ``files``, replacing an earlier result. The summary is written last, so it marks a complete result."""
+    """Write ``files``, replacing an earlier result. A summary marks a complete result, even after a power loss."""
     directory.mkdir(parents=True, exist_ok=True)
+    (directory / SUMMARY_FILE).unlink(missing_ok=True)
+    sync_path(directory)
     for name in (*RESULT_FILES, INITIAL_STATE_FILE):
         (directory / name).unlink(missing_ok=True)
-    for name in sorted(files, key=lambda name: name == SUMMARY_FILE):
-        (directory / name).write_bytes(files[name])
+    for name, data in files.items():
+        path = directory / (_PENDING_SUMMARY_FILE if name == SUMMARY_FILE else name)
+        path.write_bytes(data)
+        sync_path(path)
+    sync_path(directory)
+    (directory / _PENDING_SUMMARY_FILE).replace(directory / SUMMARY_FILE)
+    sync_path(directory)
 
 
 def read_result_directory(directory: Path) -> dict[str, bytes]:

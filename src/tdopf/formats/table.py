@@ -17,8 +17,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
-import pyarrow.parquet as pq
 
+from tdopf.formats.parquet_input import ParquetInput, copy_to_arrow
 from tdopf.formats.problems import ProblemList
 from tdopf.formats.table_cells import (
     convert_booleans,
@@ -30,9 +30,6 @@ from tdopf.formats.table_cells import (
     trim_text,
 )
 from tdopf.model.errors import InputError
-
-MAX_ROW_COUNT = 50_000_000
-MAX_UNCOMPRESSED_BYTES = 4 << 30
 
 _PARQUET_MAGIC = b"PAR1"
 _DELIMITERS = ",;\t|"
@@ -82,13 +79,6 @@ def read_file(path: Path) -> bytes:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def copy_to_arrow(data: bytes) -> pa.Buffer:
-    """Copy ``data`` for Arrow's threads, which abort the process if they release a Python buffer while it exits."""
-    buffer = pa.allocate_buffer(len(data))
-    pa.FixedSizeBufferWriter(buffer).write(data)
-    return buffer
-
-
 def read_table(path: Path, columns: Sequence[Column]) -> Table:
     """Read the CSV or Parquet file at ``path``."""
     return parse_table(read_file(path), str(path), columns)
@@ -112,22 +102,11 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
 
 
 def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Table:
-    reader = pa.BufferReader(copy_to_arrow(data))
-    file = pq.ParquetFile(reader)
-    metadata = file.metadata
-    # Never call row_group(...).column(...) on user input: PyArrow aborts the process if that metadata is corrupt.
-    byte_count = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
-    if metadata.num_rows > MAX_ROW_COUNT or byte_count > MAX_UNCOMPRESSED_BYTES:
-        raise InputError(
-            f"{source}: {metadata.num_rows} rows and {byte_count} uncompressed bytes exceed the limit of "
-            f"{MAX_ROW_COUNT} rows or {MAX_UNCOMPRESSED_BYTES} bytes"
-        )
-    header = file.schema_arrow.names
+    file = ParquetInput(data, source)
+    header = file.schema.names
     matched = _match_header(header, source, columns)
-    dictionary_names = [header[position] for position, column in matched.items() if column.is_categorical]
-    file = pq.ParquetFile(reader, metadata=metadata, read_dictionary=dictionary_names, page_checksum_verification=True)
-    cells = file.read([header[position] for position in matched])
-    cells.validate(full=True)  # Kernels index the buffers directly.
+    categorical_names = [header[position] for position, column in matched.items() if column.is_categorical]
+    cells = file.read_columns([header[position] for position in matched], categorical_names)
     return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()])
 
 
