@@ -4,16 +4,9 @@ import os
 import tempfile
 from pathlib import Path
 
+from tdopf.formats.durability import sync_path
+
 TEMPORARY_SUFFIX = ".tmp"
-
-
-def sync_directory(directory: Path) -> None:
-    """Make the creation, renaming and removal of the entries of ``directory`` durable."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(directory: Path) -> None:
@@ -21,12 +14,12 @@ def create_directory(directory: Path) -> None:
     if not directory.parent.is_dir():
         create_directory(directory.parent)
     directory.mkdir(mode=0o700, exist_ok=True)
-    sync_directory(directory.parent)
+    sync_path(directory.parent)
 
 
 def remove_durably(path: Path) -> None:
     path.unlink(missing_ok=True)
-    sync_directory(path.parent)
+    sync_path(path.parent)
 
 
 def write_durably(path: Path, *parts: bytes | memoryview) -> None:
@@ -41,4 +34,4 @@ def write_durably(path: Path, *parts: bytes | memoryview) -> None:
     except BaseException:
         Path(name).unlink(missing_ok=True)
         raise
-    sync_directory(path.parent)
+    sync_path(path.parent)

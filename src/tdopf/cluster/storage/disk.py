@@ -18,9 +18,10 @@ from pathlib import Path
 from typing import NamedTuple
 from uuid import UUID
 
-from tdopf.cluster.config.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
+from tdopf.cluster.config.files import TEMPORARY_SUFFIX, create_directory, write_durably
 from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, verify_blob, verify_chunks
 from tdopf.cluster.storage.messages import BUCKET_COUNT, get_bucket
+from tdopf.formats.durability import sync_path
 
 _FILE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)")
 _MAX_USE_TIMES = 100_000
@@ -48,6 +49,9 @@ class BlobStore:
         self._summaries: dict[int, tuple[tuple[int, int], BucketSummary]] = {}
         for path in directory.glob(f"*/*{TEMPORARY_SUFFIX}"):
             path.unlink()
+        if directory.is_dir():  # An earlier process may have been killed between a mkdir and its fsync.
+            sync_path(directory)
+            sync_path(directory.parent)
 
     def get_path(self, ref: BlobRef) -> Path:
         return self._bucket_directories[get_bucket(ref.digest)] / f"{ref.digest}-{ref.size}"
@@ -82,7 +86,7 @@ class BlobStore:
             file.flush()
             os.fsync(file.fileno())
         upload_path.replace(path)
-        sync_directory(path.parent)
+        sync_path(path.parent)
         self._record_change(ref)
 
     def remove_abandoned_uploads(self) -> None:
@@ -121,7 +125,7 @@ class BlobStore:
         self.record_use(ref)
         if not self.is_intact(ref):
             return False
-        sync_directory(self.get_path(ref).parent)
+        sync_path(self.get_path(ref).parent)
         return True
 
     def list_bucket(self, bucket: int) -> list[BlobRef]:

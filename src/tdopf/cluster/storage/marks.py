@@ -9,6 +9,7 @@ from blake3 import blake3
 from tdopf.cluster.config.files import create_directory, write_durably
 from tdopf.cluster.storage.digest import HASH_BYTES
 from tdopf.cluster.storage.messages import Marks, merge_marks
+from tdopf.formats.durability import sync_path
 
 
 class MarkStore:
@@ -21,6 +22,8 @@ class MarkStore:
         checksum, body = contents[:HASH_BYTES], contents[HASH_BYTES:]
         self.is_persisted = checksum == blake3(body).digest()
         self.marks: Marks = msgspec.json.decode(body, type=Marks) if self.is_persisted else {}
+        if self.is_persisted:  # An earlier process may have been killed between the rename and its fsync.
+            sync_path(path.parent)
 
     async def advance_marks(self, marks: Marks) -> None:
         async with self._lock:
