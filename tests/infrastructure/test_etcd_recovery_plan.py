@@ -6,7 +6,7 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from tdopf.cluster.etcd.recovery import MemberActivity, MemberDisk, StartMode, needs_recovery, plan_recovery
-from tdopf.cluster.etcd.wal import LogPosition, read_log_position
+from tdopf.cluster.etcd.wal import LogPosition, read_log_position, update_crc
 from tdopf.cluster.transport.method import RefusedError
 
 positions = st.builds(LogPosition, st.integers(1, 3), st.integers(1, 3))
@@ -45,14 +45,27 @@ def test_recovery_interrupts_neither_a_serving_cluster_nor_an_election():
     assert needs_recovery([electing, stopped, stopped], is_election_overdue=False)
 
 
-def encode_record(record_type, payload):
-    record = bytes([0x08, record_type, 0x10, 0x00, 0x1A, len(payload), *payload])
+def encode_varint(value):
+    return [value] if value < 0x80 else [value & 0x7F | 0x80, *encode_varint(value >> 7)]
+
+
+def encode_record(record_type, payload, crc=0):
+    record = bytes([0x08, record_type, 0x10, *encode_varint(crc), 0x1A, *encode_varint(len(payload)), *payload])
     padding = -len(record) % 8
     return struct.pack("<Q", len(record) | ((0x80 | padding) << 56 if padding else 0)) + record + bytes(padding)
 
 
 def encode_entry(term, index):
     return encode_record(2, [0x08, 0, 0x10, term, 0x18, index & 0x7F | 0x80, index >> 7])
+
+
+def encode_large_entry(term, index, written_data, stored_data):
+    header = bytes([0x08, 0, 0x10, term, 0x18, index, 0x22, *encode_varint(len(written_data))])
+    return encode_record(2, header + stored_data, update_crc(0, header + written_data))
+
+
+def test_crc_has_the_standard_check_value():
+    assert update_crc(update_crc(0, b"1234"), b"56789") == 0xE3069283
 
 
 def encode_snapshot(term, index):
@@ -67,6 +80,12 @@ def encode_snapshot(term, index):
         pytest.param([encode_entry(2, 299) + encode_entry(2, 300) + bytes(64)], (2, 300), id="preallocated"),
         pytest.param([encode_entry(2, 9) + encode_entry(3, 8)], (3, 8), id="overwritten suffix"),
         pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:16] + bytes(64)], (2, 9), id="torn record"),
+        pytest.param(
+            [encode_entry(2, 9) + encode_large_entry(2, 10, b"x" * 2000, b"x" * 900 + bytes(1100))],
+            (2, 9),
+            id="torn data",
+        ),
+        pytest.param([encode_large_entry(2, 10, bytes(2000), bytes(2000))], (2, 10), id="intact zeros"),
         pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:18]], (2, 9), id="truncated file"),
         pytest.param([encode_entry(2, 9), encode_record(4, [])], (2, 9), id="new segment"),
         pytest.param([encode_entry(2, 9) + encode_snapshot(3, 90)], (3, 90), id="received snapshot"),

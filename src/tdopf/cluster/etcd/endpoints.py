@@ -16,6 +16,8 @@ from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 
 # gRPC status codes: cancelled, unknown, deadline exceeded, internal, unavailable.
 _RETRYABLE_CODES = {1, 2, 4, 13, 14}
+# These concern one member only, but share their codes with permanent errors.
+_RETRYABLE_MESSAGES = {"etcdserver: too many requests", "etcdserver: rpc not supported for learner"}
 _RETRY_DELAY_SECONDS = 0.05
 # A member forwards a request to its leader only once, so one sent just after the leader stopped gets no answer.
 # The first round of attempts is abandoned after about one election; later rounds last longer, for slow disks.
@@ -107,6 +109,7 @@ def _decode_response(address: Address, data: bytes) -> Json:
     # A streaming call nests its status under "error" and its message under "result".
     status = response["error"] if isinstance(response.get("error"), dict) else response
     if code := status.get("grpc_code", status.get("code")):
-        error_type = EtcdUnavailableError if code in _RETRYABLE_CODES else EtcdError
+        is_retryable = code in _RETRYABLE_CODES or status.get("message") in _RETRYABLE_MESSAGES
+        error_type = EtcdUnavailableError if is_retryable else EtcdError
         raise error_type(f"etcd member {address}: {status.get('message')}")
     return response.get("result", response)

@@ -9,6 +9,8 @@ _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
 _ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
 _VARINT, _LENGTH_DELIMITED = 0, 2
+_SECTOR_BYTES = 512
+_CRC32C_POLYNOMIAL, _CRC_MASK = 0x82F63B78, 0xFFFFFFFF
 
 
 class LogPosition(NamedTuple):
@@ -37,13 +39,16 @@ def read_log_position(data_directory: Path) -> LogPosition | None:
 
 def _iterate_positions(segment: memoryview) -> Iterator[tuple[int, LogPosition]]:
     """Yield entry and snapshot records up to the preallocated zeros or a record torn by a power loss."""
-    offset = 0
+    offset = previous_crc = 0
     try:
         while header := _FRAME_HEADER.unpack_from(segment, offset)[0]:
             start = offset + _FRAME_HEADER.size
             end = start + header % (1 << _LENGTH_BITS)
             offset = end + (header >> _LENGTH_BITS & 7)
             record, payload = _parse_message(segment[start:end])
+            if payload and _has_zero_sector(segment, start, offset) and update_crc(previous_crc, payload) != record[2]:
+                return
+            previous_crc = record[2]
             if record[1] == _ENTRY_RECORD:
                 entry, _ = _parse_message(payload)
                 yield _ENTRY_RECORD, LogPosition(term=entry[2], log_index=entry[3])
@@ -52,6 +57,22 @@ def _iterate_positions(segment: memoryview) -> Iterator[tuple[int, LogPosition]]
                 yield _SNAPSHOT_RECORD, LogPosition(term=snapshot[2], log_index=snapshot[1])
     except (struct.error, LookupError, ValueError):
         return
+
+
+def _has_zero_sector(segment: memoryview, start: int, end: int) -> bool:
+    """Return whether a sector's share of [``start``, ``end``) is all zeros, as it is if the sector was not written."""
+    sector_offsets = range(start - start % _SECTOR_BYTES, end, _SECTOR_BYTES)
+    return not all(any(segment[max(start, offset) : min(end, offset + _SECTOR_BYTES)]) for offset in sector_offsets)
+
+
+def update_crc(crc: int, data: bytes | memoryview) -> int:
+    """Continue the CRC-32C that etcd chains through the payloads of all records."""
+    crc ^= _CRC_MASK
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ _CRC32C_POLYNOMIAL * (crc & 1)
+    return crc ^ _CRC_MASK
 
 
 def _parse_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
