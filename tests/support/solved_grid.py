@@ -34,11 +34,12 @@ class SolvedGrid:
             for feeder, solution, voltage_pu in map(self.get_feeder, self.grid.header.feeder_names)
         ]
 
-    def release_files(self, released_feeders=None, **options):
+    def release_files(self, released_feeders=None, network=None, **options):
         header, released_feeders = self.grid.header, released_feeders or self.release_feeders()
         options = {"model_digest": "m", "forecast_digest": "f", "forecast_time": None, "solve_seconds": 1} | options
         results = [result for result, _ in released_feeders]
-        assembled = assemble_result(header, header.transmission, self.transmission, self.statistics, results, **options)
+        network = network or header.transmission
+        assembled = assemble_result(header, network, self.transmission, self.statistics, results, **options)
         return assembled.join_files(part for _, part in released_feeders)
 
 

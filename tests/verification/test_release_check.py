@@ -9,12 +9,13 @@ import pandas as pd
 import pytest
 
 from tdopf.formats.forecast import parse_forecast
-from tdopf.formats.initial_state import encode_initial_state
+from tdopf.formats.initial_state import apply_initial_state, encode_initial_state
 from tdopf.formats.result import RESULT_FILES, write_result_directory
 from tdopf.local.release import VerificationError
 from tdopf.local.verify import verify_result, verify_result_directory
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
+from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.grid import GridSettings
 from tdopf.verification.transmission import compute_branch_flows, compute_generator_costs
 
@@ -165,9 +166,14 @@ def test_output_of_a_generator_in_outage_is_rejected(solved):
 def test_ramp_limit_is_checked_from_the_stored_initial_state(solved):
     settings = GridSettings(generator_ramp_mw=np.full(2, 5.0))
     solved.grid = replace(solved.grid, header=replace(solved.grid.header, settings=settings))
-    for change_mw, expected in ((-5, set()), (-5.0002, {(None, "gen.2", "p_max")})):
-        state = encode_initial_state(settings, add_to_cell(solved.release_files(), "generators", "p_mw", change_mw))
-        assert find_violations(solved, solved.release_files(initial_state=state)) == expected
+    at_limit, beyond_limit = (
+        encode_initial_state(settings, add_to_cell(solved.release_files(), "generators", "p_mw", change_mw))
+        for change_mw in (-5, -5.0002)
+    )
+    forecast = apply_initial_state(create_empty_forecast(solved.grid.header), index_grid(solved.grid), at_limit)
+    for state, expected in ((at_limit, set()), (beyond_limit, {(None, "gen.2", "p_max")})):
+        files = solved.release_files(network=forecast.transmission, initial_state=state)
+        assert find_violations(solved, files) == expected
 
 
 def test_piecewise_linear_cost_is_the_maximum_over_segments(solved):
@@ -190,7 +196,24 @@ def test_other_forecast_fails_with_a_warning(solved, tmp_path):
     assert json.loads(json.dumps(report.to_dict(), allow_nan=False))["passed"] is False
 
 
-@pytest.mark.parametrize("name", sorted(set(RESULT_FILES) - {"limits.parquet"}))
+@pytest.mark.parametrize(
+    ("edit", "expected"),
+    [
+        (lambda frame: frame[::-1], set()),
+        (lambda frame: frame[:0], {"missing_row"}),
+        (lambda frame: pd.concat([frame, frame[:1]]), {"duplicate_row"}),
+        (lambda frame: frame.assign(feeder="unknown"), {"missing_row", "unknown_row"}),
+        (lambda frame: frame.assign(unit="kV"), {"missing_row", "unknown_row"}),
+        (lambda frame: frame.assign(value=frame["value"] * 1.00001), {"binding_value"}),
+        (lambda frame: frame.assign(bound=frame["bound"] * 1.00001), {"binding_bound"}),
+    ],
+)
+def test_binding_limits_are_recomputed(solved, edit, expected):
+    files = edit_table(solved.release_files(), "limits", edit)
+    assert {limit for *_, limit in find_violations(solved, files)} == expected
+
+
+@pytest.mark.parametrize("name", RESULT_FILES)
 def test_missing_or_truncated_file_is_bad_input(solved, name):
     files = solved.release_files()
     data = files.pop(name)

@@ -68,16 +68,23 @@ def decode_feeder_tables(files: Mapping[str, bytes], feeder_names: tuple[str, ..
     }
     tables_by_feeder = {feeder: dict(empty_tables) for feeder in feeder_names}
     for name, schema in FEEDER_SCHEMAS.items():
-        with _open_file(files, f"{name}.parquet") as data:
-            table = decode_table(data)
-            owners = table["feeder"].cast(pa.string()).fill_null("").combine_chunks().dictionary_encode()
-            columns = convert_columns(table, schema)
-        owner_index = owners.indices.to_numpy()
-        row_groups = np.split(np.argsort(owner_index, kind="stable"), np.cumsum(np.bincount(owner_index)))[:-1]
-        for feeder, rows in zip(owners.dictionary.to_pylist(), row_groups, strict=True):
-            tables = tables_by_feeder.setdefault(feeder, dict(empty_tables))
-            tables[name] = {column: values[rows] for column, values in columns.items()}
+        for feeder, columns in decode_rows_by_feeder(files, f"{name}.parquet", schema).items():
+            tables_by_feeder.setdefault(feeder, dict(empty_tables))[name] = columns
     return tables_by_feeder
+
+
+def decode_rows_by_feeder(files: Mapping[str, bytes], file_name: str, schema: Schema) -> dict[str, Columns]:
+    """Return the rows of each feeder that has any. A null feeder has the empty name."""
+    with _open_file(files, file_name) as data:
+        table = decode_table(data)
+        owners = table["feeder"].cast(pa.string()).fill_null("").combine_chunks().dictionary_encode()
+        columns = convert_columns(table, schema)
+    owner_index = owners.indices.to_numpy()
+    row_groups = np.split(np.argsort(owner_index, kind="stable"), np.cumsum(np.bincount(owner_index)))[:-1]
+    return {
+        feeder: {column: values[rows] for column, values in columns.items()}
+        for feeder, rows in zip(owners.dictionary.to_pylist(), row_groups, strict=True)
+    }
 
 
 def decode_transmission_solution(header: GridHeader, files: Mapping[str, bytes]) -> TransmissionSolution:

@@ -10,13 +10,19 @@ import numpy as np
 from tdopf.formats.forecast import read_forecast
 from tdopf.formats.initial_state import apply_initial_state
 from tdopf.formats.model_blobs import compute_grid_digest
-from tdopf.formats.result import INITIAL_STATE_FILE, read_result_directory
-from tdopf.formats.result_decoding import decode_feeder_tables, decode_summary, decode_transmission_tables
+from tdopf.formats.result import INITIAL_STATE_FILE, LIMITS_FILE, read_result_directory
+from tdopf.formats.result_decoding import (
+    decode_feeder_tables,
+    decode_rows_by_feeder,
+    decode_summary,
+    decode_transmission_tables,
+)
 from tdopf.formats.result_encoding import compute_result_digest, compute_tables_digest
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
-from tdopf.model.result import FEEDER_SCHEMAS
+from tdopf.model.result import FEEDER_SCHEMAS, LIMITS_SCHEMA
+from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.feeder import verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import VerificationReport, verify_grid
@@ -32,15 +38,18 @@ def verify_result(grid: Grid, forecast: Forecast | None, files: Mapping[str, byt
     network, transmission = forecast.transmission, decode_transmission_tables(files)
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
     tables_by_feeder = decode_feeder_tables(files, header.feeder_names)
+    stated_limits = decode_rows_by_feeder(files, LIMITS_FILE, LIMITS_SCHEMA)
 
-    checks, feeder_digests = [], []
+    checks, feeder_digests, expected_limits = [], [], {}
     for feeder, overrides in zip(grid.feeders, forecast.feeders, strict=True):
         tables = tables_by_feeder.pop(feeder.name)
         conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
-        checks.append(verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva)[0])
+        check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva)
+        checks.append(check)
+        expected_limits[feeder.name] = limits
         feeder_digests.append(compute_tables_digest(tables, FEEDER_SCHEMAS))
-    report, _ = verify_grid(
+    report, expected_limits[""] = verify_grid(
         header, network, transmission, checks, objective=summary["objective"], kkt_residual=summary["kkt_residual"]
     )
 
@@ -50,6 +59,8 @@ def verify_result(grid: Grid, forecast: Forecast | None, files: Mapping[str, byt
     if (digest := compute_result_digest(summary, transmission, feeder_digests)) != summary.get("digest"):
         detail = f"stated {summary.get('digest')}, recomputed {digest}: the files changed after publication"
         violations.append(Violation(None, "summary", "digest", None, detail=detail))
+    if report.passed and not violations:  # Otherwise the recomputed limits are those of invalid tables.
+        violations = verify_binding_limits(stated_limits, expected_limits)
     return replace(report, violations=(*report.violations, *violations))
 
 
