@@ -25,4 +25,4 @@ After the first change, 50-second mutation runs raised nothing but `InputError`:
 
 One of about 120 short processes aborted at exit after reading a CSV, on an overloaded machine. The likely cause is an Arrow
 thread that releases a Python-owned buffer during finalization, so the input is now copied into Arrow's memory. The cause is
-unconfirmed: 350 runs each with and without the copy did not abort.
+unconfirmed: 350 runs each with and without the copy did not abort. See [external assumptions](external-assumptions.md).
