@@ -12,7 +12,7 @@ with each dependency's documentation, source and behaviour. "By reading" means t
 | PyArrow reads any text column as a dictionary | Not `DELTA_LENGTH_BYTE_ARRAY`: such a `feeder` column was refused | Read as plain text |
 | `summary.json`, written last, marks a complete result | Nothing was fsynced, so the order meant nothing after a power loss | Files and directory are fsynced, then the summary is renamed |
 | A bucket directory or marks file that exists at start-up is durable | Not if the last process was killed before the directory's fsync (by reading) | fsync at start-up |
-| A torn etcd log record fails to parse | Unwritten sectors inside an entry's data parse well. etcd drops the record by its CRC, so recovery overstated that member's log | The CRC is checked for records with an all-zero sector |
+| A torn etcd log record fails to parse | Unwritten sectors inside an entry's data parse well. etcd drops the record by its CRC, so recovery overstated that member's log | The CRC is checked for records with an all-zero sector. A real etcd 3.4 log, torn in entry 6, now ends at 5 instead of 6 |
 | Every transient etcd error has a retryable gRPC code | "too many requests" is code 8, and later versions move a learner's refusal from code 14 to 9. Both ended a request without failover (by reading) | Retried on another member |
 | `tdopf verify` checks every table | `limits.parquet` could be altered or absent | Its rows are recomputed and compared |
 
@@ -40,8 +40,8 @@ size: later copies and concurrent uploads multiply it.
 
 ## The abort at exit
 
-Arrow's maintainers trace the same message to a pool thread that releases a Python-owned buffer during finalization
-(apache/arrow issues 34314, 36389 and 39162). Every threaded read here takes an Arrow-owned copy, which removes that
+Arrow's maintainers trace such a crash to a pool thread that releases a Python-owned buffer during finalization
+(apache/arrow issue 36389; 34314 and 39162 report the symptom). Every threaded read here takes an Arrow-owned copy, which removes that
 mechanism. It still did not reproduce: 108 exits each with and without the copy, competing for one core, had status 0.
 
 ## Assumptions that hold
