@@ -1,0 +1,80 @@
+"""The record of a run: one JSON line per HTTP request, and every table and result file under its SHA-256."""
+
+import hashlib
+import threading
+from enum import StrEnum
+from typing import Any
+
+import msgspec
+
+FINAL_STATUSES = ("published", "failed", "missed_deadline", "superseded")
+TABLE_NAMES = ("buses", "generators", "boundaries", "ders", "devices", "nodes", "limits")
+RESULT_FILES = ("summary.json", *(f"{name}.parquet" for name in TABLE_NAMES))
+
+
+class Operation(StrEnum):
+    SUBMIT = "submit"
+    READ_STATUS = "read_status"
+    READ_LATEST = "read_latest"
+    READ_TABLE = "read_table"
+    READ_INFO = "read_info"
+    READ_FILE = "read_file"
+
+
+class Phase(StrEnum):
+    REFERENCE = "reference"  # Before any fault.
+    LOAD = "load"
+    READ_BACK = "read_back"  # After the last fault.
+
+
+class Event(msgspec.Struct, omit_defaults=True):
+    """One request. ``started`` and ``ended`` are Unix times on the recording machine."""
+
+    operation: Operation
+    started: float
+    ended: float
+    status_code: int | None  # None: no response, so the outcome is unknown.
+    case_id: str = ""  # For READ_LATEST, the case that was returned.
+    body: dict[str, Any] = {}
+    digest: str = ""  # Of the table sent, or of the table or file received.
+    file_name: str = ""
+    url: str = ""
+    phase: Phase = Phase.LOAD
+
+    @property
+    def is_success(self):
+        return self.status_code in (200, 202)
+
+    @property
+    def case_status(self):
+        """The status of ``case_id`` that the response implies, if any."""
+        if not self.is_success or self.operation is Operation.READ_TABLE:
+            return None
+        return self.body["status"] if self.operation in (Operation.SUBMIT, Operation.READ_STATUS) else "published"
+
+
+class History:
+    def __init__(self, directory):
+        self.directory = directory
+        self._events_path = directory / "events.jsonl"
+        self._lock = threading.Lock()
+        (directory / "blobs").mkdir(parents=True, exist_ok=True)
+        self._events_path.touch()
+
+    def append_event(self, event):
+        with self._lock, self._events_path.open("ab") as file:
+            file.write(msgspec.json.encode(event) + b"\n")
+
+    def read_events(self):
+        with self._lock:
+            return msgspec.json.Decoder(Event).decode_lines(self._events_path.read_bytes())
+
+    def get_blob_path(self, digest):
+        return self.directory / "blobs" / digest
+
+    def store_blob(self, data):
+        digest = hashlib.sha256(data).hexdigest()
+        with self._lock:
+            if not self.get_blob_path(digest).exists():
+                self.get_blob_path(digest).write_bytes(data)
+        return digest
