@@ -80,11 +80,13 @@ class Sample:
 
 
 class GridJob:
-    """Submits the consecutive forecasts of one generated grid."""
+    """Submits the consecutive forecasts of one generated grid. If ``cluster`` is None, TDOPF_URL names the cluster."""
 
-    def __init__(self, cluster: RunningCluster, directory: Path, schedule: ForecastSchedule | None = None) -> None:
+    def __init__(
+        self, cluster: RunningCluster | None, directory: Path, schedule: ForecastSchedule | None = None
+    ) -> None:
         self.cluster = cluster
-        self.client = Client(cluster.urls, cluster.tokens.admin)
+        self.client = Client(cluster.urls, cluster.tokens.admin) if cluster else Client()
         self.name = tomllib.loads((directory / "grid.toml").read_text())["name"]
         self._directory = directory
         self._series = ForecastSeries(directory, schedule or ForecastSchedule())
