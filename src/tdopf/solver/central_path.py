@@ -7,17 +7,17 @@ import numpy as np
 
 from tdopf.solver.coupled import CoupledIterate
 from tdopf.solver.interface import ConvergenceError, IterationReport
-from tdopf.solver.messages import Reply
+from tdopf.solver.messages import PRIMAL_TOLERANCE, Reply
 from tdopf.solver.strategy import Strategy, make_cautious
 
 Observer = Callable[[IterationReport], None]
 
-PRIMAL_TOLERANCE = 1e-7
 DUAL_TOLERANCE = 1e-6
 # The final barrier raises the objective by about this fraction, within the range that double precision supports.
-_RELATIVE_GAP = 2e-7
-_FINAL_BARRIER_RANGE = (1e-9, 1e-6)
-_ROUNDING_BARRIER = 1e-3
+_RELATIVE_GAP = 5e-7
+_FINAL_BARRIER_RANGE = (1e-9, 3e-6)
+_CLOSING_WEIGHT_RANGE = (0.1, 10.0)
+_ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-3, 3e-3  # Discrete devices are rounded at the first, returning to the second.
 _RECOVERY_BARRIER_FACTOR = 30.0
 # A stall with primal errors above this throughout suggests infeasibility, which recovery cannot cure.
 _RECOVERABLE_PRIMAL_ERROR = 1e-2
@@ -48,17 +48,6 @@ def report_iteration(iterate: CoupledIterate, observe: Observer | None) -> None:
                 iterate.length,
             )
         )
-    if 0.0 and iterate.problem.bus_count > 2:
-        R = iterate.replies
-        y = iterate.master.y[:, 0]
-        print(
-            f"{iterate.iteration_count:3} mu {iterate.barrier:.0e} {iterate.compute_objective():.8e}",
-            *(f"{x:.0e}" for x in iterate.residuals),
-            f"M {iterate.point.primal_error:.0e} a {iterate.length:.2f} reg {iterate._regularization:.0e} y {y.min():.0f} {np.median(y):.0f} {y.max():.0f}",
-            len(R)
-            and f"f {R[:, 23].mean():.1f} {R[:, 23].max():.0f}@{R[:, 23].argmax()} Fd {R[:, 20].max():.0e}@{R[:, 20].argmax()}",
-            flush=True,
-        )
 
 
 def choose_barrier(iterate: CoupledIterate, strategy: Strategy, final_barrier: float) -> float:
@@ -73,12 +62,13 @@ def choose_barrier(iterate: CoupledIterate, strategy: Strategy, final_barrier: f
 def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Observer | None) -> None:
     """Move a started iterate to the optimum, or raise ``ConvergenceError``."""
     best_error, best_primal_error, stall_count, recovery_count = math.inf, math.inf, 0, 0
+    closing_weight = 0.0
     for _ in range(strategy.iteration_limit):
         report_iteration(iterate, observe)
         residuals, final_barrier = iterate.residuals, _compute_final_barrier(iterate)
         primal_error = max(residuals.primal, residuals.mismatch, residuals.violation)
         if iterate.barrier <= _ROUNDING_BARRIER and iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any():
-            iterate.recenter(3.0 * _ROUNDING_BARRIER, rounds_devices=True)
+            iterate.recenter(_ROUNDED_BARRIER, rounds_devices=True)
             best_error = math.inf
             continue
         error = max(primal_error / PRIMAL_TOLERANCE, max(residuals.dual, residuals.complementarity) / DUAL_TOLERANCE)
@@ -94,7 +84,15 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
             best_error, recovery_count, strategy = math.inf, recovery_count + 1, make_cautious(strategy)
             iterate.recenter(max(_RECOVERY_BARRIER_FACTOR * iterate.barrier, min(primal_error, 1.0) / 10))
         previous_barrier = iterate.barrier
-        iterate.take_step(choose_barrier(iterate, strategy, final_barrier), strategy)
+        if previous_barrier <= 1.5 * final_barrier:
+            # Once the point is stationary, a growing proximal term stops the controls from drifting along directions
+            # too flat to matter, so that the balances and the boundaries close.
+            is_stationary = residuals.dual <= DUAL_TOLERANCE
+            closing_weight = float(np.clip(10 * closing_weight, *_CLOSING_WEIGHT_RANGE)) if is_stationary else 0.0
+            iterate.take_step(previous_barrier, strategy, closing_weight)
+        else:
+            closing_weight = 0.0
+            iterate.take_step(choose_barrier(iterate, strategy, final_barrier), strategy)
         if iterate.barrier < 0.7 * previous_barrier:
             best_error = math.inf
     residuals = iterate.residuals

@@ -15,6 +15,7 @@ from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, Softness, compute_max_norm
 from tdopf.solver.transmission.start import build_cold_start
 from tdopf.solver.transmission.steps import compute_corrected_direction
+from tdopf.solver.windows import VoltageWindows
 
 # The weight of the quadratic penalty on a feeder's mismatch in P and Q, per MVA of its size. It keeps the Hessian
 # finite for a feeder with nothing to control, and leaves a relative mismatch of price / penalty.
@@ -31,8 +32,12 @@ class Residuals(NamedTuple):
     primal: float
     mismatch: float  # Between the master's boundary values and the feeders'.
     violation: float  # Of the feeders' limits.
-    dual: float  # A root mean square.
+    dual: float  # A mean magnitude, which bounds the first-order gain in relative cost.
     complementarity: float
+
+
+def _compute_mean_magnitude(values: FloatArray) -> float:
+    return float(abs(values).sum() / max(1, values.size))
 
 
 class CoupledIterate:
@@ -47,6 +52,7 @@ class CoupledIterate:
 
     def __init__(self, problem: MasterProblem, attachment: Attachment, pool: FeederPool) -> None:
         self.problem, self.attachment, self.pool = problem, attachment, pool
+        self._windows = VoltageWindows(problem.formulation, attachment.bus_index)
         self.iteration_count = 0
         self.round_count = 0
 
@@ -72,7 +78,10 @@ class CoupledIterate:
             warm is not None, holds_devices, problem.cost_scale * problem.network.base_mva, softness[1]
         )
         self.replies = self._exchange(Operation.START, parameters, rows)
-        self.power = self.replies[:, Reply.ANCHOR_P : Reply.ANCHOR_Q + 1] if warm and 0.0 else self._get_draw()
+        self.power = self._get_draw()
+        self._windows.remove_windows()
+        if not self._softness:
+            self._windows.apply_windows(self.replies, None)
         if warm is None:
             self.master = build_cold_start(problem, barrier, self.attachment.sum_by_bus(self.power))
             self.master.y[:, 0] = price * problem.network.buses.in_service * (len(bus_index) > 0)
@@ -85,13 +94,11 @@ class CoupledIterate:
         """Move the slacks and duals to ``barrier``."""
         self.barrier, self.length = barrier, 0.0
         center_pairs(self.master.s, self.master.z, barrier, 1.0)
-        parameters = AdvanceParameters(Action.ROUND if rounds_devices else Action.RECENTER, 0, 0, 0, 0)
-        self.replies = self._exchange(
-            Operation.ADVANCE, parameters, np.tile(self.master.voltage[self.attachment.bus_index, None], len(Request))
-        )
+        parameters = AdvanceParameters(Action.ROUND if rounds_devices else Action.RECENTER, 0, 0, 0, 0, 0)
+        self.replies = self._exchange(Operation.ADVANCE, parameters, np.zeros((len(self.power), len(Request))))
         self._evaluate()
 
-    def take_step(self, barrier: float, strategy: Strategy) -> None:
+    def take_step(self, barrier: float, strategy: Strategy, closing_weight: float = 0.0) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
         system = NewtonSystem(self.point, *models.compute_matrix_terms(), previous_regularization=self._regularization)
@@ -105,7 +112,7 @@ class CoupledIterate:
         step = models.compute_step(direction)
         action = Action.TRIAL_STEP if searches_line else Action.STEP
         parameters = AdvanceParameters(
-            action, length, strategy.overshoot, strategy.feeder_step_limit, strategy.boundary_stiffness
+            action, length, closing_weight, strategy.overshoot, strategy.feeder_step_limit, strategy.boundary_stiffness
         )
         if strategy.length_quantile is not None and len(step):
             lengths = self._exchange(Operation.PROBE, parameters, step)
@@ -164,6 +171,8 @@ class CoupledIterate:
 
     def _evaluate(self) -> None:
         replies, master = self.replies, self.master
+        if not self._softness:
+            self._windows.apply_windows(replies, master)
         self._models = models = FeederModels(self.attachment, replies, master, self.barrier)
         softness = Softness(self._softness, self._softness or _BALANCE_SOFTNESS_PER_BARRIER * self.barrier)
         draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
@@ -174,9 +183,7 @@ class CoupledIterate:
             10 * PRICE_SCALE
         )
         dual_terms = (stationarity, replies[:, Reply.DUAL_RESIDUAL], models.price_mismatch / PRICE_SCALE)
-        largest_product = max(
-            compute_max_norm(master.s * master.z), compute_max_norm(replies[:, Reply.LARGEST_PRODUCT])
-        )
+        largest_product = compute_max_norm(master.s * master.z) / (PRICE_SCALE * point.dual_scale)
         self.residuals = Residuals(
             primal=max(point.primal_error, compute_max_norm(replies[:, Reply.PRIMAL_RESIDUAL])),
             mismatch=max(
@@ -184,8 +191,8 @@ class CoupledIterate:
                 compute_max_norm(models.voltage_mismatch),
             ),
             violation=compute_max_norm(replies[:, Reply.VIOLATION]),
-            dual=max(float(np.sqrt(np.mean(terms**2))) for terms in dual_terms if terms.size) / point.dual_scale,
-            complementarity=largest_product / (PRICE_SCALE * point.dual_scale),
+            dual=max(map(_compute_mean_magnitude, dual_terms)) / point.dual_scale,
+            complementarity=max(largest_product, _compute_mean_magnitude(replies[:, Reply.COMPLEMENTARITY])),
         )
         if not np.isfinite(self.residuals).all():
             raise ConvergenceError("did not converge: the transmission network's residuals are not finite")

@@ -42,11 +42,12 @@ class Reply(IntEnum):
     DER_COST = 18
     PRIMAL_RESIDUAL = 19
     DUAL_RESIDUAL = 20
-    LARGEST_PRODUCT = 21  # Of a slack and its dual.
+    COMPLEMENTARITY = 21
     VIOLATION = 22  # Of a voltage limit in pu, or a tenth of the relative excess of a current or a DER.
     FACTORIZATION_COUNT = 23  # Since START.
     RELAXED_DEVICE_COUNT = 24
-    VOLTAGE_ELASTICITY = 25
+    VOLTAGE_MIN = 25  # See feeder/window.py.
+    VOLTAGE_MAX = 26
 
 
 class Request(IntEnum):
@@ -84,6 +85,7 @@ class AdvanceParameters(NamedTuple):
 
     action: float
     length: float  # Of the master's step.
+    closing_weight: float  # Of a proximal term on the controls; positive only at the final barrier.
     overshoot: float
     feeder_step_limit: float
     boundary_stiffness: float
@@ -91,3 +93,4 @@ class AdvanceParameters(NamedTuple):
 
 # The largest marginal cost in the scaled objective. Stationarity residuals are measured relative to it.
 PRICE_SCALE = 100.0
+PRIMAL_TOLERANCE = 1e-7  # A tenth of the release check's.

@@ -4,15 +4,19 @@ from dataclasses import dataclass, replace
 
 from tdopf.solver.interface import Coupling
 
+# Among fewer feeders than this, each moves its bus more, and asking for their step lengths costs little.
+_SMALL_GRID_FEEDER_COUNT = 400
+_SMALL_GRID_QUANTILE = 0.1
+
 
 @dataclass(frozen=True, slots=True)
 class Strategy:
     # How far a step may cross a limit, from 0 (never: a classical interior-point step) to 1.
     overshoot: float = 1.0
     # The master's step is no longer than this quantile of the feeders' lengths. None: feeders are not asked.
-    length_quantile: float | None = 0.02
+    length_quantile: float | None = None
     # Newton steps that a feeder may take on its barrier problem after following the master's step.
-    feeder_step_limit: int = 12
+    feeder_step_limit: int = 16
     # Divides the compliance of the elastic coupling.
     boundary_stiffness: float = 1.0
     # Halve each step until the exact penalty function of the barrier problem decreases.
@@ -27,18 +31,17 @@ class Strategy:
 
 
 def make_cautious(strategy: Strategy) -> Strategy:
-    """Return rules closer to Newton's method on the whole problem, which converges locally but takes longer."""
-    quantile = strategy.length_quantile and strategy.length_quantile / 4
+    """Return rules closer to Newton's method on the whole problem, which takes shorter steps."""
     return replace(
         strategy,
-        overshoot=strategy.overshoot / 3,
-        length_quantile=quantile,
+        overshoot=strategy.overshoot / 2,
+        length_quantile=(strategy.length_quantile or _SMALL_GRID_QUANTILE) / 4,
         barrier_ratio=strategy.barrier_ratio**0.7,
         stall_limit=strategy.stall_limit + 4,
     )
 
 
-def list_strategies(coupling: Coupling) -> tuple[Strategy, ...]:
+def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ...]:
     """Return the strategies to try from a cold start, in order. A warm start tries the first before them."""
     # Both alternatives to the default are slower and less reliable, and are for comparison; see journal/coupling.md.
     if coupling == Coupling.EXACT:
@@ -46,22 +49,9 @@ def list_strategies(coupling: Coupling) -> tuple[Strategy, ...]:
             Strategy(1.0, None, 50, 1e3, searches_line=True, level_tolerance=100, stall_limit=30, iteration_limit=300),
         )
     if coupling == Coupling.SINGLE_STEP:
-        return (Strategy(feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
-    default = Strategy(
-        1.0,
-        0.02 if 0.02 < 1 else None,
-        int(16.0),
-        1.0,
-        bool(0.0),
-        0.2,
-        1e3,
-        int(8.0),
-        int(2.0),
-        int(120.0),
-    )
-    if 0.0:
-        return (default,)
+        return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
+    default = Strategy(length_quantile=_SMALL_GRID_QUANTILE if feeder_count < _SMALL_GRID_FEEDER_COUNT else None)
     cautious = replace(
         make_cautious(default), feeder_step_limit=30, level_tolerance=100, stall_limit=30, iteration_limit=200
     )
-    return default, cautious, replace(cautious, searches_line=True, length_quantile=0.0, iteration_limit=300)
+    return default, cautious, replace(cautious, searches_line=True, length_quantile=1e-9, iteration_limit=300)

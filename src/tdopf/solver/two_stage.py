@@ -28,7 +28,7 @@ from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 _WARM_START_VERSION = 1
 _COLD_BARRIER = 1.0
-_WARM_BARRIER = 1e-2
+_WARM_BARRIER = 5e-3
 
 
 def solve_two_stage(
@@ -62,7 +62,7 @@ def solve_two_stage(
 
 
 def _decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterate | None:
-    """Return the stored iterate and adopt its cost scale, unless the format, the network or the costs differ too much."""
+    """Return the stored iterate and adopt its cost scale, unless the format, network or costs differ too much."""
     stored = np.frombuffer(warm_start)
     if stored[0] != _WARM_START_VERSION or not 0.1 < stored[1] / problem.cost_scale < 10:
         return None
@@ -74,8 +74,8 @@ def _start_warm(iterate: CoupledIterate, warm: MasterIterate) -> None:
     """Start at a barrier in proportion to the change of load since the stored solution."""
     iterate.start(_WARM_BARRIER, warm)
     load = abs(iterate.problem.formulation.load.real).sum() + abs(iterate.point.draw[:, 0]).sum()
-    barrier = min(1.0 * float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), _COLD_BARRIER)
-    if barrier > 4 * iterate.barrier:
+    barrier = min(float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), _COLD_BARRIER)
+    if barrier > 10 * iterate.barrier:
         iterate.start(barrier, warm)
 
 
@@ -101,8 +101,6 @@ def _run_attempts(
             return start is not None
         except ConvergenceError as error:
             failure = error
-            if 0.0:
-                raise
         with suppress(ConvergenceError):
             if index == 0 and minimize_violations(iterate, observe):
                 raise InfeasibleError(describe_infeasibility(iterate, feeder_names))

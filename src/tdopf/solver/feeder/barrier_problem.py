@@ -11,12 +11,21 @@ from typing import NamedTuple, Self
 
 from tdopf.solver.feeder.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
 from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.messages import PRIMAL_TOLERANCE
 
 # How far the feeder's boundary values yield per unit of unpredicted gradient, for a feeder of 1 MVA.
 _VOLTAGE_COMPLIANCE = 1e-4
 _POWER_COMPLIANCE = 1.0
-# Newton steps that overshoot limits can cycle, so each step after this many halves the overshoot.
-_FULL_OVERSHOOT_STEP_COUNT = 3
+# The voltage yields once its gradient exceeds this multiple of the previous one, plus this much per MVA.
+_GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 3.0, 200.0
+# A level is solved when the residuals are within this multiple of the barrier, and the next Newton step would change
+# no slack or dual by more than this multiple of its value.
+_LEVEL_TOLERANCE, _LARGEST_DECREASE = 1e4, 2.0
+# Newton steps that overshoot limits can cycle. A long solve therefore overshoots less, and then gets a proximal term.
+_OVERSHOOT_HALVING_STEPS = (3, 4)
+_REGULARIZATION_STEP = 6
+_LARGEST_REGULARIZATION_FLOOR = 3.0
+_REGULARIZATION_DECAY = 0.7  # Per round.
 
 
 class Boundary(NamedTuple):
@@ -38,6 +47,8 @@ class Boundary(NamedTuple):
         by_voltage, weights = subproblem.response[0], subproblem.weights
         present = by_voltage[-1] + by_voltage[NEWTON]
         predicted = by_voltage[-1] + length * (_predict_response(by_voltage, *weights) - by_voltage[-1])
+        cap = _GRADIENT_GROWTH * abs(by_voltage[-1]) + _GRADIENT_ALLOWANCE * subproblem.size_mva
+        present, predicted = min(max(present, -cap), cap), min(max(predicted, -cap), cap)
         step = length * complex(*weights[2:])
         radius = stiffness * math.hypot(step.real, step.imag)
         return cls(
@@ -77,23 +88,35 @@ def _compute_boundary_step(subproblem: Subproblem, boundary: Boundary) -> tuple[
 
 
 def solve_barrier_problem(
-    subproblem: Subproblem, boundary: Boundary, overshoot: float = 1.0, step_limit: int = 30
+    subproblem: Subproblem,
+    boundary: Boundary,
+    overshoot: float = 1.0,
+    step_limit: int = 30,
+    *,
+    is_closing: bool = False,
 ) -> None:
-    """Iterate a linearized subproblem at its barrier until the next Newton step would stay inside every limit.
+    """Iterate a linearized subproblem at its barrier until it is solved to that level's tolerance.
 
-    The reply includes that step as a correction, so its error is of second order.
+    The reply includes the next Newton step as a correction, so its error is of second order. While the solve is
+    closing, only a violated limit justifies a step away from the master's boundary values.
     """
+    barrier = subproblem.barrier
+    subproblem.regularization_floor *= _REGULARIZATION_DECAY
     for step_count in range(step_limit):
-        if step_count == 6.0 and subproblem.barrier < 1e-2:
-            subproblem.loosen_barrier()
-            subproblem.linearize()
-        barrier = subproblem.barrier
-        rise, marginal_step = _compute_boundary_step(subproblem, boundary)
-        if 3.0 <= step_count < 3.0 + 2:
-            overshoot /= 2
-        length, decrease = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step, overshoot)
         residuals = subproblem.residuals
-        if not (decrease > 2.0 or max(residuals.primal, residuals.dual) > 1e3 * barrier):
+        if is_closing and residuals.violation <= PRIMAL_TOLERANCE:
+            return
+        if step_count in _OVERSHOOT_HALVING_STEPS:
+            overshoot /= 2
+        if step_count == _REGULARIZATION_STEP:
+            subproblem.regularization_floor = min(10 * subproblem.regularization, _LARGEST_REGULARIZATION_FLOOR)
+        rise, marginal_step = _compute_boundary_step(subproblem, boundary)
+        length, decrease = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step, overshoot)
+        if not (
+            is_closing
+            or decrease > _LARGEST_DECREASE
+            or max(residuals.primal, residuals.violation) > _LEVEL_TOLERANCE * barrier
+        ):
             return
         subproblem.take_step(barrier, length)
         subproblem.linearize()

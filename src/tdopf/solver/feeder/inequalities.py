@@ -134,7 +134,7 @@ def condense_inequalities(
 ) -> tuple[float, float, float]:
     """Eliminate the slack and dual steps.
 
-    Return the largest violation, the largest complementarity product, and the inequalities' terms of the Lagrangian.
+    Return the largest violation, the duality gap, and the inequalities' terms of the Lagrangian.
     """
     controls = problem.controls
     hard_count = INEQUALITIES_PER_CONTROL * len(controls)
@@ -147,7 +147,7 @@ def condense_inequalities(
         multiplier[first + 1] = control.weight * (is_free and np.isfinite(control.upper))
         multiplier[first + 2] = control.weight * (control.inverse_rating_squared > 0)
     multiplier[hard_count : len(slack)] = problem.limit_weight
-    violation, largest, lagrangian, product = 0.0, barrier, 0.0, 1.0
+    violation, gap, lagrangian, product = 0.0, 0.0, 0.0, 1.0
     for index in range(len(slack)):
         s, z, weight = slack[index], dual[index], multiplier[index]
         relaxation = softness * z if index >= hard_count else 0.0
@@ -158,13 +158,13 @@ def condense_inequalities(
         multiplier[index], curvature[index] = -weight * z, z * inverse
         if weight:
             violation = max(violation, -value[index] * (1.0 if index >= hard_count else CURRENT_LIMIT_SCALE))
-            largest = max(largest, max(s, value[index]) * z)
+            gap += weight * z * abs(value[index] + relaxation)
         lagrangian -= weight * z * (value[index] + relaxation / 2 - s)
         # One logarithm serves many limits, which all have the same weight.
         product *= s
         if index < hard_count or not 1e-200 < product < 1e200 or index == len(slack) - 1:
             lagrangian, product = lagrangian - barrier * weight * np.log(product), 1.0
-    return violation, largest, lagrangian
+    return violation, gap, lagrangian
 
 
 @compile_kernel

@@ -40,20 +40,12 @@ class FeederSolver:
         request = row.tolist()
         if command.operation == Operation.PROBE:
             overshoot = AdvanceParameters(*command.parameters).overshoot
-            return np.array(
-                [
-                    self._compute_master_step(
-                        self._subproblem.limit_barrier(command.barrier), request, overshoot, is_probe=True
-                    )
-                ]
-            )
+            return np.array([self._compute_master_step(command.barrier, request, overshoot, is_probe=True)])
         if command.operation == Operation.START:
             self._start(command.barrier, StartParameters(*command.parameters), *request)
-            voltage = self._subproblem.voltage
         else:
             self._advance(command.barrier, AdvanceParameters(*command.parameters), request)
-            voltage = request[Request.BOUNDARY_V]
-        self._reply = build_reply(self._subproblem, voltage, command.penalty)
+        self._reply = build_reply(self._subproblem, command.penalty)
         return np.array(self._reply)
 
     def get_solution(self) -> FeederSolution:
@@ -120,12 +112,12 @@ class FeederSolver:
     def _compute_master_step(
         self, barrier: float, request: list[float], overshoot: float, *, is_probe: bool = False
     ) -> float:
-        voltage, marginal_step = convert_master_step(self._subproblem, self._reply, request, barrier)
+        voltage, marginal_step = request[Request.STEP_V], convert_master_step(self._reply, request)
         return self._subproblem.compute_step(barrier, voltage, marginal_step, overshoot, is_probe=is_probe)[0]
 
     def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> None:
         """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""
-        action, master_length, overshoot, step_limit, stiffness = parameters
+        action, master_length, closing_weight, overshoot, step_limit, stiffness = parameters
         if action == Action.TRIAL_STEP:
             self._checkpoint = self.export_state()
         elif action == Action.RETRY:
@@ -137,10 +129,10 @@ class FeederSolver:
             subproblem.start_warm(barrier)
             subproblem.linearize()
             return
-        barrier = subproblem.limit_barrier(barrier)
         length = self._compute_master_step(barrier, request, overshoot)
         power = complex(request[Request.BOUNDARY_P], request[Request.BOUNDARY_Q])
         boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power, stiffness)
+        subproblem.regularization_floor = max(subproblem.regularization_floor, closing_weight)
         subproblem.take_step(barrier, min(length, master_length))
         subproblem.linearize()
-        solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit))
+        solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_closing=closing_weight > 0)

@@ -28,7 +28,7 @@ def export_iterate(subproblem: Subproblem) -> FloatArray:
         marginal.imag,
         len(iterate.monitored),
         subproblem.lifts_jumps,
-        subproblem.barrier_floor,
+        subproblem.regularization_floor,
     ]
     scalars += [subproblem.barrier, subproblem.softness, subproblem.regularization, subproblem.edge_width]
     arrays = (iterate.point, iterate.control, iterate.load_edges, iterate.monitored, iterate.slack, iterate.dual)
@@ -41,9 +41,15 @@ def import_iterate(subproblem: Subproblem, state: FloatArray) -> bool:
     if state[: len(signature)].tolist() != signature:
         return False
     start = len(signature) + _SCALAR_COUNT
-    voltage, marginal_p, marginal_q, monitored_count, subproblem.lifts_jumps, subproblem.barrier_floor, *scalars = (
-        state[len(signature) : start].tolist()
-    )
+    (
+        voltage,
+        marginal_p,
+        marginal_q,
+        monitored_count,
+        subproblem.lifts_jumps,
+        subproblem.regularization_floor,
+        *scalars,
+    ) = state[len(signature) : start].tolist()
     subproblem.voltage, subproblem.marginal = voltage, complex(marginal_p, marginal_q)
     subproblem.barrier, subproblem.softness, subproblem.regularization, subproblem.edge_width = scalars
     for array in (iterate.point, iterate.control, iterate.load_edges):

@@ -41,7 +41,7 @@ _EDGE_WIDTH_RANGE_PU = (1e-7, 3e-3)
 class Residuals(NamedTuple):
     primal: float  # About the voltage error in pu that the balance residuals cause.
     dual: float  # The first-order gain from moving each variable by its own size, relative to the feeder's cost.
-    largest_product: float  # Of a slack and its dual.
+    complementarity: float  # The duality gap, relative to the same cost.
     violation: float
     der_cost: float
     lagrangian: float
@@ -79,7 +79,7 @@ class Subproblem:
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.response = [[0.0]]  # See assembly.close_source.
         self.barrier = 0.0
-        self.barrier_floor = 0.0
+        self.regularization_floor = 0.0
         self.softness = 0.0
         self.regularization = 0.0
         self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
@@ -126,7 +126,7 @@ class Subproblem:
             0.0,
             0.2,
         )
-        violation, largest, lagrangian = inequalities.condense_inequalities(
+        violation, gap, lagrangian = inequalities.condense_inequalities(
             problem,
             iterate.slack,
             iterate.dual,
@@ -197,7 +197,9 @@ class Subproblem:
             PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
         )
         dual = (dual_error + kink_error) / (self.size_mva * price)
-        self.residuals = Residuals(primal, dual, largest, violation, der_cost, der_cost + lagrangian)
+        self.residuals = Residuals(
+            primal, dual, gap / (self.size_mva * price), violation, der_cost, der_cost + lagrangian
+        )
         self.factorization_count += 1
         return negative_count <= 0
 
@@ -224,7 +226,9 @@ class Subproblem:
         """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
         self.monitor_currents()
         # The floor limits steps along directions that are almost flat, as between two DERs of equal cost.
-        regularization = max(min(self.regularization, 1e3) / 4, 1.0 * math.sqrt(self.barrier))
+        regularization = max(
+            min(self.regularization, 1e3) / 4, 1.0 * math.sqrt(self.barrier), self.regularization_floor
+        )
         while not self._factor(regularization) and regularization < _LARGEST_REGULARIZATION:
             regularization *= 8
         self.regularization = regularization
@@ -303,18 +307,7 @@ class Subproblem:
         iterate.slack[:] = np.maximum(self.evaluate_limits(), 0.0)
         center_pairs(iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, 10.0)
         center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, 1e4)
-        self.barrier, self.regularization = barrier, 0.0
-
-    def limit_barrier(self, barrier: float) -> float:
-        """Return the feeder's own barrier for the master's ``barrier``."""
-        return max(barrier, self.barrier_floor, self.barrier * 0.1) if self.barrier_floor else barrier
-
-    def loosen_barrier(self) -> None:
-        barrier = max(self.barrier, min(100.0 * self.barrier, 1e-2))
-        self.barrier_floor = min(barrier / 10, 2e-5)
-        dual = self.iterate.dual
-        np.minimum(dual, barrier / np.maximum(self.evaluate_limits(), barrier / 1e5), out=dual)
-        self.start_warm(barrier)
+        self.barrier, self.regularization, self.regularization_floor = barrier, 0.0, 0.0
 
     def restore_linearization(self) -> None:
         """Repeat the last ``linearize`` of an imported iterate."""
