@@ -40,11 +40,26 @@ class _KernelCache(FunctionCache):
             super().save_overload(signature, data)
 
 
-def compile_kernel(function: Function) -> Function:
+def compile_kernel(function: Function, **options: Any) -> Function:
     """Compile a function that Python calls. It releases the GIL and is cached on disk."""
-    kernel = njit(nogil=True, **_OPTIONS)(function)
+    kernel = njit(nogil=True, **(_OPTIONS | options))(function)
     kernel._cache = _KernelCache(function)
     return kernel
+
+
+def compile_in_place(function: Function) -> Function:
+    """Compile a kernel that neither allocates nor returns arrays, and so needs no atomic reference counting."""
+    return compile_kernel(function, _nrt=False)
+
+
+def compile_reduction(function: Function) -> Function:
+    """Compile an in-place kernel whose sums and products may be reassociated, which lets them vectorize."""
+    return compile_kernel(function, _nrt=False, fastmath={"contract", "reassoc"})
+
+
+def compile_by_size_type(function: Function) -> dict[type, Function]:
+    """Compile a kernel for each type of ``blocks.Size``. Only dynamic sizes allocate their blocks."""
+    return {tuple: compile_in_place(function), int: compile_kernel(function)}
 
 
 def is_cached(kernel: Any) -> bool:

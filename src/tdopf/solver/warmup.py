@@ -39,8 +39,8 @@ def _list_specializations() -> list[Callable[[], None]]:
     )
     calls: list[tuple[Any, ...]] = []
     for size in (0, *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
-        calls.append((recursion.eliminate_clusters, size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
-        calls.append((recursion.substitute_clusters, size, 0, 0, *tree, sensitivities.point))
+        calls.append((recursion.ELIMINATE[type(size)], size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
+        calls.append((recursion.SUBSTITUTE[type(size)], size, 0, 0, *tree, sensitivities.point))
     calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
     calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
     return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
@@ -59,7 +59,7 @@ def _list_tasks() -> list[Callable[[], None]]:
 def load_kernels() -> None:
     """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
     tasks = _list_tasks()
-    if not is_cached(recursion.eliminate_clusters) and not multiprocessing.current_process().daemon:
+    if not is_cached(recursion.ELIMINATE[tuple]) and not multiprocessing.current_process().daemon:
         with multiprocessing.get_context("fork").Pool(min(len(tasks), len(os.sched_getaffinity(0)))) as pool:
             pool.map(_run_task, range(len(tasks)), chunksize=1)
     for task in tasks:

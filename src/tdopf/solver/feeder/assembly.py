@@ -1,9 +1,7 @@
 """The passive network's and the current limits' terms of the KKT system, and the ideal source's."""
 
-import numpy as np
-
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.compilation import compile_in_place
 from tdopf.solver.feeder.inequalities import compute_limited_current
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -32,7 +30,7 @@ from tdopf.solver.feeder.layout import (
 from tdopf.solver.feeder.transfers import get_coefficient
 
 
-@compile_kernel
+@compile_in_place
 def assemble_network(
     clusters: RecordArray,
     transfers: RecordArray,
@@ -76,7 +74,7 @@ def assemble_network(
                 add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, upstream)
 
 
-@compile_kernel
+@compile_in_place
 def assemble_current_limits(
     clusters: RecordArray,
     matrices: ComplexArray,
@@ -123,7 +121,7 @@ def assemble_current_limits(
             position += 1
 
 
-@compile_kernel
+@compile_in_place
 def close_source(
     phasor: ComplexArray,
     voltage: float,
@@ -131,8 +129,9 @@ def close_source(
     blocks: FloatArray,
     vectors: FloatArray,
     columns: FloatArray,
-) -> FloatArray:
-    """Write the source's entries of the sensitivity columns, and return the feeder's response at its boundary.
+    response: FloatArray,
+) -> None:
+    """Write the source's entries of the sensitivity columns, and the feeder's response at its boundary.
 
     The source has voltages ``voltage * phasor`` and multipliers ``conj(marginal)`` times those. The response's rows
     are the Lagrangian's derivative by ``voltage``, and the drawn P and Q. Its columns are their changes along each
@@ -148,7 +147,7 @@ def close_source(
         add_complex(columns, start + BY_MARGINAL_P * slot_count, voltage * unit)
         add_complex(columns, start + BY_MARGINAL_Q * slot_count, -1j * voltage * unit)
         power += unit * get_complex(vectors, (BALANCE_ROWS + RESIDUAL) * slot_count + 2 * conductor).conjugate()
-    response = np.zeros((3, COLUMN_COUNT + 1))
+    response[:] = 0.0
     response[0, BY_MARGINAL_P] = response[1, BY_VOLTAGE] = power.real
     response[0, BY_MARGINAL_Q] = response[2, BY_VOLTAGE] = power.imag
     for output in range(3):
@@ -166,4 +165,3 @@ def close_source(
                 for column in range(BY_VOLTAGE, COLUMN_COUNT):
                     response[output, column] += by_voltage * columns[VOLTAGE, column, other]
                     response[output, column] += by_multiplier * columns[MULTIPLIER, column, other]
-    return response

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.compilation import compile_inline, compile_in_place
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -83,7 +83,7 @@ def _locate_cluster(port: Record) -> tuple[int, int, int]:
     return port.slot - port.row, port.block - port.row * (port.stride + 1), np.int64(port.stride)
 
 
-@compile_kernel
+@compile_in_place
 def assemble_ders(
     ports: RecordArray,
     offset: IndexArray,
@@ -146,7 +146,7 @@ def assemble_ders(
     return cost, dual_error
 
 
-@compile_kernel
+@compile_in_place
 def recover_ders(
     ports: RecordArray,
     offset: IndexArray,

@@ -7,8 +7,8 @@ adds, and leaves the solution unchanged.
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.solver.compilation import compile_inline, compile_in_place
 from tdopf.solver.feeder.layout import (
     BLOCK_P,
     BY_BARRIER,
@@ -51,7 +51,7 @@ def compute_limited_current(cluster: Record, limit: int, matrices: ComplexArray,
     return total
 
 
-@compile_kernel
+@compile_in_place
 def evaluate_inequalities(
     network: Network,
     problem: Problem,
@@ -95,26 +95,22 @@ def evaluate_inequalities(
             position += 1
 
 
-@compile_kernel
-def find_loaded_clusters(
-    clusters: RecordArray, point: FloatArray, monitored: IndexArray, loading: float, range_fraction: float
-) -> IndexArray:
-    """Return the unmonitored clusters in which a current may exceed ``loading`` times its rating."""
-    is_loaded = np.zeros(len(clusters), np.bool_)
+@compile_in_place
+def mark_loaded_clusters(
+    clusters: RecordArray, point: FloatArray, is_monitored: BoolArray, loading: float, range_fraction: float
+) -> int:
+    """Set ``is_monitored`` where a current may exceed ``loading`` times its rating; return the count of new ones."""
+    count = 0
     for index in range(len(clusters)):
         cluster, largest = clusters[index], 0.0
         for conductor in range(cluster.conductor_count):
             current = get_complex(point, CURRENT * point.shape[1] + cluster.slot + 2 * conductor)
             largest = max(largest, compute_dot(current, current))
         margin = max(loading - cluster.loading_offset - range_fraction * cluster.loading_range, 0.0)
-        is_loaded[index] = cluster.limit_count > 0 and largest * cluster.loading_gain**2 >= margin**2
-    for index in monitored:
-        is_loaded[index] = False
-    found, count = np.empty(len(clusters), np.int32), 0
-    for index in range(len(clusters)):
-        found[count] = index
-        count += is_loaded[index]
-    return found[:count]
+        if largest * cluster.loading_gain**2 >= margin**2 and cluster.limit_count > 0 and not is_monitored[index]:
+            is_monitored[index] = True
+            count += 1
+    return count
 
 
 @compile_inline
@@ -122,7 +118,7 @@ def _compute_padding(is_soft, value, dual, damping):
     return damping[0] * dual + damping[1] * max(-value, 0.0) + damping[2] if is_soft else damping[3] * max(-value, 0.0)
 
 
-@compile_kernel
+@compile_in_place
 def condense_inequalities(
     problem: Problem,
     slack: FloatArray,
@@ -167,7 +163,7 @@ def condense_inequalities(
     return violation, largest, lagrangian
 
 
-@compile_kernel
+@compile_in_place
 def assemble_voltage_limits(
     ports: RecordArray, problem: Problem, point: FloatArray, terms: FloatArray, blocks: FloatArray, vectors: FloatArray
 ) -> None:
@@ -187,7 +183,7 @@ def assemble_voltage_limits(
         )
 
 
-@compile_kernel
+@compile_in_place
 def recover_inequalities(
     slack: FloatArray,
     dual: FloatArray,

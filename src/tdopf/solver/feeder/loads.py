@@ -13,7 +13,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.compilation import compile_inline, compile_in_place
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, scale_complex
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
 
@@ -96,7 +96,7 @@ def _evaluate_power(
     )
 
 
-@compile_kernel
+@compile_in_place
 def assemble_loads(
     ports: RecordArray,
     loads: RecordArray,

@@ -34,7 +34,7 @@ from tdopf.solver.blocks import (
     make_size,
     store_block,
 )
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.compilation import compile_by_size_type
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -56,7 +56,6 @@ from tdopf.solver.feeder.transfers import transfer_from_parent, transfer_to_pare
 _THREE, _COLUMNS = make_size(3), make_size(COLUMN_COUNT)
 
 
-@compile_kernel
 def eliminate_clusters(
     conductors: Size,
     start: int,
@@ -152,7 +151,6 @@ def eliminate_clusters(
     return negative_count, balance_error, dual_error
 
 
-@compile_kernel
 def substitute_clusters(
     conductors: Size,
     start: int,
@@ -188,3 +186,6 @@ def substitute_clusters(
         store_block(columns, VOLTAGE * row_length + slot, stride, u - i @ z.T)
         store_block(columns, CURRENT * row_length + slot, stride, i)
         store_block(columns, MULTIPLIER * row_length + slot, stride, add_to_first_rows(m - u @ q.T + i @ s, t) @ f)
+
+
+ELIMINATE, SUBSTITUTE = compile_by_size_type(eliminate_clusters), compile_by_size_type(substitute_clusters)

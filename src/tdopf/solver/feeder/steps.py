@@ -1,7 +1,7 @@
 """Combination of the sensitivity columns into a step, and its application."""
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.compilation import compile_in_place
 from tdopf.solver.feeder.layout import (
     CURRENT,
     MULTIPLIER,
@@ -14,7 +14,7 @@ from tdopf.solver.feeder.layout import (
 from tdopf.solver.feeder.transfers import get_coefficient
 
 
-@compile_kernel
+@compile_in_place
 def combine_columns(
     sensitivities: Sensitivities,
     weights: tuple[float, float, float, float],
@@ -36,13 +36,13 @@ def combine_columns(
             )
 
 
-@compile_kernel
+@compile_in_place
 def add_scaled(values: FloatArray, length: float, step: FloatArray) -> None:
     for index in range(values.size):
         values.flat[index] += length * step.flat[index]
 
 
-@compile_kernel
+@compile_in_place
 def propagate_voltages(network: Network, point: FloatArray, ratio_changes: FloatArray) -> None:
     """Recompute all voltages from the source's, the branch currents and the ratios."""
     clusters, transfers, matrices = network.clusters, network.transfers, network.matrices
@@ -63,7 +63,7 @@ def propagate_voltages(network: Network, point: FloatArray, ratio_changes: Float
             )
 
 
-@compile_kernel
+@compile_in_place
 def set_source(phasor: ComplexArray, voltage: float, marginal: complex, point: FloatArray) -> None:
     """Write the ideal source's voltages and multipliers."""
     for conductor, unit in enumerate(phasor):
@@ -71,7 +71,7 @@ def set_source(phasor: ComplexArray, voltage: float, marginal: complex, point: F
             point[row, 2 * conductor], point[row, 2 * conductor + 1] = value.real, value.imag
 
 
-@compile_kernel
+@compile_in_place
 def find_largest_magnitude(values: FloatArray) -> float:
     largest = 0.0
     for value in values:

@@ -104,11 +104,11 @@ class Subproblem:
         """Add the current limits that could bind. The others provably hold at the iterate."""
         iterate, clusters = self.iterate, self.network.clusters
         loading = _MONITORED_LOADING * self.problem.ampacity_scale
-        added = inequalities.find_loaded_clusters(
-            clusters, iterate.point, iterate.monitored, loading, _MONITORED_RANGE_FRACTION
-        )
-        if len(added):
-            self.work.is_monitored[added] = True
+        is_monitored = self.work.is_monitored
+        if inequalities.mark_loaded_clusters(clusters, iterate.point, is_monitored, loading, _MONITORED_RANGE_FRACTION):
+            is_added = is_monitored.copy()
+            is_added[iterate.monitored] = False
+            added = is_added.nonzero()[0].astype(np.int32)
             first, padding = len(iterate.slack), np.ones(clusters["limit_count"][added].sum())
             slack, dual = np.append(iterate.slack, padding), np.append(iterate.dual, padding)
             self.iterate = iterate._replace(slack=slack, dual=dual, monitored=np.append(iterate.monitored, added))
@@ -176,7 +176,7 @@ class Subproblem:
         )
         negative_count, balance_error = 0, 0.0
         for conductors, start, end, is_stage in reversed(self._runs):
-            count, error, dual = recursion.eliminate_clusters(
+            count, error, dual = recursion.ELIMINATE[type(conductors)](
                 conductors, start, end, *self.tree, iterate.point, work.is_monitored, work.reduced_hessian
             )
             negative_count, balance_error, dual_error = negative_count + count, balance_error + error, dual_error + dual
@@ -203,9 +203,11 @@ class Subproblem:
 
     def _substitute(self) -> None:
         network, work, sensitivities = self.network, self.work, self.sensitivities
-        self.response = assembly.close_source(
-            self.phasor, self.voltage, self.marginal, work.blocks, work.vectors, sensitivities.point
-        ).tolist()
+        response = np.empty((3, COLUMN_COUNT + 1))
+        assembly.close_source(
+            self.phasor, self.voltage, self.marginal, work.blocks, work.vectors, sensitivities.point, response
+        )
+        self.response = response.tolist()
         for conductors, start, end, is_stage in self._runs:
             if is_stage:
                 transfers.recover_ratio(
@@ -217,7 +219,7 @@ class Subproblem:
                     work,
                     sensitivities,
                 )
-            recursion.substitute_clusters(conductors, start, end, *self.tree, sensitivities.point)
+            recursion.SUBSTITUTE[type(conductors)](conductors, start, end, *self.tree, sensitivities.point)
         controls.recover_ders(network.der_ports, network.der_offset, work.couplings, work.pivots, *sensitivities)
 
     def linearize(self) -> None:

@@ -4,7 +4,7 @@ A branch sees the voltages ``T v`` and multipliers ``conj(T) lambda`` of its par
 """
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.compilation import compile_inline, compile_in_place
 from tdopf.solver.feeder.controls import condense_control, get_bound_gradient, get_control_curvature, recover_control
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -102,7 +102,7 @@ def transfer_from_parent(
                 add_complex(columns, start + own, factor * get_complex(columns, start + upstream))
 
 
-@compile_kernel
+@compile_in_place
 def condense_ratio(
     cluster_index: int,
     clusters: RecordArray,
@@ -162,7 +162,7 @@ def condense_ratio(
     return int(is_free and pivot <= 0), residual
 
 
-@compile_kernel
+@compile_in_place
 def recover_ratio(
     cluster_index: int,
     clusters: RecordArray,
