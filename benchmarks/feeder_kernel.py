@@ -64,6 +64,8 @@ def instrument_kernels(seconds):
             for name, value in list(vars(module).items()):
                 if isinstance(value, Dispatcher):
                     setattr(module, name, wrap_kernel(name, value))
+                elif isinstance(value, dict) and isinstance(value.get(int), Dispatcher):
+                    value.update({key: wrap_kernel(kernel.__name__, kernel) for key, kernel in value.items()})
 
 
 def replay_commands(solvers, commands):

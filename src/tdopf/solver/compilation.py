@@ -52,11 +52,6 @@ def compile_in_place(function: Function) -> Function:
     return compile_kernel(function, _nrt=False)
 
 
-def compile_reduction(function: Function) -> Function:
-    """Compile an in-place kernel whose sums and products may be reassociated, which lets them vectorize."""
-    return compile_kernel(function, _nrt=False, fastmath={"contract", "reassoc"})
-
-
 def compile_by_size_type(function: Function) -> dict[type, Function]:
     """Compile a kernel for each type of ``blocks.Size``. Only dynamic sizes allocate their blocks."""
     return {tuple: compile_in_place(function), int: compile_kernel(function)}

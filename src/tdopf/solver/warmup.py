@@ -12,7 +12,7 @@ from numba import typeof
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.blocks import make_size
 from tdopf.solver.compilation import is_cached
-from tdopf.solver.feeder import recursion, transfers
+from tdopf.solver.feeder import assembly, recursion, transfers
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
 from tdopf.solver.feeder.solver import FeederSolver
@@ -39,8 +39,11 @@ def _list_specializations() -> list[Callable[[], None]]:
     )
     calls: list[tuple[Any, ...]] = []
     for size in (0, *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
-        calls.append((recursion.ELIMINATE[type(size)], size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
+        calls.append(
+            (recursion.ELIMINATE[type(size)], size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian)
+        )
         calls.append((recursion.SUBSTITUTE[type(size)], size, 0, 0, *tree, sensitivities.point))
+        calls.append((assembly.ASSEMBLE_NETWORK[type(size)], size, 0, 0, *tree, point))
     calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
     calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
     return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]

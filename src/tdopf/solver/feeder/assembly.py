@@ -1,7 +1,8 @@
 """The passive network's and the current limits' terms of the KKT system, and the ideal source's."""
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_in_place
+from tdopf.solver.blocks import ONE, Size, get_count, load_block, make_diagonal, store_block
+from tdopf.solver.compilation import compile_by_size_type, compile_in_place
 from tdopf.solver.feeder.inequalities import compute_limited_current
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -11,6 +12,7 @@ from tdopf.solver.feeder.layout import (
     BLOCK_D,
     BLOCK_P,
     BLOCK_W,
+    BY_BARRIER,
     BY_MARGINAL_P,
     BY_MARGINAL_Q,
     BY_VOLTAGE,
@@ -19,19 +21,20 @@ from tdopf.solver.feeder.layout import (
     CURRENT_ROWS,
     CURVATURE,
     MULTIPLIER,
+    NEWTON,
     RESIDUAL,
     VOLTAGE,
     VOLTAGE_ROWS,
     RecordArray,
-    add_complex,
-    get_complex,
-    scale_complex,
 )
+from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
 from tdopf.solver.feeder.transfers import get_coefficient
 
 
-@compile_in_place
 def assemble_network(
+    conductors: Size,
+    start: int,
+    end: int,
     clusters: RecordArray,
     transfers: RecordArray,
     matrices: ComplexArray,
@@ -40,38 +43,36 @@ def assemble_network(
     vectors: FloatArray,
     point: FloatArray,
 ) -> None:
-    """Overwrite the blocks P, A and D and the vectors with the terms of the passive network."""
-    stride = point.shape[1]
-    for index in range(vectors.size):
-        vectors.flat[index] = 0.0
-    for index in range(len(clusters)):
+    """Overwrite the blocks P, A and D and the vectors of a run of clusters with the terms of the passive network."""
+    size, count, stride = conductors + conductors, 2 * get_count(conductors), point.shape[1]
+    area = count * count
+    for index in range(start, end):
         cluster = clusters[index]
-        count, slot, size = cluster.conductor_count, cluster.slot, 2 * cluster.conductor_count
-        for offset in range(BLOCK_C * size * size):
-            blocks.flat[cluster.block + offset] = 0.0
-        for row in range(count):
-            own = slot + 2 * row
-            balance, gradient = -get_complex(point, CURRENT * stride + own), 0j
-            for column in range(count):
-                y = matrices.flat[cluster.matrix + (count + row) * count + column]
-                entry = cluster.block + (BLOCK_A * size + 2 * row) * size + 2 * column
-                blocks.flat[entry], blocks.flat[entry + 1] = y.real, -y.imag
-                blocks.flat[entry + size], blocks.flat[entry + size + 1] = y.imag, y.real
-                balance += y * get_complex(point, slot + 2 * column)
-                transposed = matrices.flat[cluster.matrix + (count + column) * count + row]
-                gradient += transposed.conjugate() * get_complex(point, MULTIPLIER * stride + slot + 2 * column)
-            by_current = -get_complex(point, MULTIPLIER * stride + own)
-            if cluster.is_identity:
-                by_current += get_complex(point, MULTIPLIER * stride + clusters[cluster.parent].slot + 2 * row)
-            add_complex(vectors, (VOLTAGE_ROWS + RESIDUAL) * stride + own, gradient)
-            add_complex(vectors, (BALANCE_ROWS + RESIDUAL) * stride + own, balance)
-            add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + own, by_current)
+        slot, upstream_slot = cluster.slot, MULTIPLIER * stride + clusters[cluster.parent].slot
+        y = load_block(matrices, cluster.matrix + area // 4, count // 2, conductors, conductors)
+        store_block(blocks, cluster.block + BLOCK_P * area, count, make_diagonal(y, 0.0))
+        store_block(blocks, cluster.block + BLOCK_A * area, count, y)
+        store_block(blocks, cluster.block + BLOCK_D * area, count, make_diagonal(y, 0.0))
+        voltage = load_block(point, VOLTAGE * stride + slot, stride, ONE, size)
+        current = load_block(point, CURRENT * stride + slot, stride, ONE, size)
+        multiplier = load_block(point, MULTIPLIER * stride + slot, stride, ONE, size)
+        zero = make_diagonal(voltage, 0.0)
+        upstream = load_block(point, upstream_slot, stride, ONE, size) if cluster.is_identity else zero
+        for group in (VOLTAGE_ROWS, BALANCE_ROWS, CURRENT_ROWS):
+            store_block(vectors, (group + NEWTON) * stride + slot, stride, zero)
+            store_block(vectors, (group + BY_BARRIER) * stride + slot, stride, zero)
+        store_block(vectors, (VOLTAGE_ROWS + RESIDUAL) * stride + slot, stride, multiplier @ y)
+        store_block(vectors, (BALANCE_ROWS + RESIDUAL) * stride + slot, stride, voltage @ y.T - current)
+        store_block(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot, stride, upstream - multiplier)
         if not cluster.is_identity:
             for entry in range(cluster.transfer_start, cluster.transfer_end):
                 transfer = transfers[entry]
-                upstream = get_complex(point, MULTIPLIER * stride + clusters[cluster.parent].slot + transfer.upstream)
-                upstream *= get_coefficient(cluster, transfer, ratio_changes).conjugate()
-                add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, upstream)
+                value = get_complex(point, upstream_slot + transfer.upstream)
+                value *= get_coefficient(cluster, transfer, ratio_changes).conjugate()
+                add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, value)
+
+
+ASSEMBLE_NETWORK = compile_by_size_type(assemble_network)
 
 
 @compile_in_place

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.solver.compilation import compile_inline, compile_in_place
+from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -22,11 +22,10 @@ from tdopf.solver.feeder.layout import (
     VOLTAGE_ROWS,
     Record,
     RecordArray,
-    add_complex,
     compute_dot,
-    scale_complex,
 )
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
+from tdopf.solver.feeder.primitives import add_complex, scale_complex
 
 
 @compile_inline

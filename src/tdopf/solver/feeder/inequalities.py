@@ -7,8 +7,8 @@ adds, and leaves the solution unchanged.
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_inline, compile_in_place
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.layout import (
     BLOCK_P,
     BY_BARRIER,
@@ -29,11 +29,18 @@ from tdopf.solver.feeder.layout import (
     Record,
     RecordArray,
     compute_dot,
-    get_complex,
-    scale_complex,
 )
 from tdopf.solver.feeder.ports import add_port_matrix, add_port_value, get_port_value
+from tdopf.solver.feeder.primitives import (
+    accumulate_product,
+    accumulate_sum,
+    get_complex,
+    scale_complex,
+    select_larger,
+    split_exponent,
+)
 
+_LOGARITHM_CHUNK_LENGTH = 960  # The product of this many mantissas cannot overflow.
 # A current's whole range changes its limit's value about as much as it changes a voltage.
 CURRENT_LIMIT_SCALE = 0.1
 _CONTROL_MARGIN = 0.5  # Of the control's range.
@@ -118,6 +125,19 @@ def _compute_padding(is_soft, value, dual, damping):
     return damping[0] * dual + damping[1] * max(-value, 0.0) + damping[2] if is_soft else damping[3] * max(-value, 0.0)
 
 
+@compile_inline
+def _sum_logarithms(values: FloatArray) -> float:
+    """Return the sum of the logarithms of positive ``values``, with one logarithm per chunk."""
+    total = 0.0
+    for start in range(0, len(values), _LOGARITHM_CHUNK_LENGTH):
+        chunk, product, exponent_sum = values[start : start + _LOGARITHM_CHUNK_LENGTH], 1.0, 0
+        for index in range(len(chunk)):
+            mantissa, exponent = split_exponent(chunk[index])
+            product, exponent_sum = accumulate_product(product, mantissa), exponent_sum + exponent
+        total += np.log(product) + exponent_sum * np.log(2.0)
+    return total
+
+
 @compile_in_place
 def condense_inequalities(
     problem: Problem,
@@ -143,7 +163,11 @@ def condense_inequalities(
         multiplier[first + 1] = control.weight * (is_free and np.isfinite(control.upper))
         multiplier[first + 2] = control.weight * (control.inverse_rating_squared > 0)
     multiplier[hard_count : len(slack)] = problem.limit_weight
-    violation, largest, lagrangian, product = 0.0, barrier, 0.0, 1.0
+    logarithms = problem.limit_weight * _sum_logarithms(slack[hard_count:])
+    for index in range(hard_count):
+        if multiplier[index]:
+            logarithms += multiplier[index] * np.log(slack[index])
+    violation, largest, lagrangian = 0.0, barrier, -barrier * logarithms
     for index in range(len(slack)):
         s, z, weight = slack[index], dual[index], multiplier[index]
         relaxation = softness * z if index >= hard_count else 0.0
@@ -152,14 +176,10 @@ def condense_inequalities(
         )
         newton[index], by_barrier[index] = (z * (value[index] + relaxation) - barrier) * inverse, -inverse
         multiplier[index], curvature[index] = -weight * z, z * inverse
-        if weight:
-            violation = max(violation, -value[index] * (1.0 if index >= hard_count else CURRENT_LIMIT_SCALE))
-            largest = max(largest, max(s, value[index]) * z)
-        lagrangian -= weight * z * (value[index] + relaxation / 2 - s)
-        # One logarithm serves many limits, which all have the same weight.
-        product *= s
-        if index < hard_count or not 1e-200 < product < 1e200 or index == len(slack) - 1:
-            lagrangian, product = lagrangian - barrier * weight * np.log(product), 1.0
+        excess = -value[index] * (1.0 if index >= hard_count else CURRENT_LIMIT_SCALE)
+        violation = select_larger(violation, excess)
+        largest = select_larger(largest, max(s, value[index]) * z if weight else 0.0)
+        lagrangian = accumulate_sum(lagrangian, -weight * z * (value[index] + relaxation / 2 - s))
     return violation, largest, lagrangian
 
 
@@ -207,19 +227,13 @@ def recover_inequalities(
         linearized = value[index] + change[index] + relaxation * z
         dual_step[index] = step = (barrier - z * linearized) / (s + compliance * z)
         slack_step[index] = linearized + compliance * step - s
-    length, decrease = 1.0, 0.0
-    margin = overshoot * _CONTROL_MARGIN
+    inverse_length, decrease = 1.0, 0.0
     for index in range(len(slack)):
-        if index == hard_count:
-            margin = overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
-            overshoot *= damping[4]
-        if -slack_step[index] > decrease * slack[index]:
-            decrease = -slack_step[index] / slack[index]
-        if -dual_step[index] > decrease * dual[index]:
-            decrease = -dual_step[index] / dual[index]
-        room = (0.99 + overshoot) * min(slack[index], 1.0) + margin
+        s, z = slack[index], dual[index]
+        decrease = select_larger(decrease, -min(slack_step[index] * z, dual_step[index] * s) / (s * z))
+        room = (0.99 + overshoot) * min(s, 1.0) + overshoot * _CONTROL_MARGIN
         if index >= hard_count:
+            room = (0.99 + overshoot * damping[4]) * min(s, 1.0) + overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
             room += softness * (dual[index] + max(dual_step[index], 0.0)) - min(value[index], 0.0)
-        if -length * change[index] > room:
-            length = -room / change[index]
-    return length, decrease
+        inverse_length = select_larger(inverse_length, -change[index] / room)
+    return 1 / inverse_length, decrease

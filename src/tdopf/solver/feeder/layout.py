@@ -138,22 +138,5 @@ class Workspace(NamedTuple):
 
 
 @compile_inline
-def get_complex(array: FloatArray, index: int) -> complex:
-    return complex(array.flat[index], array.flat[index + 1])
-
-
-@compile_inline
-def add_complex(array: FloatArray, index: int, value: complex) -> None:
-    array.flat[index] += value.real
-    array.flat[index + 1] += value.imag
-
-
-@compile_inline
-def scale_complex(factor: float, value: complex) -> complex:
-    """Multiply without promoting ``factor`` to a complex number."""
-    return complex(factor * value.real, factor * value.imag)
-
-
-@compile_inline
 def compute_dot(first: complex, second: complex) -> float:
     return first.real * second.real + first.imag * second.imag

@@ -13,9 +13,10 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.compilation import compile_inline, compile_in_place
-from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, scale_complex
+from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
+from tdopf.solver.feeder.primitives import scale_complex
 
 PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
 BLEND, SIDE, WIDTH = range(3)

@@ -36,7 +36,7 @@ class Device:
 
 
 class Run(NamedTuple):
-    """Consecutive clusters of one size. A ratio stage is a run of its own."""
+    """Consecutive clusters of one size. The source and each ratio stage are runs of their own."""
 
     conductors: Size
     start: int
@@ -87,11 +87,15 @@ def _compute_offsets(sizes: Any) -> IndexArray:
     return np.cumsum(sizes) - sizes
 
 
+def _select_size(conductor_count: int) -> Size:
+    return make_size(conductor_count) if conductor_count in STATIC_CONDUCTOR_COUNTS else conductor_count
+
+
 def _list_runs(clusters: RecordArray) -> tuple[Run, ...]:
-    runs, start = [], 1
+    runs, start = [Run(_select_size(int(clusters["conductor_count"][0])), 0, 1, False)], 1
     for (count, device), group in itertools.groupby(clusters[["conductor_count", "device"]][1:].tolist()):
         end = start + len(list(group))
-        runs.append(Run(make_size(count) if count in STATIC_CONDUCTOR_COUNTS else count, start, end, device >= 0))
+        runs.append(Run(_select_size(count), start, end, device >= 0))
         start = end
     return tuple(runs)
 

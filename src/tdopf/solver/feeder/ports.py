@@ -9,11 +9,9 @@ from tdopf.solver.feeder.layout import (
     RESIDUAL,
     VOLTAGE_ROWS,
     Record,
-    add_complex,
     compute_dot,
-    get_complex,
-    scale_complex,
 )
+from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
 
 
 @compile_inline

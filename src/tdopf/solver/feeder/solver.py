@@ -41,11 +41,7 @@ class FeederSolver:
         if command.operation == Operation.PROBE:
             overshoot = AdvanceParameters(*command.parameters).overshoot
             return np.array(
-                [
-                    self._compute_master_step(
-                        self._subproblem.limit_barrier(command.barrier), request, overshoot, is_probe=True
-                    )
-                ]
+                [self._compute_master_step(self._subproblem.limit_barrier(command.barrier), request, overshoot)]
             )
         if command.operation == Operation.START:
             self._start(command.barrier, StartParameters(*command.parameters), *request)
@@ -117,11 +113,9 @@ class FeederSolver:
         if parameters.is_warm and not is_warm:
             solve_barrier_problem(subproblem, Boundary.from_iterate(subproblem))
 
-    def _compute_master_step(
-        self, barrier: float, request: list[float], overshoot: float, *, is_probe: bool = False
-    ) -> float:
+    def _compute_master_step(self, barrier: float, request: list[float], overshoot: float) -> float:
         voltage, marginal_step = convert_master_step(self._subproblem, self._reply, request, barrier)
-        return self._subproblem.compute_step(barrier, voltage, marginal_step, overshoot, is_probe=is_probe)[0]
+        return self._subproblem.compute_step(barrier, voltage, marginal_step, overshoot)[0]
 
     def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> None:
         """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""

@@ -1,39 +1,56 @@
 """Combination of the sensitivity columns into a step, and its application."""
 
-from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.compilation import compile_in_place
+import numpy as np
+
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
+from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.layout import (
+    COLUMN_COUNT,
     CURRENT,
     MULTIPLIER,
     VOLTAGE,
     Network,
-    Sensitivities,
-    add_complex,
-    get_complex,
+    RecordArray,
 )
+from tdopf.solver.feeder.primitives import add_complex, get_complex, select_larger
 from tdopf.solver.feeder.transfers import get_coefficient
+
+Weights = tuple[float, float, float, float]
+
+
+@compile_inline
+def _combine_columns(columns: FloatArray, weights: Weights, start: int, count: int, step: FloatArray) -> None:
+    """Write ``count`` entries of the Newton column plus the weighted other columns."""
+    for index in range(start, start + count):
+        total = columns.flat[index]
+        for column in range(1, COLUMN_COUNT):
+            total += weights[column - 1] * columns.flat[column * columns.shape[1] + index]
+        step.flat[index] = total
 
 
 @compile_in_place
-def combine_columns(
-    sensitivities: Sensitivities,
-    weights: tuple[float, float, float, float],
-    row_count: int,
+def combine_limited_entries(
+    clusters: RecordArray,
+    monitored: IndexArray,
+    columns: FloatArray,
+    control_columns: FloatArray,
+    weights: Weights,
     point_step: FloatArray,
     control_step: FloatArray,
 ) -> None:
-    """Write the Newton column plus the weighted other columns, for the first ``row_count`` rows of the point."""
-    for row in range(row_count + 1):
-        columns = sensitivities.point[row] if row < row_count else sensitivities.control
-        step = point_step[row] if row < row_count else control_step
-        for index in range(columns.shape[1]):
-            step[index] = (
-                columns[0, index]
-                + weights[0] * columns[1, index]
-                + weights[1] * columns[2, index]
-                + weights[2] * columns[3, index]
-                + weights[3] * columns[4, index]
-            )
+    """Write the entries of the step that the inequalities depend on: controls, voltages and monitored currents."""
+    _combine_columns(control_columns, weights, np.intp(0), len(control_step), control_step)
+    _combine_columns(columns[VOLTAGE], weights, np.intp(0), columns.shape[2], point_step[VOLTAGE])
+    for index in monitored:
+        start, count = np.intp(clusters[index].slot), 2 * clusters[index].conductor_count
+        _combine_columns(columns[CURRENT], weights, start, count, point_step[CURRENT])
+
+
+@compile_in_place
+def combine_remaining_entries(columns: FloatArray, weights: Weights, point_step: FloatArray) -> None:
+    """Write the entries that only a step that is taken needs."""
+    for row in (CURRENT, MULTIPLIER):
+        _combine_columns(columns[row], weights, np.intp(0), columns.shape[2], point_step[row])
 
 
 @compile_in_place
@@ -74,6 +91,6 @@ def set_source(phasor: ComplexArray, voltage: float, marginal: complex, point: F
 @compile_in_place
 def find_largest_magnitude(values: FloatArray) -> float:
     largest = 0.0
-    for value in values:
-        largest = max(largest, abs(value))
+    for index in range(len(values)):
+        largest = select_larger(largest, abs(values[index]))
     return largest

@@ -135,7 +135,8 @@ class Subproblem:
             work.terms,
             self.damping,
         )
-        assembly.assemble_network(*self.tree, iterate.point)
+        for conductors, start, end, _ in self._runs:
+            assembly.ASSEMBLE_NETWORK[type(conductors)](conductors, start, end, *self.tree, iterate.point)
         assembly.assemble_current_limits(
             network.clusters,
             network.limit_matrices,
@@ -175,7 +176,7 @@ class Subproblem:
             work.vectors,
         )
         negative_count, balance_error = 0, 0.0
-        for conductors, start, end, is_stage in reversed(self._runs):
+        for conductors, start, end, is_stage in reversed(self._runs[1:]):
             count, error, dual = recursion.ELIMINATE[type(conductors)](
                 conductors, start, end, *self.tree, iterate.point, work.is_monitored, work.reduced_hessian
             )
@@ -208,7 +209,7 @@ class Subproblem:
             self.phasor, self.voltage, self.marginal, work.blocks, work.vectors, sensitivities.point, response
         )
         self.response = response.tolist()
-        for conductors, start, end, is_stage in self._runs:
+        for conductors, start, end, is_stage in self._runs[1:]:
             if is_stage:
                 transfers.recover_ratio(
                     start,
@@ -233,13 +234,18 @@ class Subproblem:
         self._substitute()
 
     def compute_step(
-        self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0, *, is_probe: bool = False
+        self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0
     ) -> tuple[float, float]:
         """Compute the Newton step to a new barrier and boundary; return what ``recover_inequalities`` does."""
         work, iterate = self.work, self.iterate
         self.weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
-        steps.combine_columns(
-            self.sensitivities, self.weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
+        steps.combine_limited_entries(
+            self.network.clusters,
+            iterate.monitored,
+            *self.sensitivities,
+            self.weights,
+            work.point_step,
+            work.control_step,
         )
         self.evaluate_limits()
         return inequalities.recover_inequalities(
@@ -249,6 +255,7 @@ class Subproblem:
     def take_step(self, barrier: float, length: float) -> None:
         """Take a fraction of the step that was just computed."""
         work, iterate, (_, voltage_step, p_step, q_step) = self.work, self.iterate, self.weights
+        steps.combine_remaining_entries(self.sensitivities.point, self.weights, work.point_step)
         steps.add_scaled(iterate.point[:MULTIPLIER], length, work.point_step)
         steps.add_scaled(iterate.control, length, work.control_step)
         # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only

@@ -4,7 +4,7 @@ A branch sees the voltages ``T v`` and multipliers ``conj(T) lambda`` of its par
 """
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_inline, compile_in_place
+from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.controls import condense_control, get_bound_gradient, get_control_curvature, recover_control
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -23,10 +23,8 @@ from tdopf.solver.feeder.layout import (
     RecordArray,
     Sensitivities,
     Workspace,
-    add_complex,
-    get_complex,
-    scale_complex,
 )
+from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
 
 
 @compile_inline

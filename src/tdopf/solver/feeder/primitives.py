@@ -1,0 +1,123 @@
+"""Operations that Numba would compile to scalar code, emitted in a form that uses SIMD instructions.
+
+They exist only inside kernels. An index counts elements of a C-contiguous real array and is not bounds-checked.
+"""
+
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.extending import intrinsic
+
+from tdopf.solver.blocks import FUSED, get_lane, pack_lanes
+
+_PAIR = ir.VectorType(ir.DoubleType(), 2)
+
+
+def _get_pair_pointer(context: Any, builder: Any, array_type: Any, arguments: Any) -> Any:
+    data = context.make_array(array_type)(context, builder, arguments[0]).data
+    return builder.bitcast(builder.gep(data, [arguments[1]]), _PAIR.as_pointer())
+
+
+def _convert_to_pair(builder: Any, value: Any) -> Any:
+    return pack_lanes(builder, [builder.extract_value(value, part) for part in range(2)])
+
+
+def _convert_to_complex(context: Any, builder: Any, pair: Any) -> Any:
+    value = context.make_complex(builder, types.complex128)
+    value.real, value.imag = get_lane(builder, pair, 0), get_lane(builder, pair, 1)
+    return value._getvalue()
+
+
+@intrinsic
+def get_complex(_: Any, array: Any, index: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        pointer = _get_pair_pointer(context, builder, array, arguments)
+        return _convert_to_complex(context, builder, builder.load(pointer, align=8, typ=_PAIR))
+
+    return types.complex128(array, types.intp), generate
+
+
+def _define_store(*, accumulates: bool) -> Any:
+    @intrinsic
+    def store_complex(_: Any, array: Any, index: Any, value: Any) -> Any:
+        def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+            pointer = _get_pair_pointer(context, builder, array, arguments)
+            pair = _convert_to_pair(builder, arguments[2])
+            if accumulates:
+                pair = builder.fadd(builder.load(pointer, align=8, typ=_PAIR), pair, flags=FUSED)
+            builder.store(pair, pointer, align=8)
+
+        return types.none(array, types.intp, types.complex128), generate
+
+    return store_complex
+
+
+set_complex, add_complex = _define_store(accumulates=False), _define_store(accumulates=True)
+
+
+@intrinsic
+def scale_complex(_: Any, factor: Any, value: Any) -> Any:
+    """Multiply without promoting ``factor`` to a complex number."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        factors, pair = pack_lanes(builder, [arguments[0]] * 2), _convert_to_pair(builder, arguments[1])
+        return _convert_to_complex(context, builder, builder.fmul(factors, pair, flags=FUSED))
+
+    return types.complex128(types.float64, types.complex128), generate
+
+
+@intrinsic
+def select_larger(_: Any, first: Any, second: Any) -> Any:
+    """Return the larger value, or NaN if either is NaN. Unlike ``max``, a reduction with it vectorizes."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        double = ir.DoubleType()
+        maximum = builder.module.declare_intrinsic("llvm.maximum", [double], ir.FunctionType(double, [double] * 2))
+        return builder.call(maximum, arguments, fastmath=("nsz",))
+
+    return types.float64(types.float64, types.float64), generate
+
+
+@intrinsic
+def split_exponent(_: Any, value: Any) -> Any:
+    """Return the mantissa in [1, 2) and the binary exponent of a positive normal number."""
+    result = types.Tuple([types.float64, types.int64])
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        word = ir.IntType(64)
+        bits = builder.bitcast(arguments[0], word)
+        exponent = builder.sub(builder.lshr(bits, word(52)), word(1023))
+        mantissa = builder.bitcast(builder.sub(bits, builder.shl(exponent, word(52))), ir.DoubleType())
+        return context.make_tuple(builder, result, [mantissa, exponent])
+
+    return result(types.float64), generate
+
+
+@intrinsic
+def prefetch_element(_: Any, array: Any, index: Any) -> Any:
+    """Start loading an element's cache line. ``array`` may have any dtype, and ``index`` may be out of bounds."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        pointer, word = _get_pair_pointer(context, builder, array, arguments), ir.IntType(32)
+        signature = ir.FunctionType(ir.VoidType(), [pointer.type, word, word, word])
+        prefetch = builder.module.declare_intrinsic("llvm.prefetch.p0", fnty=signature)
+        builder.call(prefetch, [pointer, word(0), word(3), word(1)])  # A read, into every level of the data cache.
+
+    return types.none(array, types.intp), generate
+
+
+def _define_accumulation(instruction: str) -> Any:
+    """Define a reduction step that may be reassociated, so that its loop vectorizes. Other arithmetic stays exact."""
+
+    @intrinsic
+    def accumulate_value(_: Any, total: Any, value: Any) -> Any:
+        def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+            return getattr(builder, instruction)(*arguments, flags=("reassoc",))
+
+        return types.float64(types.float64, types.float64), generate
+
+    return accumulate_value
+
+
+accumulate_sum, accumulate_product = _define_accumulation("fadd"), _define_accumulation("fmul")
