@@ -7,7 +7,7 @@ adds, and leaves the solution unchanged.
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.layout import (
     BLOCK_P,
@@ -23,9 +23,6 @@ from tdopf.solver.feeder.layout import (
     VALUE,
     VOLTAGE,
     VOLTAGE_ROWS,
-    Iterate,
-    Network,
-    Problem,
     Record,
     RecordArray,
     compute_dot,
@@ -35,12 +32,14 @@ from tdopf.solver.feeder.primitives import (
     accumulate_product,
     accumulate_sum,
     get_complex,
+    prefetch_element,
     scale_complex,
     select_larger,
     split_exponent,
 )
 
 _LOGARITHM_CHUNK_LENGTH = 960  # The product of this many mantissas cannot overflow.
+_COMPLEX_PER_CACHE_LINE = 4
 # A current's whole range changes its limit's value about as much as it changes a voltage.
 CURRENT_LIMIT_SCALE = 0.1
 _CONTROL_MARGIN = 0.5  # Of the control's range.
@@ -60,40 +59,49 @@ def compute_limited_current(cluster: Record, limit: int, matrices: ComplexArray,
 
 @compile_in_place
 def evaluate_inequalities(
-    network: Network,
-    problem: Problem,
-    iterate: Iterate,
+    clusters: RecordArray,
+    matrices: ComplexArray,
+    ports: RecordArray,
+    controls: RecordArray,
+    scales: FloatArray,
+    voltage_min: float,
+    voltage_max: float,
+    ampacity_scale: float,
+    point: FloatArray,
+    control_values: FloatArray,
+    monitored: IndexArray,
     point_step: FloatArray,
     control_step: FloatArray,
     terms: FloatArray,
 ) -> None:
     """Write each inequality's VALUE, and its first-order CHANGE along a step, to ``terms``. An absent one is 1."""
-    value, change, point, controls = terms[VALUE], terms[CHANGE], iterate.point, problem.controls
+    for index in monitored:
+        cluster = clusters[index]
+        for offset in range(0, 2 * cluster.conductor_count * cluster.limit_count, _COMPLEX_PER_CACHE_LINE):
+            prefetch_element(matrices, cluster.limit_matrix + offset)
+    value, change = terms[VALUE].flat, terms[CHANGE].flat
     for index in range(len(controls)):
         control, first = controls[index], INEQUALITIES_PER_CONTROL * index
-        value[first : first + 3], change[first : first + 3] = 1.0, 0.0
-        for position, sign, bound in ((first, 1.0, control.lower), (first + 1, -1.0, control.upper)):
-            if control.lower < control.upper and np.isfinite(bound):
-                value[position] = sign * (iterate.control[index] - bound) / control.scale
-                change[position] = sign * control_step[index] / control.scale
+        for side in range(2):
+            bound, factor = control.upper if side else control.lower, (1 - 2 * side) / control.scale
+            is_present = control.lower < control.upper and np.isfinite(bound)
+            value[first + side] = factor * (control_values[index] - bound) if is_present else 1.0
+            change[first + side] = factor * control_step[index] if is_present else 0.0
+        value[first + 2], change[first + 2] = 1.0, 0.0
         if control.inverse_rating_squared:
-            power = get_complex(iterate.control, index)
+            power = get_complex(control_values, index)
             value[first + 2] = (1 - compute_dot(power, power) * control.inverse_rating_squared) / 2
             change[first + 2] = -compute_dot(power, get_complex(control_step, index)) * control.inverse_rating_squared
-    position, ports, scales = INEQUALITIES_PER_CONTROL * len(controls), network.voltage_ports, problem.voltage_scale
+    position = INEQUALITIES_PER_CONTROL * len(controls)
     for index in range(len(ports)):
         voltage = get_port_value(point, VOLTAGE, ports[index])
         squared = scales[index] * compute_dot(voltage, voltage)
         rise = scales[index] * compute_dot(voltage, get_port_value(point_step, VOLTAGE, ports[index]))
-        value[position], change[position] = (squared - problem.voltage_min**2) / 2, rise
-        value[position + 1], change[position + 1] = (problem.voltage_max**2 - squared) / 2, -rise
+        value[position], change[position] = (squared - voltage_min**2) / 2, rise
+        value[position + 1], change[position + 1] = (voltage_max**2 - squared) / 2, -rise
         position += 2
-    scale, clusters, matrices = (
-        CURRENT_LIMIT_SCALE / problem.ampacity_scale**2,
-        network.clusters,
-        network.limit_matrices,
-    )
-    for index in iterate.monitored:
+    scale = CURRENT_LIMIT_SCALE / ampacity_scale**2
+    for index in monitored:
         for limit in range(clusters[index].limit_count):
             current = compute_limited_current(clusters[index], limit, matrices, point)
             step = compute_limited_current(clusters[index], limit, matrices, point_step)
@@ -140,7 +148,8 @@ def _sum_logarithms(values: FloatArray) -> float:
 
 @compile_in_place
 def condense_inequalities(
-    problem: Problem,
+    controls: RecordArray,
+    limit_weight: float,
     slack: FloatArray,
     dual: FloatArray,
     barrier: float,
@@ -152,7 +161,6 @@ def condense_inequalities(
 
     Return the largest violation, the largest complementarity product, and the inequalities' terms of the Lagrangian.
     """
-    controls = problem.controls
     hard_count = INEQUALITIES_PER_CONTROL * len(controls)
     value, newton, by_barrier = terms[VALUE], terms[NEWTON], terms[BY_BARRIER]
     multiplier, curvature = terms[RESIDUAL], terms[CURVATURE]
@@ -162,8 +170,8 @@ def condense_inequalities(
         multiplier[first] = control.weight * (is_free and np.isfinite(control.lower))
         multiplier[first + 1] = control.weight * (is_free and np.isfinite(control.upper))
         multiplier[first + 2] = control.weight * (control.inverse_rating_squared > 0)
-    multiplier[hard_count : len(slack)] = problem.limit_weight
-    logarithms = problem.limit_weight * _sum_logarithms(slack[hard_count:])
+    multiplier[hard_count : len(slack)] = limit_weight
+    logarithms = limit_weight * _sum_logarithms(slack[hard_count:])
     for index in range(hard_count):
         if multiplier[index]:
             logarithms += multiplier[index] * np.log(slack[index])
@@ -185,9 +193,15 @@ def condense_inequalities(
 
 @compile_in_place
 def assemble_voltage_limits(
-    ports: RecordArray, problem: Problem, point: FloatArray, terms: FloatArray, blocks: FloatArray, vectors: FloatArray
+    ports: RecordArray,
+    scales: FloatArray,
+    first: int,
+    point: FloatArray,
+    terms: FloatArray,
+    blocks: FloatArray,
+    vectors: FloatArray,
 ) -> None:
-    first, scales = INEQUALITIES_PER_CONTROL * len(problem.controls), problem.voltage_scale
+    """Add the voltage limits, whose inequalities start at ``first``."""
     for index in range(len(ports)):
         port, lower, upper = ports[index], first + 2 * index, first + 2 * index + 1
         gradient = scale_complex(scales[index], get_port_value(point, VOLTAGE, port))

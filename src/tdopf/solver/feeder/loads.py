@@ -9,6 +9,8 @@ count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
 - WIDTH is that augmented Lagrangian's inverse penalty, about the size of the last step; zero off the edges.
 """
 
+from functools import lru_cache
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
@@ -29,7 +31,8 @@ _SIDE_HYSTERESIS_PU = 5e-7
 _EDGE_RANGE_PU = 0.01
 
 
-def _build_shape(model: int, vlow: float, vmin: float, vmax: float, parameters: FloatArray) -> FloatArray:
+@lru_cache(maxsize=4096)
+def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters: float) -> FloatArray:
     impedance, current, power = np.eye(3, 4)
     exponential = [{0: power, 1: current, 2: impedance}.get(value, (0, 0, 1, value)) for value in parameters[:2]]
     formulas = {
@@ -62,7 +65,7 @@ def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
     rows = np.column_stack([loads.model, loads.vlow_pu, loads.vmin_pu, loads.vmax_pu, loads.parameters])
     keys = np.ascontiguousarray(rows).view(f"V{rows.shape[1] * rows.itemsize}").ravel()
     _, first, index = np.unique(keys, return_index=True, return_inverse=True)
-    shapes = [_build_shape(int(row[0]), row[1], row[2], row[3], row[4:]) for row in rows[first]]
+    shapes = [_build_shape(int(model), *values) for model, *values in rows[first].tolist()]
     return np.array(shapes).reshape(-1, 5, 8), index.astype(np.int32)
 
 

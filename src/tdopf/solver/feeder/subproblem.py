@@ -73,7 +73,7 @@ class Subproblem:
         )
         self.sensitivities = Sensitivities(
             CASE_ARENA.allocate_zeros((3, COLUMN_COUNT, slot_count)),
-            CASE_ARENA.allocate_zeros((COLUMN_COUNT, control_count))
+            CASE_ARENA.allocate_zeros((COLUMN_COUNT, control_count)),
         )
         self._ratio_changes = self.iterate.control[self.first_ratio :]
         self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
@@ -96,9 +96,22 @@ class Subproblem:
 
     def evaluate_limits(self) -> FloatArray:
         """Return the inequalities' values, as a view of the workspace."""
-        work = self.work
+        network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
         inequalities.evaluate_inequalities(
-            self.network, self.problem, self.iterate, work.point_step, work.control_step, work.terms
+            network.clusters,
+            network.limit_matrices,
+            network.voltage_ports,
+            problem.controls,
+            problem.voltage_scale,
+            problem.voltage_min,
+            problem.voltage_max,
+            problem.ampacity_scale,
+            iterate.point,
+            iterate.control,
+            iterate.monitored,
+            work.point_step,
+            work.control_step,
+            work.terms,
         )
         return work.terms[VALUE, : len(self.iterate.slack)]
 
@@ -129,7 +142,8 @@ class Subproblem:
             0.2,
         )
         violation, largest, lagrangian = inequalities.condense_inequalities(
-            problem,
+            problem.controls,
+            problem.limit_weight,
             iterate.slack,
             iterate.dual,
             self.barrier,
@@ -151,7 +165,13 @@ class Subproblem:
             work.vectors,
         )
         inequalities.assemble_voltage_limits(
-            network.voltage_ports, problem, iterate.point, work.terms, work.blocks, work.vectors
+            network.voltage_ports,
+            problem.voltage_scale,
+            self.hard_count,
+            iterate.point,
+            work.terms,
+            work.blocks,
+            work.vectors,
         )
         jump_distance, kink_error = loads.assemble_loads(
             network.load_ports,
