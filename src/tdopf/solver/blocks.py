@@ -6,6 +6,7 @@ compiles to both, and is written once. The functions exist only inside Numba ker
 elements of a C-contiguous array and are not bounds-checked.
 """
 
+import itertools
 import operator
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -13,6 +14,7 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.core.typing.templates import AttributeTemplate
 from numba.extending import (
     infer_getattr,
@@ -31,6 +33,8 @@ Size = Any
 
 _DOUBLE = ir.DoubleType()
 _INDEX = ir.IntType(32)
+# The broadcast entries of a larger block would not fit in the registers, so a product reads them from the stack.
+_LARGEST_REGISTER_SIZE = 4
 FUSED = ("contract",)
 
 
@@ -46,6 +50,20 @@ class BlockType(types.Type):
     def __init__(self, row_count: int, column_count: int) -> None:
         self.row_count, self.column_count = row_count, column_count
         super().__init__(f"Block{row_count}x{column_count}")
+
+
+class _TransposedType(types.Type):
+    """The transpose of a large block, represented by that block. Only the binary operators accept it."""
+
+    def __init__(self, source: BlockType) -> None:
+        self.source, self.row_count, self.column_count = source, source.column_count, source.row_count
+        super().__init__(f"Transposed{source}")
+
+
+@register_model(_TransposedType)
+class _TransposedModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, block: _TransposedType) -> None:
+        super().__init__(manager, block, manager.lookup(block.source).get_value_type())
 
 
 @register_model(BlockType)
@@ -188,54 +206,102 @@ def store_block(array: Any, offset: Any, stride: Any, block: Block) -> Any:
     return store_dynamic
 
 
+def _transpose_rows(builder: Any, rows: Sequence[Any]) -> list[Any]:
+    return [pack_lanes(builder, [get_lane(builder, row, k) for row in rows]) for k in range(rows[0].type.count)]
+
+
+def _unpack_operand(builder: Any, operand_type: Any, operand: Any) -> list[Any]:
+    rows = unpack_rows(builder, operand)
+    return _transpose_rows(builder, rows) if isinstance(operand_type, _TransposedType) else rows
+
+
 def _define_operator(
-    symbol: Callable[..., Any], get_result: Callable[..., BlockType | None], emit: Callable[..., Sequence[Any]]
+    symbol: Callable[..., Any], are_compatible: Callable[..., bool], emit: Callable[..., Sequence[Any]]
 ) -> None:
-    """Register an operator on blocks; ``emit`` maps the operands' rows to the result's rows."""
+    """Register an operator; ``emit`` maps the left operand's type and value and the right one's rows to rows."""
+    operand_types = (BlockType, _TransposedType)
 
-    @type_callable(symbol)
-    def get_typer(_: Any) -> Any:
-        return lambda left, right: (
-            get_result(left, right) if isinstance(left, BlockType) and isinstance(right, BlockType) else None
-        )
+    def get_result(left: Any, right: Any) -> BlockType | None:
+        if isinstance(left, operand_types) and isinstance(right, operand_types) and are_compatible(left, right):
+            return BlockType(left.row_count, right.column_count)
+        return None
 
-    @lower_builtin(symbol, BlockType, BlockType)
-    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        return pack_rows(builder, emit(builder, *(unpack_rows(builder, argument) for argument in arguments)))
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        right = _unpack_operand(builder, signature.args[1], arguments[1])
+        return pack_rows(builder, emit(builder, signature.args[0], arguments[0], right))
+
+    type_callable(symbol)(lambda _: get_result)
+    for pair in itertools.product(operand_types, repeat=2):
+        lower_builtin(symbol, *pair)(generate)
 
 
 def _define_elementwise(symbol: Callable[..., Any], instruction: str) -> None:
-    def emit(builder: Any, left: list[Any], right: list[Any]) -> list[Any]:
-        return [getattr(builder, instruction)(*rows, flags=FUSED) for rows in zip(left, right, strict=True)]
+    def emit(builder: Any, left_type: Any, left: Any, right: list[Any]) -> list[Any]:
+        pairs = zip(_unpack_operand(builder, left_type, left), right, strict=True)
+        return [getattr(builder, instruction)(*rows, flags=FUSED) for rows in pairs]
 
-    _define_operator(symbol, lambda left, right: left if left == right else None, emit)
+    _define_operator(
+        symbol, lambda left, right: (left.row_count, left.column_count) == (right.row_count, right.column_count), emit
+    )
 
 
-def _emit_product(builder: Any, left: list[Any], right: list[Any]) -> list[Any]:
-    return [combine_rows(builder, right, factors, 0) for factors in left]
+def _spill_entries(builder: Any, rows: Sequence[Any]) -> list[Any]:
+    """Store ``rows`` on the stack; return pointers to the entries, through which LLVM cannot forward the stores."""
+    count = rows[0].type.count
+    stride = count + -count % 8
+    memory = cgutils.alloca_once(builder, _DOUBLE, size=len(rows) * stride)
+    memory.align = 64
+    for index, row in enumerate(rows):
+        padded = shuffle_lanes(builder, row, row.type(ir.Undefined), [min(k, count) for k in range(stride)])
+        pointer = builder.bitcast(builder.gep(memory, [_INDEX(index * stride)]), padded.type.as_pointer())
+        builder.store(padded, pointer, align=64)
+    opaque = builder.asm(ir.FunctionType(memory.type, [memory.type]), "", "=r,0", [memory], side_effect=True)
+    return [[builder.gep(opaque, [_INDEX(index * stride + k)]) for k in range(count)] for index in range(len(rows))]
+
+
+def _emit_product(builder: Any, left_type: Any, left: Any, right: list[Any]) -> list[Any]:
+    if left_type.column_count <= _LARGEST_REGISTER_SIZE:
+        return [combine_rows(builder, right, factors, 0) for factors in _unpack_operand(builder, left_type, left)]
+    pointers, result = _spill_entries(builder, unpack_rows(builder, left)), []
+    for factors in zip(*pointers, strict=True) if isinstance(left_type, _TransposedType) else pointers:
+        total = None
+        for pointer, row in zip(factors, right, strict=True):
+            term = scale_by_lane(builder, row, pack_lanes(builder, [builder.load(pointer, typ=_DOUBLE)]), 0)
+            total = term if total is None else builder.fadd(total, term, flags=FUSED)
+        result.append(total)
+    return result
 
 
 _define_elementwise(operator.add, "fadd")
 _define_elementwise(operator.sub, "fsub")
-_define_operator(
-    operator.matmul,
-    lambda left, right: BlockType(left.row_count, right.column_count) if left.column_count == right.row_count else None,
-    _emit_product,
-)
+_define_operator(operator.matmul, lambda left, right: left.column_count == right.row_count, _emit_product)
+
+
+@type_callable(operator.mul)
+def _get_scaling_typer(_: Any) -> Any:
+    return lambda factor, block: block if factor == types.float64 and isinstance(block, BlockType) else None
+
+
+@lower_builtin(operator.mul, types.float64, BlockType)
+def _emit_scaling(_: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    factor = pack_lanes(builder, arguments[:1])
+    return pack_rows(builder, [scale_by_lane(builder, row, factor, 0) for row in unpack_rows(builder, arguments[1])])
 
 
 @infer_getattr
 class _BlockAttributes(AttributeTemplate):
     key = BlockType
 
-    def resolve_T(self, block: BlockType) -> BlockType:  # noqa: N802
-        return BlockType(block.column_count, block.row_count)
+    def resolve_T(self, block: BlockType) -> Any:  # noqa: N802
+        is_large = block.row_count > _LARGEST_REGISTER_SIZE
+        return _TransposedType(block) if is_large else BlockType(block.column_count, block.row_count)
 
 
 @lower_getattr(BlockType, "T")
 def _emit_transpose(_: Any, builder: Any, block_type: BlockType, block: Any) -> Any:
-    rows, columns = unpack_rows(builder, block), range(block_type.column_count)
-    return pack_rows(builder, [pack_lanes(builder, [get_lane(builder, row, k) for row in rows]) for k in columns])
+    if block_type.row_count > _LARGEST_REGISTER_SIZE:
+        return block
+    return pack_rows(builder, _transpose_rows(builder, unpack_rows(builder, block)))
 
 
 @intrinsic

@@ -116,7 +116,7 @@ def eliminate_clusters(
             y_matrix, scaled_y, y = x_transposed @ n, scaled_x @ n, (t + b @ s) @ scaled_x.T
             p, a, d = p - y_matrix.T @ scaled_y, a - x_transposed.T @ scaled_y, x_transposed.T @ scaled_x
             # As in any Riccati recursion, rounding errors that are not symmetric would grow along the path.
-            p = make_diagonal(p, 0.5) @ (p + p.T)
+            p = 0.5 * (p + p.T)
             gradient, b = gradient - y @ y_matrix, b - y @ x_transposed
             negative_count += theta_count - delta_count
         store_block(blocks, block + BLOCK_A * area, count, a)
