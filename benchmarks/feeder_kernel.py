@@ -1,7 +1,7 @@
 """CPU time of one feeder's START, PROBE and ADVANCE, measured as the workers run them.
 
 Records the commands of a cold solve, then replays them in several processes that each cycle over their own feeders,
-so that a feeder's data has left the cache by its next command. The first replay gives the totals. The second times
+so that a feeder's data has left the cache by its next command. After a warm-up, one replay gives the totals and one times
 each kernel, including its dispatch.
 
     python -m benchmarks.feeder_kernel GRID_DIRECTORY --recording commands.npz
@@ -92,7 +92,7 @@ def measure_process(feeders, commands, barrier, results):
     start_time = time.thread_time()
     solvers = {index: FeederSolver(feeder) for index, feeder in feeders.items()}
     construction_seconds = (time.thread_time() - start_time) / len(solvers)
-    replay_commands(solvers, commands[:1])
+    replay_commands(solvers, commands)
     barrier.wait()
     seconds, replies = replay_commands(solvers, commands)
     round_count = sum(command.operation != Operation.PROBE for command, _ in commands)

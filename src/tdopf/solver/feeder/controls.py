@@ -25,7 +25,7 @@ from tdopf.solver.feeder.layout import (
     compute_dot,
 )
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
-from tdopf.solver.feeder.primitives import add_complex, scale_complex
+from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
 
 
 @compile_inline
@@ -52,17 +52,26 @@ def condense_control(
 ) -> None:
     """Eliminate a control from the cluster whose slot, block offset and size are ``location``."""
     slot, block, size = location
-    for row in range(size):
-        by_voltage = couplings[index, 0, row] * pivots[index, INVERSE_PIVOT]
-        by_multiplier = couplings[index, 1, row] * pivots[index, INVERSE_PIVOT]
-        for side in (NEWTON, BY_BARRIER):
-            vectors[VOLTAGE_ROWS + side, slot + row] -= by_voltage * pivots[index, side]
-            vectors[BALANCE_ROWS + side, slot + row] -= by_multiplier * pivots[index, side]
-        for column in range(size):
-            entry = block + row * size + column
-            blocks.flat[entry + BLOCK_P * size * size] -= by_voltage * couplings[index, 0, column]
-            blocks.flat[entry + BLOCK_A * size * size] -= by_multiplier * couplings[index, 0, column]
-            blocks.flat[entry + BLOCK_D * size * size] += by_multiplier * couplings[index, 1, column]
+    at_voltage, at_multiplier = 2 * index * couplings.shape[2], (2 * index + 1) * couplings.shape[2]
+    inverse, area = pivots[index, INVERSE_PIVOT], size * size
+    for side in (NEWTON, BY_BARRIER):
+        step = -inverse * pivots[index, side]
+        for row in range(0, size, 2):
+            for group, start in ((VOLTAGE_ROWS, at_voltage), (BALANCE_ROWS, at_multiplier)):
+                change = scale_complex(step, get_complex(couplings, start + row))
+                add_complex(vectors, (group + side) * vectors.shape[1] + slot + row, change)
+    for column in range(0, size, 2):
+        by_voltage, by_multiplier = (
+            get_complex(couplings, at_voltage + column),
+            get_complex(couplings, at_multiplier + column),
+        )
+        for row in range(size):
+            entry, factor = block + row * size + column, inverse * couplings.flat[at_multiplier + row]
+            add_complex(
+                blocks, entry + BLOCK_P * area, scale_complex(-inverse * couplings.flat[at_voltage + row], by_voltage)
+            )
+            add_complex(blocks, entry + BLOCK_A * area, scale_complex(-factor, by_voltage))
+            add_complex(blocks, entry + BLOCK_D * area, scale_complex(factor, by_multiplier))
 
 
 @compile_inline
@@ -71,9 +80,11 @@ def recover_control(
 ) -> float:
     """Return the step of a condensed control in one sensitivity column."""
     total = pivots[index, column] if column <= BY_BARRIER else 0.0
-    for row in range(size):
-        total += couplings[index, 0, row] * columns[VOLTAGE, column, slot + row]
-        total += couplings[index, 1, row] * columns[MULTIPLIER, column, slot + row]
+    for offset in range(0, size, 2):
+        for side, row in enumerate((VOLTAGE, MULTIPLIER)):
+            coupling = get_complex(couplings, (2 * index + side) * couplings.shape[2] + offset)
+            step = get_complex(columns, (row * COLUMN_COUNT + column) * columns.shape[2] + slot + offset)
+            total += compute_dot(coupling, step)
     return -total * pivots[index, INVERSE_PIVOT]
 
 

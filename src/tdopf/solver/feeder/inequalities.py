@@ -32,6 +32,7 @@ from tdopf.solver.feeder.primitives import (
     accumulate_product,
     accumulate_sum,
     get_complex,
+    multiply_complex,
     prefetch_element,
     scale_complex,
     select_larger,
@@ -52,8 +53,9 @@ def compute_limited_current(cluster: Record, limit: int, matrices: ComplexArray,
     start = cluster.limit_matrix + 2 * count * limit
     for conductor in range(count):
         slot = cluster.slot + 2 * conductor
-        total += matrices.flat[start + conductor] * get_complex(point, slot)
-        total += matrices.flat[start + count + conductor] * get_complex(point, CURRENT * point.shape[1] + slot)
+        total += multiply_complex(get_complex(point, slot), get_complex(matrices, start + conductor))
+        current = get_complex(point, CURRENT * point.shape[1] + slot)
+        total += multiply_complex(current, get_complex(matrices, start + count + conductor))
     return total
 
 

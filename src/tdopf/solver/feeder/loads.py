@@ -17,8 +17,8 @@ from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
 from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot
-from tdopf.solver.feeder.ports import add_port_current, get_port_value
-from tdopf.solver.feeder.primitives import scale_complex
+from tdopf.solver.feeder.ports import add_port_current, get_port_value, prefetch_port
+from tdopf.solver.feeder.primitives import prefetch_element, scale_complex
 
 PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
 BLEND, SIDE, WIDTH = range(3)
@@ -29,6 +29,7 @@ _EDGES, _CUT_OFF = 4, 3
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
 _EDGE_RANGE_PU = 0.01
+_PREFETCH_DISTANCE = 8
 
 
 @lru_cache(maxsize=4096)
@@ -122,6 +123,10 @@ def assemble_loads(
     """
     jump_distance, kink_error = 0.0, 0.0
     for index in range(len(ports)):
+        ahead = min(index + _PREFETCH_DISTANCE, len(ports) - 1)
+        prefetch_port(blocks, ports[ahead])
+        for row in (IN_BAND, _EDGES):
+            prefetch_element(shapes, (loads[ahead]["shape"] * shapes.shape[1] + row) * shapes.shape[2])
         port, load = ports[index], loads[index]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
         magnitude = np.sqrt(compute_dot(voltage, voltage) + 1e-30)

@@ -11,7 +11,7 @@ from tdopf.solver.feeder.layout import (
     Record,
     compute_dot,
 )
-from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
+from tdopf.solver.feeder.primitives import add_complex, get_complex, prefetch_element, scale_complex
 
 
 @compile_inline
@@ -19,6 +19,14 @@ def get_port_value(rows: FloatArray, row: int, port: Record) -> complex:
     index = row * rows.shape[1] + port.slot
     value = get_complex(rows, index)
     return value - get_complex(rows, index + port.distance) if port.distance else value
+
+
+@compile_inline
+def prefetch_port(blocks: FloatArray, port: Record) -> None:
+    """Prefetch the matrix rows that ``add_port_current`` will update."""
+    for block in (BLOCK_P, BLOCK_A):
+        for row in range(2):
+            prefetch_element(blocks, port.block + (block * port.stride + row) * port.stride)
 
 
 @compile_inline

@@ -1,6 +1,6 @@
 """Operations that Numba would compile to scalar code, emitted in a form that uses SIMD instructions.
 
-They exist only inside kernels. An index counts elements of a C-contiguous real array and is not bounds-checked.
+They exist only inside kernels. An index counts elements of a C-contiguous array and is not bounds-checked.
 """
 
 from typing import Any
@@ -9,7 +9,7 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
-from tdopf.solver.blocks import FUSED, get_lane, pack_lanes
+from tdopf.solver.blocks import FUSED, get_lane, pack_lanes, scale_by_lane, shuffle_lanes
 
 _PAIR = ir.VectorType(ir.DoubleType(), 2)
 
@@ -65,6 +65,20 @@ def scale_complex(_: Any, factor: Any, value: Any) -> Any:
         return _convert_to_complex(context, builder, builder.fmul(factors, pair, flags=FUSED))
 
     return types.complex128(types.float64, types.complex128), generate
+
+
+@intrinsic
+def multiply_complex(_: Any, factor: Any, value: Any) -> Any:
+    """Multiply in three SIMD instructions, once ``factor`` has been broadcast."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        left, right = (_convert_to_pair(builder, argument) for argument in arguments)
+        imaginary = builder.fmul(shuffle_lanes(builder, left, left, [1, 1]), _PAIR([-1.0, 1.0]))
+        crossed = builder.fmul(imaginary, shuffle_lanes(builder, right, right, [1, 0]), flags=FUSED)
+        product = builder.fadd(scale_by_lane(builder, right, left, 0), crossed, flags=FUSED)
+        return _convert_to_complex(context, builder, product)
+
+    return types.complex128(types.complex128, types.complex128), generate
 
 
 @intrinsic

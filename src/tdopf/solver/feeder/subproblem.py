@@ -68,9 +68,10 @@ class Subproblem:
             control=np.zeros(control_count),
             slack=np.ones(self.permanent_count),
             dual=np.zeros(self.permanent_count),
-            load_edges=np.tile([loads.IN_BAND, loads.IN_BAND, 0.0], (2, len(problem.loads), 1)),
+            load_edges=CASE_ARENA.allocate_zeros((2, len(problem.loads), 3)),
             monitored=np.zeros(0, np.int32),
         )
+        self.iterate.load_edges[..., loads.BLEND] = self.iterate.load_edges[..., loads.SIDE] = loads.IN_BAND
         self.sensitivities = Sensitivities(
             CASE_ARENA.allocate_zeros((3, COLUMN_COUNT, slot_count)),
             CASE_ARENA.allocate_zeros((COLUMN_COUNT, control_count)),

@@ -24,7 +24,7 @@ from tdopf.solver.feeder.layout import (
     Sensitivities,
     Workspace,
 )
-from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
+from tdopf.solver.feeder.primitives import add_complex, get_complex, multiply_complex, scale_complex, set_complex
 
 
 @compile_inline
@@ -44,8 +44,8 @@ def _add_transformed(
     right: complex,
 ) -> None:
     """Add ``left @ M @ right`` for a 2x2 matrix ``M``; each entry is an offset and a stride."""
-    first = get_complex(source, entry[0]) * right.conjugate()
-    second = get_complex(source, entry[0] + entry[1]) * right.conjugate()
+    first = multiply_complex(right.conjugate(), get_complex(source, entry[0]))
+    second = multiply_complex(right.conjugate(), get_complex(source, entry[0] + entry[1]))
     offset, stride = target_entry
     add_complex(target, offset, scale_complex(left.real, first) - scale_complex(left.imag, second))
     add_complex(target, offset + stride, scale_complex(left.imag, first) + scale_complex(left.real, second))
@@ -69,7 +69,7 @@ def transfer_to_parent(
         for vector in range(RESIDUAL + 1):
             for group, factor in ((VOLTAGE_ROWS, left.conjugate()), (BALANCE_ROWS, left)):
                 start = (group + vector) * slot_count
-                value = factor * get_complex(vectors, start + cluster.slot + row.own)
+                value = multiply_complex(factor, get_complex(vectors, start + cluster.slot + row.own))
                 add_complex(vectors, start + parent.slot + row.upstream, value)
         for other in range(cluster.transfer_start, cluster.transfer_end):
             column, right = transfers[other], get_coefficient(cluster, transfers[other], ratio_changes)
@@ -89,15 +89,15 @@ def transfer_from_parent(
     for row in (VOLTAGE, MULTIPLIER):
         if cluster.device < 0:
             for column in range(COLUMN_COUNT):
-                for offset in range(size):
-                    columns.flat[(row * COLUMN_COUNT + column) * columns.shape[2] + cluster.slot + offset] = 0.0
+                for offset in range(0, size, 2):
+                    set_complex(columns, (row * COLUMN_COUNT + column) * columns.shape[2] + cluster.slot + offset, 0j)
         for index in range(cluster.transfer_start, cluster.transfer_end):
             transfer, factor = transfers[index], get_coefficient(cluster, transfers[index], ratio_changes)
             factor = factor if row == VOLTAGE else factor.conjugate()
             own, upstream = cluster.slot + transfer.own, parent.slot + transfer.upstream
             for column in range(COLUMN_COUNT):
                 start = (row * COLUMN_COUNT + column) * columns.shape[2]
-                add_complex(columns, start + own, factor * get_complex(columns, start + upstream))
+                add_complex(columns, start + own, multiply_complex(factor, get_complex(columns, start + upstream)))
 
 
 @compile_in_place
