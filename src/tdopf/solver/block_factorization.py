@@ -3,7 +3,9 @@
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic, register_jitable
 
 from tdopf.solver.blocks import (
@@ -57,6 +59,27 @@ def _invert_static(_: Any, matrix: Any) -> Any:
     return matrix(matrix), generate
 
 
+@intrinsic
+def _subtract_row(_: Any, matrix: Any, target: Any, factor: Any, source: Any) -> Any:
+    """Subtract ``factor`` times row ``source`` from row ``target`` of an array with an even column count."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        array, pair_type = context.make_array(matrix)(context, builder, arguments[0]), ir.VectorType(ir.DoubleType(), 2)
+        count, factors = builder.extract_value(array.shape, 1), pack_lanes(builder, [arguments[2]] * 2)
+        rows = [
+            builder.bitcast(builder.gep(array.data, [builder.mul(row, count)]), pair_type.as_pointer())
+            for row in arguments[1::2]
+        ]
+        with cgutils.for_range(builder, builder.lshr(count, count.type(1))) as loop:
+            pointers = [builder.gep(row, [loop.index]) for row in rows]
+            old, other = (builder.load(pointer, align=8, typ=pair_type) for pointer in pointers)
+            builder.store(
+                builder.fsub(old, builder.fmul(factors, other, flags=FUSED), flags=FUSED), pointers[0], align=8
+            )
+
+    return types.none(matrix, types.intp, types.float64, types.intp), generate
+
+
 @register_jitable(error_model="numpy")
 def _invert_dynamic(matrix: Block) -> Block:
     count = len(matrix)
@@ -74,9 +97,9 @@ def _invert_dynamic(matrix: Block) -> Block:
             inverse[pivot, column], inverse[k, column] = inverse[k, column], inverse[pivot, column] * scale
         for row in range(count):
             factor = reduced[row, k] * (row != k)
-            for column in range(count):
-                reduced[row, column] -= factor * reduced[k, column]
-                inverse[row, column] -= factor * inverse[k, column]
+            if factor:  # The carried copies have no impedance, so most factors are zero.
+                _subtract_row(reduced, row, factor, k)
+                _subtract_row(inverse, row, factor, k)
     return inverse
 
 
@@ -135,15 +158,14 @@ def _eliminate_dynamic(matrix: Block, shift: Block, right: Block) -> tuple[Block
             upper[k, column] = reduced[k, column] * reciprocals[0, k] if column >= k else 0.0
             scaled[k, column] = solved[k, column] * reciprocals[0, k]
         for row in range(k + 1, count):
-            for column in range(count):
-                reduced[row, column] -= upper[k, row] * reduced[k, column]
-                solved[row, column] -= upper[k, row] * solved[k, column]
+            _subtract_row(reduced, row, upper[k, row], k)
+            _subtract_row(solved, row, upper[k, row], k)
     return reciprocals, upper, solved, scaled, negative_count
 
 
 @define_kernel_function
 def factor_symmetric(matrix: Block, shift: Block | None, right: Block) -> Any:
-    """Factor ``matrix + diag(shift) = L D L^T`` without pivoting; ``right`` has the shape of ``matrix``.
+    """Factor ``matrix + diag(shift) = L D L^T`` without pivoting; ``matrix`` and ``right`` have one even size.
 
     ``shift`` is one row, or None for the minimal shift that makes a semidefinite matrix factorable.
     Return ``1 / diag(D)`` as one row, ``L^T``, ``L^-1 right``, ``D^-1 L^-1 right`` and the count of negative pivots.

@@ -145,12 +145,23 @@ def _load_static(_: Any, array: Any, offset: Any, stride: Any, rows: Any, column
     return BlockType(width * rows.count, stored.column_count)(array, types.intp, types.intp, rows, columns), generate
 
 
+@intrinsic
+def _copy_elements(_: Any, target: Any, target_offset: Any, source: Any, source_offset: Any, count: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        pointers = [
+            builder.gep(context.make_array(array_type)(context, builder, array).data, [offset])
+            for array_type, array, offset in ((target, *arguments[:2]), (source, *arguments[2:4]))
+        ]
+        cgutils.raw_memcpy(builder, pointers[0], pointers[1], arguments[4], 8)
+
+    return types.none(target, types.intp, source, types.intp, types.intp), generate
+
+
 @register_jitable
 def _load_real(array: Any, offset: int, stride: int, rows: int, columns: int) -> Block:
     block = np.empty((rows, columns))
     for row in range(rows):
-        for column in range(columns):
-            block[row, column] = array.flat[offset + row * stride + column]
+        _copy_elements(block, row * columns, array, offset + row * stride, columns)
     return block
 
 
@@ -197,9 +208,9 @@ def store_block(array: Any, offset: Any, stride: Any, block: Block) -> Any:
     """Write a block to a real array."""
 
     def store_dynamic(array: Any, offset: int, stride: int, block: Block) -> None:
-        for row in range(block.shape[0]):
-            for column in range(block.shape[1]):
-                array.flat[offset + row * stride + column] = block[row, column]
+        contiguous, (rows, columns) = np.ascontiguousarray(block), block.shape
+        for row in range(rows):
+            _copy_elements(array, offset + row * stride, contiguous, row * columns, columns)
 
     if isinstance(block, BlockType):
         return lambda array, offset, stride, block: _store_static(array, offset, stride, block)

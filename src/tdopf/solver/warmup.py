@@ -12,6 +12,7 @@ from numba import typeof
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.blocks import make_size
 from tdopf.solver.compilation import is_cached
+from tdopf.solver.complementarity import center_pairs
 from tdopf.solver.feeder import assembly, recursion, transfers
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
@@ -46,6 +47,7 @@ def _list_specializations() -> list[Callable[[], None]]:
         calls.append((assembly.ASSEMBLE_NETWORK[type(size)], size, 0, 0, *tree, point))
     calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
     calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
+    calls.append((center_pairs, subproblem.iterate.slack, subproblem.iterate.dual, 1.0, 1.0))
     return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
 
 

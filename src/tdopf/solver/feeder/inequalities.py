@@ -36,6 +36,7 @@ from tdopf.solver.feeder.primitives import (
     prefetch_element,
     scale_complex,
     select_larger,
+    set_complex,
     split_exponent,
 )
 
@@ -99,8 +100,10 @@ def evaluate_inequalities(
         voltage = get_port_value(point, VOLTAGE, ports[index])
         squared = scales[index] * compute_dot(voltage, voltage)
         rise = scales[index] * compute_dot(voltage, get_port_value(point_step, VOLTAGE, ports[index]))
-        value[position], change[position] = (squared - voltage_min**2) / 2, rise
-        value[position + 1], change[position + 1] = (voltage_max**2 - squared) / 2, -rise
+        # The real parts belong to the lower limit, and the imaginary parts to the upper limit.
+        margins = scale_complex(squared, 0.5 - 0.5j) + complex(-(voltage_min**2) / 2, voltage_max**2 / 2)
+        set_complex(terms, VALUE * terms.shape[1] + position, margins)
+        set_complex(terms, CHANGE * terms.shape[1] + position, scale_complex(rise, 1 - 1j))
         position += 2
     scale = CURRENT_LIMIT_SCALE / ampacity_scale**2
     for index in monitored:
