@@ -27,8 +27,11 @@ from tdopf.solver.feeder.layout import (
     VOLTAGE_ROWS,
     RecordArray,
 )
-from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
+from tdopf.solver.feeder.prefetch import FORWARD, prefetch_sweep
+from tdopf.solver.feeder.primitives import add_complex, get_complex, prefetch_element, scale_complex
 from tdopf.solver.feeder.transfers import get_coefficient
+
+_MATRIX_PREFETCH_DISTANCE = 128
 
 
 def assemble_network(
@@ -49,6 +52,9 @@ def assemble_network(
     for index in range(start, end):
         cluster = clusters[index]
         slot, upstream_slot = cluster.slot, MULTIPLIER * stride + clusters[cluster.parent].slot
+        prefetch_sweep(FORWARD, count, blocks, cluster.block, vectors, len(vectors), slot)
+        for offset in range(0, area // 2, 4):
+            prefetch_element(matrices, cluster.matrix + _MATRIX_PREFETCH_DISTANCE + offset)
         y = load_block(matrices, cluster.matrix + area // 4, count // 2, conductors, conductors)
         store_block(blocks, cluster.block + BLOCK_P * area, count, make_diagonal(y, 0.0))
         store_block(blocks, cluster.block + BLOCK_A * area, count, y)

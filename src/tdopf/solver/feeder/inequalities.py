@@ -28,6 +28,7 @@ from tdopf.solver.feeder.layout import (
     compute_dot,
 )
 from tdopf.solver.feeder.ports import add_port_matrix, add_port_value, get_port_value
+from tdopf.solver.feeder.prefetch import prefetch_range
 from tdopf.solver.feeder.primitives import (
     accumulate_product,
     accumulate_sum,
@@ -78,6 +79,7 @@ def evaluate_inequalities(
     terms: FloatArray,
 ) -> None:
     """Write each inequality's VALUE, and its first-order CHANGE along a step, to ``terms``. An absent one is 1."""
+    prefetch_range(point, VOLTAGE * point.shape[1], point.shape[1])
     for index in monitored:
         cluster = clusters[index]
         for offset in range(0, 2 * cluster.conductor_count * cluster.limit_count, _COMPLEX_PER_CACHE_LINE):

@@ -34,12 +34,11 @@ from tdopf.solver.blocks import (
     make_size,
     store_block,
 )
-from tdopf.solver.compilation import compile_by_size_type, compile_inline
+from tdopf.solver.compilation import compile_by_size_type
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
     BLOCK_C,
-    BLOCK_COUNT,
     BLOCK_D,
     BLOCK_P,
     BLOCK_W,
@@ -52,18 +51,10 @@ from tdopf.solver.feeder.layout import (
     VOLTAGE_ROWS,
     RecordArray,
 )
-from tdopf.solver.feeder.primitives import prefetch_element
+from tdopf.solver.feeder.prefetch import BACKWARD, FORWARD, prefetch_sweep
 from tdopf.solver.feeder.transfers import transfer_from_parent, transfer_to_parent
 
 _THREE, _COLUMNS = make_size(3), make_size(COLUMN_COUNT)
-_CACHE_LINE_LENGTH = 8
-_BLOCK_PREFETCH_DISTANCE, _ROW_PREFETCH_DISTANCE = 360, 24
-
-
-@compile_inline
-def _prefetch_strided(array: FloatArray, start: int, stride: int, count: int) -> None:
-    for index in range(count):
-        prefetch_element(array, start + index * stride)
 
 
 def eliminate_clusters(
@@ -89,14 +80,7 @@ def eliminate_clusters(
     for index in range(end - 1, start - 1, -1):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
-        _prefetch_strided(
-            blocks,
-            block - max(_BLOCK_PREFETCH_DISTANCE, BLOCK_COUNT * area),
-            _CACHE_LINE_LENGTH,
-            BLOCK_COUNT * area // _CACHE_LINE_LENGTH + 1,
-        )
-        if count > 2:
-            _prefetch_strided(vectors, slot - _ROW_PREFETCH_DISTANCE, stride, 9)
+        prefetch_sweep(BACKWARD, count, blocks, block, vectors, len(vectors), slot)
         z = load_block(matrices, cluster.matrix, count // 2, conductors, conductors)
         p = load_block(blocks, block + BLOCK_P * area, count, size, size)
         a = load_block(blocks, block + BLOCK_A * area, count, size, size)
@@ -187,14 +171,7 @@ def substitute_clusters(
     for index in range(start, end):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
-        _prefetch_strided(
-            blocks,
-            block + max(_BLOCK_PREFETCH_DISTANCE, BLOCK_COUNT * area),
-            _CACHE_LINE_LENGTH,
-            BLOCK_COUNT * area // _CACHE_LINE_LENGTH + 1,
-        )
-        if count > 2:
-            _prefetch_strided(columns, slot + _ROW_PREFETCH_DISTANCE, stride, 3 * COLUMN_COUNT)
+        prefetch_sweep(FORWARD, count, blocks, block, columns, 3 * COLUMN_COUNT, slot)
         upstream = parent.slot if cluster.is_identity else slot
         if not cluster.is_identity:
             transfer_from_parent(cluster, count, parent, transfers, ratio_changes, columns)
