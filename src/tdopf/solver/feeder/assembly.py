@@ -1,9 +1,8 @@
 """The passive network's and the current limits' terms of the KKT system, and the ideal source's."""
 
-import numpy as np
-
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.blocks import ONE, Size, get_count, load_block, make_diagonal, store_block
+from tdopf.solver.compilation import compile_by_size_type, compile_in_place
 from tdopf.solver.feeder.inequalities import compute_limited_current
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -13,6 +12,7 @@ from tdopf.solver.feeder.layout import (
     BLOCK_D,
     BLOCK_P,
     BLOCK_W,
+    BY_BARRIER,
     BY_MARGINAL_P,
     BY_MARGINAL_Q,
     BY_VOLTAGE,
@@ -21,19 +21,23 @@ from tdopf.solver.feeder.layout import (
     CURRENT_ROWS,
     CURVATURE,
     MULTIPLIER,
+    NEWTON,
     RESIDUAL,
     VOLTAGE,
     VOLTAGE_ROWS,
     RecordArray,
-    add_complex,
-    get_complex,
-    scale_complex,
 )
+from tdopf.solver.feeder.prefetch import FORWARD, prefetch_sweep
+from tdopf.solver.feeder.primitives import add_complex, get_complex, prefetch_element, scale_complex
 from tdopf.solver.feeder.transfers import get_coefficient
 
+_MATRIX_PREFETCH_DISTANCE = 128
 
-@compile_kernel
+
 def assemble_network(
+    conductors: Size,
+    start: int,
+    end: int,
     clusters: RecordArray,
     transfers: RecordArray,
     matrices: ComplexArray,
@@ -42,41 +46,42 @@ def assemble_network(
     vectors: FloatArray,
     point: FloatArray,
 ) -> None:
-    """Overwrite the blocks P, A and D and the vectors with the terms of the passive network."""
-    stride = point.shape[1]
-    for index in range(vectors.size):
-        vectors.flat[index] = 0.0
-    for index in range(len(clusters)):
+    """Overwrite the blocks P, A and D and the vectors of a run of clusters with the terms of the passive network."""
+    size, count, stride = conductors + conductors, 2 * get_count(conductors), point.shape[1]
+    area = count * count
+    for index in range(start, end):
         cluster = clusters[index]
-        count, slot, size = cluster.conductor_count, cluster.slot, 2 * cluster.conductor_count
-        for offset in range(BLOCK_C * size * size):
-            blocks.flat[cluster.block + offset] = 0.0
-        for row in range(count):
-            own = slot + 2 * row
-            balance, gradient = -get_complex(point, CURRENT * stride + own), 0j
-            for column in range(count):
-                y = matrices.flat[cluster.matrix + (count + row) * count + column]
-                entry = cluster.block + (BLOCK_A * size + 2 * row) * size + 2 * column
-                blocks.flat[entry], blocks.flat[entry + 1] = y.real, -y.imag
-                blocks.flat[entry + size], blocks.flat[entry + size + 1] = y.imag, y.real
-                balance += y * get_complex(point, slot + 2 * column)
-                transposed = matrices.flat[cluster.matrix + (count + column) * count + row]
-                gradient += transposed.conjugate() * get_complex(point, MULTIPLIER * stride + slot + 2 * column)
-            by_current = -get_complex(point, MULTIPLIER * stride + own)
-            if cluster.is_identity:
-                by_current += get_complex(point, MULTIPLIER * stride + clusters[cluster.parent].slot + 2 * row)
-            add_complex(vectors, (VOLTAGE_ROWS + RESIDUAL) * stride + own, gradient)
-            add_complex(vectors, (BALANCE_ROWS + RESIDUAL) * stride + own, balance)
-            add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + own, by_current)
+        slot, upstream_slot = cluster.slot, MULTIPLIER * stride + clusters[cluster.parent].slot
+        prefetch_sweep(FORWARD, count, blocks, cluster.block, vectors, len(vectors), slot)
+        for offset in range(0, area // 2, 4):
+            prefetch_element(matrices, cluster.matrix + _MATRIX_PREFETCH_DISTANCE + offset)
+        y = load_block(matrices, cluster.matrix + area // 4, count // 2, conductors, conductors)
+        store_block(blocks, cluster.block + BLOCK_P * area, count, make_diagonal(y, 0.0))
+        store_block(blocks, cluster.block + BLOCK_A * area, count, y)
+        store_block(blocks, cluster.block + BLOCK_D * area, count, make_diagonal(y, 0.0))
+        voltage = load_block(point, VOLTAGE * stride + slot, stride, ONE, size)
+        current = load_block(point, CURRENT * stride + slot, stride, ONE, size)
+        multiplier = load_block(point, MULTIPLIER * stride + slot, stride, ONE, size)
+        zero = make_diagonal(voltage, 0.0)
+        upstream = load_block(point, upstream_slot, stride, ONE, size) if cluster.is_identity else zero
+        for group in (VOLTAGE_ROWS, BALANCE_ROWS, CURRENT_ROWS):
+            store_block(vectors, (group + NEWTON) * stride + slot, stride, zero)
+            store_block(vectors, (group + BY_BARRIER) * stride + slot, stride, zero)
+        store_block(vectors, (VOLTAGE_ROWS + RESIDUAL) * stride + slot, stride, multiplier @ y)
+        store_block(vectors, (BALANCE_ROWS + RESIDUAL) * stride + slot, stride, voltage @ y.T - current)
+        store_block(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot, stride, upstream - multiplier)
         if not cluster.is_identity:
             for entry in range(cluster.transfer_start, cluster.transfer_end):
                 transfer = transfers[entry]
-                upstream = get_complex(point, MULTIPLIER * stride + clusters[cluster.parent].slot + transfer.upstream)
-                upstream *= get_coefficient(cluster, transfer, ratio_changes).conjugate()
-                add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, upstream)
+                value = get_complex(point, upstream_slot + transfer.upstream)
+                value *= get_coefficient(cluster, transfer, ratio_changes).conjugate()
+                add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, value)
 
 
-@compile_kernel
+ASSEMBLE_NETWORK = compile_by_size_type(assemble_network)
+
+
+@compile_in_place
 def assemble_current_limits(
     clusters: RecordArray,
     matrices: ComplexArray,
@@ -123,7 +128,7 @@ def assemble_current_limits(
             position += 1
 
 
-@compile_kernel
+@compile_in_place
 def close_source(
     phasor: ComplexArray,
     voltage: float,
@@ -131,8 +136,9 @@ def close_source(
     blocks: FloatArray,
     vectors: FloatArray,
     columns: FloatArray,
-) -> FloatArray:
-    """Write the source's entries of the sensitivity columns, and return the feeder's response at its boundary.
+    response: FloatArray,
+) -> None:
+    """Write the source's entries of the sensitivity columns, and the feeder's response at its boundary.
 
     The source has voltages ``voltage * phasor`` and multipliers ``conj(marginal)`` times those. The response's rows
     are the Lagrangian's derivative by ``voltage``, and the drawn P and Q. Its columns are their changes along each
@@ -148,7 +154,7 @@ def close_source(
         add_complex(columns, start + BY_MARGINAL_P * slot_count, voltage * unit)
         add_complex(columns, start + BY_MARGINAL_Q * slot_count, -1j * voltage * unit)
         power += unit * get_complex(vectors, (BALANCE_ROWS + RESIDUAL) * slot_count + 2 * conductor).conjugate()
-    response = np.zeros((3, COLUMN_COUNT + 1))
+    response[:] = 0.0
     response[0, BY_MARGINAL_P] = response[1, BY_VOLTAGE] = power.real
     response[0, BY_MARGINAL_Q] = response[2, BY_VOLTAGE] = power.imag
     for output in range(3):
@@ -166,4 +172,3 @@ def close_source(
                 for column in range(BY_VOLTAGE, COLUMN_COUNT):
                     response[output, column] += by_voltage * columns[VOLTAGE, column, other]
                     response[output, column] += by_multiplier * columns[MULTIPLIER, column, other]
-    return response

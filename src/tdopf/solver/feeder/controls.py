@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -22,11 +22,10 @@ from tdopf.solver.feeder.layout import (
     VOLTAGE_ROWS,
     Record,
     RecordArray,
-    add_complex,
     compute_dot,
-    scale_complex,
 )
 from tdopf.solver.feeder.ports import add_port_current, get_port_value
+from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
 
 
 @compile_inline
@@ -53,17 +52,26 @@ def condense_control(
 ) -> None:
     """Eliminate a control from the cluster whose slot, block offset and size are ``location``."""
     slot, block, size = location
-    for row in range(size):
-        by_voltage = couplings[index, 0, row] * pivots[index, INVERSE_PIVOT]
-        by_multiplier = couplings[index, 1, row] * pivots[index, INVERSE_PIVOT]
-        for side in (NEWTON, BY_BARRIER):
-            vectors[VOLTAGE_ROWS + side, slot + row] -= by_voltage * pivots[index, side]
-            vectors[BALANCE_ROWS + side, slot + row] -= by_multiplier * pivots[index, side]
-        for column in range(size):
-            entry = block + row * size + column
-            blocks.flat[entry + BLOCK_P * size * size] -= by_voltage * couplings[index, 0, column]
-            blocks.flat[entry + BLOCK_A * size * size] -= by_multiplier * couplings[index, 0, column]
-            blocks.flat[entry + BLOCK_D * size * size] += by_multiplier * couplings[index, 1, column]
+    at_voltage, at_multiplier = 2 * index * couplings.shape[2], (2 * index + 1) * couplings.shape[2]
+    inverse, area = pivots[index, INVERSE_PIVOT], size * size
+    for side in (NEWTON, BY_BARRIER):
+        step = -inverse * pivots[index, side]
+        for row in range(0, size, 2):
+            for group, start in ((VOLTAGE_ROWS, at_voltage), (BALANCE_ROWS, at_multiplier)):
+                change = scale_complex(step, get_complex(couplings, start + row))
+                add_complex(vectors, (group + side) * vectors.shape[1] + slot + row, change)
+    for column in range(0, size, 2):
+        by_voltage, by_multiplier = (
+            get_complex(couplings, at_voltage + column),
+            get_complex(couplings, at_multiplier + column),
+        )
+        for row in range(size):
+            entry, factor = block + row * size + column, inverse * couplings.flat[at_multiplier + row]
+            add_complex(
+                blocks, entry + BLOCK_P * area, scale_complex(-inverse * couplings.flat[at_voltage + row], by_voltage)
+            )
+            add_complex(blocks, entry + BLOCK_A * area, scale_complex(-factor, by_voltage))
+            add_complex(blocks, entry + BLOCK_D * area, scale_complex(factor, by_multiplier))
 
 
 @compile_inline
@@ -72,9 +80,11 @@ def recover_control(
 ) -> float:
     """Return the step of a condensed control in one sensitivity column."""
     total = pivots[index, column] if column <= BY_BARRIER else 0.0
-    for row in range(size):
-        total += couplings[index, 0, row] * columns[VOLTAGE, column, slot + row]
-        total += couplings[index, 1, row] * columns[MULTIPLIER, column, slot + row]
+    for offset in range(0, size, 2):
+        for side, row in enumerate((VOLTAGE, MULTIPLIER)):
+            coupling = get_complex(couplings, (2 * index + side) * couplings.shape[2] + offset)
+            step = get_complex(columns, (row * COLUMN_COUNT + column) * columns.shape[2] + slot + offset)
+            total += compute_dot(coupling, step)
     return -total * pivots[index, INVERSE_PIVOT]
 
 
@@ -83,7 +93,7 @@ def _locate_cluster(port: Record) -> tuple[int, int, int]:
     return port.slot - port.row, port.block - port.row * (port.stride + 1), np.int64(port.stride)
 
 
-@compile_kernel
+@compile_in_place
 def assemble_ders(
     ports: RecordArray,
     offset: IndexArray,
@@ -146,7 +156,7 @@ def assemble_ders(
     return cost, dual_error
 
 
-@compile_kernel
+@compile_in_place
 def recover_ders(
     ports: RecordArray,
     offset: IndexArray,

@@ -9,13 +9,16 @@ count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
 - WIDTH is that augmented Lagrangian's inverse penalty, about the size of the last step; zero off the edges.
 """
 
+from functools import lru_cache
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.compilation import compile_inline, compile_kernel
-from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, scale_complex
-from tdopf.solver.feeder.ports import add_port_current, get_port_value
+from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot
+from tdopf.solver.feeder.ports import add_port_current, get_port_value, prefetch_port
+from tdopf.solver.feeder.primitives import prefetch_element, scale_complex
 
 PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
 BLEND, SIDE, WIDTH = range(3)
@@ -26,9 +29,11 @@ _EDGES, _CUT_OFF = 4, 3
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
 _EDGE_RANGE_PU = 0.01
+_PREFETCH_DISTANCE = 8
 
 
-def _build_shape(model: int, vlow: float, vmin: float, vmax: float, parameters: FloatArray) -> FloatArray:
+@lru_cache(maxsize=4096)
+def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters: float) -> FloatArray:
     impedance, current, power = np.eye(3, 4)
     exponential = [{0: power, 1: current, 2: impedance}.get(value, (0, 0, 1, value)) for value in parameters[:2]]
     formulas = {
@@ -61,7 +66,7 @@ def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
     rows = np.column_stack([loads.model, loads.vlow_pu, loads.vmin_pu, loads.vmax_pu, loads.parameters])
     keys = np.ascontiguousarray(rows).view(f"V{rows.shape[1] * rows.itemsize}").ravel()
     _, first, index = np.unique(keys, return_index=True, return_inverse=True)
-    shapes = [_build_shape(int(row[0]), row[1], row[2], row[3], row[4:]) for row in rows[first]]
+    shapes = [_build_shape(int(model), *values) for model, *values in rows[first].tolist()]
     return np.array(shapes).reshape(-1, 5, 8), index.astype(np.int32)
 
 
@@ -96,7 +101,7 @@ def _evaluate_power(
     )
 
 
-@compile_kernel
+@compile_in_place
 def assemble_loads(
     ports: RecordArray,
     loads: RecordArray,
@@ -118,6 +123,10 @@ def assemble_loads(
     """
     jump_distance, kink_error = 0.0, 0.0
     for index in range(len(ports)):
+        ahead = min(index + _PREFETCH_DISTANCE, len(ports) - 1)
+        prefetch_port(blocks, ports[ahead])
+        for row in (IN_BAND, _EDGES):
+            prefetch_element(shapes, (loads[ahead]["shape"] * shapes.shape[1] + row) * shapes.shape[2])
         port, load = ports[index], loads[index]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
         magnitude = np.sqrt(compute_dot(voltage, voltage) + 1e-30)

@@ -34,7 +34,7 @@ from tdopf.solver.blocks import (
     make_size,
     store_block,
 )
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.compilation import compile_by_size_type
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -51,12 +51,12 @@ from tdopf.solver.feeder.layout import (
     VOLTAGE_ROWS,
     RecordArray,
 )
+from tdopf.solver.feeder.prefetch import BACKWARD, FORWARD, prefetch_sweep
 from tdopf.solver.feeder.transfers import transfer_from_parent, transfer_to_parent
 
 _THREE, _COLUMNS = make_size(3), make_size(COLUMN_COUNT)
 
 
-@compile_kernel
 def eliminate_clusters(
     conductors: Size,
     start: int,
@@ -80,6 +80,7 @@ def eliminate_clusters(
     for index in range(end - 1, start - 1, -1):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
+        prefetch_sweep(BACKWARD, count, blocks, block, vectors, len(vectors), slot)
         z = load_block(matrices, cluster.matrix, count // 2, conductors, conductors)
         p = load_block(blocks, block + BLOCK_P * area, count, size, size)
         a = load_block(blocks, block + BLOCK_A * area, count, size, size)
@@ -117,7 +118,7 @@ def eliminate_clusters(
             y_matrix, scaled_y, y = x_transposed @ n, scaled_x @ n, (t + b @ s) @ scaled_x.T
             p, a, d = p - y_matrix.T @ scaled_y, a - x_transposed.T @ scaled_y, x_transposed.T @ scaled_x
             # As in any Riccati recursion, rounding errors that are not symmetric would grow along the path.
-            p = make_diagonal(p, 0.5) @ (p + p.T)
+            p = 0.5 * (p + p.T)
             gradient, b = gradient - y @ y_matrix, b - y @ x_transposed
             negative_count += theta_count - delta_count
         store_block(blocks, block + BLOCK_A * area, count, a)
@@ -152,7 +153,6 @@ def eliminate_clusters(
     return negative_count, balance_error, dual_error
 
 
-@compile_kernel
 def substitute_clusters(
     conductors: Size,
     start: int,
@@ -171,6 +171,7 @@ def substitute_clusters(
     for index in range(start, end):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
+        prefetch_sweep(FORWARD, count, blocks, block, columns, 3 * COLUMN_COUNT, slot)
         upstream = parent.slot if cluster.is_identity else slot
         if not cluster.is_identity:
             transfer_from_parent(cluster, count, parent, transfers, ratio_changes, columns)
@@ -188,3 +189,6 @@ def substitute_clusters(
         store_block(columns, VOLTAGE * row_length + slot, stride, u - i @ z.T)
         store_block(columns, CURRENT * row_length + slot, stride, i)
         store_block(columns, MULTIPLIER * row_length + slot, stride, add_to_first_rows(m - u @ q.T + i @ s, t) @ f)
+
+
+ELIMINATE, SUBSTITUTE = compile_by_size_type(eliminate_clusters), compile_by_size_type(substitute_clusters)

@@ -8,6 +8,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.complementarity import center_pairs, step_pairs
 from tdopf.solver.feeder import assembly, controls, inequalities, loads, recursion, steps, transfers
+from tdopf.solver.feeder.arena import CASE_ARENA
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import (
     CHANGE,
@@ -30,12 +31,13 @@ _MONITORED_RANGE_FRACTION = 0.25
 _SMALLEST_NEW_SLACK = 1e-2
 # By this barrier the voltages have settled, and several iterations remain. See loads.assemble_loads.
 _JUMP_LIFT_BARRIER = 2e-5
-_DAMPING = 1e-13
+_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
+_CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 _VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
 _LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
-_EDGE_WIDTH_RANGE_PU = (1e-7, 3e-3)
+_EDGE_WIDTH_RANGE_PU = (1e-5, 3e-3)
 
 
 class Residuals(NamedTuple):
@@ -63,15 +65,17 @@ class Subproblem:
         self.hard_count = INEQUALITIES_PER_CONTROL * control_count
         self.permanent_count = self.hard_count + 2 * len(self.network.voltage_ports)
         self.iterate = Iterate(
-            point=np.zeros((3, slot_count)),
+            point=CASE_ARENA.allocate_zeros((3, slot_count)),
             control=np.zeros(control_count),
             slack=np.ones(self.permanent_count),
             dual=np.zeros(self.permanent_count),
-            load_edges=np.tile([loads.IN_BAND, loads.IN_BAND, 0.0], (2, len(problem.loads), 1)),
+            load_edges=CASE_ARENA.allocate_zeros((2, len(problem.loads), 3)),
             monitored=np.zeros(0, np.int32),
         )
+        self.iterate.load_edges[..., loads.BLEND] = self.iterate.load_edges[..., loads.SIDE] = loads.IN_BAND
         self.sensitivities = Sensitivities(
-            np.empty((3, COLUMN_COUNT, slot_count)), np.empty((COLUMN_COUNT, control_count))
+            CASE_ARENA.allocate_zeros((3, COLUMN_COUNT, slot_count)),
+            CASE_ARENA.allocate_zeros((COLUMN_COUNT, control_count)),
         )
         self._ratio_changes = self.iterate.control[self.first_ratio :]
         self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
@@ -94,9 +98,22 @@ class Subproblem:
 
     def evaluate_limits(self) -> FloatArray:
         """Return the inequalities' values, as a view of the workspace."""
-        work = self.work
+        network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
         inequalities.evaluate_inequalities(
-            self.network, self.problem, self.iterate, work.point_step, work.control_step, work.terms
+            network.clusters,
+            network.limit_matrices,
+            network.voltage_ports,
+            problem.controls,
+            problem.voltage_scale,
+            problem.voltage_min,
+            problem.voltage_max,
+            problem.ampacity_scale,
+            iterate.point,
+            iterate.control,
+            iterate.monitored,
+            work.point_step,
+            work.control_step,
+            work.terms,
         )
         return work.terms[VALUE, : len(self.iterate.slack)]
 
@@ -104,11 +121,11 @@ class Subproblem:
         """Add the current limits that could bind. The others provably hold at the iterate."""
         iterate, clusters = self.iterate, self.network.clusters
         loading = _MONITORED_LOADING * self.problem.ampacity_scale
-        added = inequalities.find_loaded_clusters(
-            clusters, iterate.point, iterate.monitored, loading, _MONITORED_RANGE_FRACTION
-        )
-        if len(added):
-            self.work.is_monitored[added] = True
+        is_monitored = self.work.is_monitored
+        if inequalities.mark_loaded_clusters(clusters, iterate.point, is_monitored, loading, _MONITORED_RANGE_FRACTION):
+            is_added = is_monitored.copy()
+            is_added[iterate.monitored] = False
+            added = is_added.nonzero()[0].astype(np.int32)
             first, padding = len(iterate.slack), np.ones(clusters["limit_count"][added].sum())
             slack, dual = np.append(iterate.slack, padding), np.append(iterate.dual, padding)
             self.iterate = iterate._replace(slack=slack, dual=dual, monitored=np.append(iterate.monitored, added))
@@ -119,15 +136,13 @@ class Subproblem:
         """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
         network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
         values = self.evaluate_limits()
-        self.damping = (
-            1e-13 * (self.barrier * 1e6) ** 1.0,
-            0.0,
-            -0.1 * float(values[self.hard_count :].min(initial=0.0)),
-            0.0,
-            0.2,
-        )
+        # Neighbouring nodes have almost parallel limits. Undamped, those that a step has violated together would get
+        # huge duals of opposite signs.
+        excess = -float(values[self.hard_count :].min(initial=0.0))
+        self.damping = (_DAMPING_PER_BARRIER * self.barrier, _DAMPING_PER_VIOLATION * excess)
         violation, gap, lagrangian = inequalities.condense_inequalities(
-            problem,
+            problem.controls,
+            problem.limit_weight,
             iterate.slack,
             iterate.dual,
             self.barrier,
@@ -135,7 +150,8 @@ class Subproblem:
             work.terms,
             self.damping,
         )
-        assembly.assemble_network(*self.tree, iterate.point)
+        for conductors, start, end, _ in self._runs:
+            assembly.ASSEMBLE_NETWORK[type(conductors)](conductors, start, end, *self.tree, iterate.point)
         assembly.assemble_current_limits(
             network.clusters,
             network.limit_matrices,
@@ -148,7 +164,13 @@ class Subproblem:
             work.vectors,
         )
         inequalities.assemble_voltage_limits(
-            network.voltage_ports, problem, iterate.point, work.terms, work.blocks, work.vectors
+            network.voltage_ports,
+            problem.voltage_scale,
+            self.hard_count,
+            iterate.point,
+            work.terms,
+            work.blocks,
+            work.vectors,
         )
         jump_distance, kink_error = loads.assemble_loads(
             network.load_ports,
@@ -175,8 +197,8 @@ class Subproblem:
             work.vectors,
         )
         negative_count, balance_error = 0, 0.0
-        for conductors, start, end, is_stage in reversed(self._runs):
-            count, error, dual = recursion.eliminate_clusters(
+        for conductors, start, end, is_stage in reversed(self._runs[1:]):
+            count, error, dual = recursion.ELIMINATE[type(conductors)](
                 conductors, start, end, *self.tree, iterate.point, work.is_monitored, work.reduced_hessian
             )
             negative_count, balance_error, dual_error = negative_count + count, balance_error + error, dual_error + dual
@@ -205,10 +227,12 @@ class Subproblem:
 
     def _substitute(self) -> None:
         network, work, sensitivities = self.network, self.work, self.sensitivities
-        self.response = assembly.close_source(
-            self.phasor, self.voltage, self.marginal, work.blocks, work.vectors, sensitivities.point
-        ).tolist()
-        for conductors, start, end, is_stage in self._runs:
+        response = np.empty((3, COLUMN_COUNT + 1))
+        assembly.close_source(
+            self.phasor, self.voltage, self.marginal, work.blocks, work.vectors, sensitivities.point, response
+        )
+        self.response = response.tolist()
+        for conductors, start, end, is_stage in self._runs[1:]:
             if is_stage:
                 transfers.recover_ratio(
                     start,
@@ -219,29 +243,32 @@ class Subproblem:
                     work,
                     sensitivities,
                 )
-            recursion.substitute_clusters(conductors, start, end, *self.tree, sensitivities.point)
+            recursion.SUBSTITUTE[type(conductors)](conductors, start, end, *self.tree, sensitivities.point)
         controls.recover_ders(network.der_ports, network.der_offset, work.couplings, work.pivots, *sensitivities)
 
     def linearize(self) -> None:
         """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
         self.monitor_currents()
         # The floor limits steps along directions that are almost flat, as between two DERs of equal cost.
-        regularization = max(
-            min(self.regularization, 1e3) / 4, 1.0 * math.sqrt(self.barrier), self.regularization_floor
-        )
+        regularization = max(min(self.regularization, 1e3) / 4, math.sqrt(self.barrier), self.regularization_floor)
         while not self._factor(regularization) and regularization < _LARGEST_REGULARIZATION:
             regularization *= 8
         self.regularization = regularization
         self._substitute()
 
     def compute_step(
-        self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0, *, is_probe: bool = False
+        self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0
     ) -> tuple[float, float]:
         """Compute the Newton step to a new barrier and boundary; return what ``recover_inequalities`` does."""
         work, iterate = self.work, self.iterate
         self.weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
-        steps.combine_columns(
-            self.sensitivities, self.weights, MULTIPLIER + (not is_probe), work.point_step, work.control_step
+        steps.combine_limited_entries(
+            self.network.clusters,
+            iterate.monitored,
+            *self.sensitivities,
+            self.weights,
+            work.point_step,
+            work.control_step,
         )
         self.evaluate_limits()
         return inequalities.recover_inequalities(
@@ -251,6 +278,7 @@ class Subproblem:
     def take_step(self, barrier: float, length: float) -> None:
         """Take a fraction of the step that was just computed."""
         work, iterate, (_, voltage_step, p_step, q_step) = self.work, self.iterate, self.weights
+        steps.combine_remaining_entries(self.sensitivities.point, self.weights, work.point_step)
         steps.add_scaled(iterate.point[:MULTIPLIER], length, work.point_step)
         steps.add_scaled(iterate.control, length, work.control_step)
         # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
@@ -263,7 +291,7 @@ class Subproblem:
                 iterate.slack, iterate.dual, work.terms[SLACK_STEP], work.terms[DUAL_STEP], length, length, barrier
             )
         rise = length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
-        self.edge_width = min(max(rise, 1e-5), _EDGE_WIDTH_RANGE_PU[1])
+        self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
         self.lifts_jumps, self.barrier = barrier <= _JUMP_LIFT_BARRIER < self.barrier, barrier
         iterate.load_edges[loads.PREVIOUS] = iterate.load_edges[loads.PRESENT]
         marginal = self.marginal + length * complex(p_step, q_step)
@@ -305,8 +333,10 @@ class Subproblem:
         np.clip(iterate.control, bounds["lower"], bounds["upper"], out=iterate.control)
         self.set_boundary(self.voltage, self.marginal, propagate=True)
         iterate.slack[:] = np.maximum(self.evaluate_limits(), 0.0)
-        center_pairs(iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, 10.0)
-        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, 1e4)
+        center_pairs(
+            iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, _CONTROL_DUAL_PER_SLACK
+        )
+        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, _LIMIT_DUAL_PER_SLACK)
         self.barrier, self.regularization, self.regularization_floor = barrier, 0.0, 0.0
 
     def restore_linearization(self) -> None:

@@ -6,7 +6,6 @@ master cannot see the limit in the feeder's cost until it has crossed it. The wi
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_kernel
-from tdopf.solver.feeder.inequalities import evaluate_inequalities
 from tdopf.solver.feeder.layout import BY_VOLTAGE, CHANGE, MULTIPLIER, VALUE
 from tdopf.solver.feeder.subproblem import Subproblem
 
@@ -38,9 +37,7 @@ def estimate_voltage_window(subproblem: Subproblem) -> tuple[float, float]:
     """
     work, rows = subproblem.work, slice(subproblem.hard_count, len(subproblem.iterate.slack))
     work.point_step[:MULTIPLIER] = subproblem.sensitivities.point[:MULTIPLIER, BY_VOLTAGE]
-    evaluate_inequalities(
-        subproblem.network, subproblem.problem, subproblem.iterate, work.point_step, work.control_step, work.terms
-    )
+    subproblem.evaluate_limits()
     controls = subproblem.problem.controls
     share = float(controls["weight"] @ (controls["lower"] < controls["upper"])) / subproblem.size_mva
     allowance = min(max(_ALLOWANCE_PU * share, _ALLOWANCE_RANGE_PU[0]), _ALLOWANCE_RANGE_PU[1]) if share else 0.0
