@@ -97,6 +97,7 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
             best_error = math.inf
     residuals = iterate.residuals
     raise ConvergenceError(
-        f"did not converge: after {iterate.iteration_count} iterations the barrier is {iterate.barrier:.1e}, the primal "
-        f"residual {residuals.primal:.1e}, the boundary mismatch {residuals.mismatch:.1e} and the dual residual {residuals.dual:.1e}"
+        f"did not converge: after {iterate.iteration_count} iterations the barrier is {iterate.barrier:.1e}, "
+        f"the primal residual {residuals.primal:.1e}, the boundary mismatch {residuals.mismatch:.1e} "
+        f"and the dual residual {residuals.dual:.1e}"
     )

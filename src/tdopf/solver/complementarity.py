@@ -47,7 +47,7 @@ def step_pairs(
 
 @compile_kernel
 def center_pairs(slack: FloatArray, dual: FloatArray, barrier: float, dual_per_slack: float) -> None:
-    """Make every product ``barrier`` in place, changing mostly the smaller of ``dual_per_slack * slack`` and ``dual``."""
+    """Make every product ``barrier``, changing mostly the smaller of ``dual_per_slack * slack`` and ``dual``."""
     for index in range(len(slack)):
         scaled, dual[index] = _shift_to_product(dual_per_slack * slack[index], dual[index], dual_per_slack * barrier)
         slack[index] = scaled / dual_per_slack

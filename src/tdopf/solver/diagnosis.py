@@ -70,7 +70,8 @@ def describe_infeasibility(iterate: CoupledIterate, feeder_names: Sequence[str])
         if pair := find_exclusive_pair(iterate, violations):
             bus = iterate.problem.network.buses.number[iterate.attachment.bus_index[pair[0]]]
             reasons.append(
-                f"the voltage windows of feeders {feeder_names[pair[0]]} and {feeder_names[pair[1]]} at bus {bus} exclude each other"
+                f"the voltage windows of feeders {feeder_names[pair[0]]} and {feeder_names[pair[1]]} "
+                f"at bus {bus} exclude each other"
             )
             quoted = list(pair)
         descriptions = iterate.pool.describe_violations(quoted)

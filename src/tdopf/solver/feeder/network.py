@@ -73,7 +73,7 @@ def _find_carried_buses(form: BranchForm) -> tuple[IndexArray, dict[int, set[int
 def _summarize_subtrees(
     parent: IndexArray, conductor_count: IndexArray, device: IndexArray, control_mva: FloatArray
 ) -> tuple[IndexArray, IndexArray, FloatArray]:
-    """Return each bus's depth, the count of stages and size increases above it, and its subtree's controllable power."""
+    """Return each bus's depth, the stages and size increases above it, and the controllable power below it."""
     depth, level, total = parent.copy(), parent.copy(), control_mva.copy()
     for bus in range(1, len(parent)):
         depth[bus] = depth[parent[bus]] + 1

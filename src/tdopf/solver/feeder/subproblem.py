@@ -283,7 +283,7 @@ class Subproblem:
         steps.add_scaled(iterate.control, length, work.control_step)
         # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
         # weight the next Hessian, so they may lag.
-        radius = 30.0 + 0.5 * steps.find_largest_magnitude(iterate.point[MULTIPLIER])
+        radius = 0.3 * PRICE_SCALE + steps.find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
         largest = max(steps.find_largest_magnitude(work.point_step[MULTIPLIER]), radius)
         steps.add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), work.point_step[MULTIPLIER])
         if barrier:
