@@ -34,7 +34,7 @@ class Recorder:
         self.history, self.urls, self.tables = history, list(urls), tables
         self.phase = Phase.LOAD
         self.published_ids = set()
-        self._grid_name = grid_name
+        self.grid_name = grid_name
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
             verify=ssl.create_default_context(cafile=ca_file),
@@ -51,7 +51,7 @@ class Recorder:
         return case_id
 
     def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0):
-        path = f"{url}/v1/grids/{self._grid_name}/" + _PATHS[operation].format(case_id=case_id, file_name=file_name)
+        path = f"{url}/v1/grids/{self.grid_name}/" + _PATHS[operation].format(case_id=case_id, file_name=file_name)
         event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, phase=self.phase)
         try:
             if operation is Operation.SUBMIT:
