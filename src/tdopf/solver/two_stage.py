@@ -45,10 +45,10 @@ def solve_two_stage(
     problem = MasterProblem(network)
     warm = _decode_warm_start(problem, warm_start) if warm_start else None
     iterate = CoupledIterate(problem, Attachment(network, np.array(feeder_bus_numbers, np.int64)), pool)
-    is_warm = None
+    strategies, is_warm = list_strategies(coupling, len(feeder_names)), None
     while is_warm is None:
         with suppress(FeederStateLostError):
-            is_warm = _run_attempts(iterate, warm, list_strategies(coupling), feeder_names, observe_iteration)
+            is_warm = _run_attempts(iterate, warm, strategies, feeder_names, observe_iteration)
     statistics = SolveStatistics(
         objective=iterate.compute_objective(),
         master_iterations=iterate.iteration_count,
