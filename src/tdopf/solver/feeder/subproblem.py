@@ -34,6 +34,7 @@ _JUMP_LIFT_BARRIER = 2e-5
 _DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
 _CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 _VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
+_CURRENT_ERROR_SHARE = 0.02  # At the primal tolerance, a current is then right to half the release tolerance.
 _LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
@@ -79,6 +80,11 @@ class Subproblem:
         )
         self._ratio_changes = self.iterate.control[self.first_ratio :]
         self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
+        # Converts a balance residual to the error it can cause in a voltage, or in the most limited current.
+        current_weight = (
+            _CURRENT_ERROR_SHARE * float(self.network.clusters["loading_gain"].max()) / problem.ampacity_scale
+        )
+        self._balance_weight = max(_VOLTAGE_DROP_PU / self.size_mva, current_weight)
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.response = [[0.0]]  # See assembly.close_source.
@@ -179,7 +185,7 @@ class Subproblem:
             iterate.point,
             iterate.load_edges,
             self.edge_width,
-            self.lifts_jumps,
+            bool(self.lifts_jumps),
             work.blocks,
             work.vectors,
         )
@@ -214,7 +220,7 @@ class Subproblem:
                     work,
                 )
                 negative_count, dual_error = negative_count + count, dual_error + error
-        primal = max(balance_error / self.size_mva * _VOLTAGE_DROP_PU, jump_distance / 100)
+        primal = max(balance_error * self._balance_weight, jump_distance / 100)
         price = max(
             PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
         )
