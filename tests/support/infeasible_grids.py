@@ -11,7 +11,19 @@ from tdopf.synthetic.feeder_plan import plan_feeders
 from tests.support.grids import write_csv
 from tests.support.random_grids import write_planned_grid
 
-DEFECTS = ("feeder_voltage", "feeder_current", "exclusive_windows", "branch_rating", "generator_capacity")
+_EXPECTED_PHRASES = {
+    "feeder_voltage": ("node ", " voltage_m"),
+    "feeder_current": ("line.", "above normamps x ampacity_scale 0.01"),
+    "exclusive_windows": ("exclude each other", "below voltage_min_pu", "above voltage_max_pu"),
+    "branch_rating": ("branch.", "MVA above the rating"),
+    "generator_capacity": ("active power", "deficit"),
+}
+DEFECTS = tuple(_EXPECTED_PHRASES)
+
+
+def list_missing_phrases(reason, defect, feeder_names):
+    """Return the phrases that a failure's ``reason`` must contain for ``defect``, but does not."""
+    return [phrase for phrase in ("infeasible:", *feeder_names, *_EXPECTED_PHRASES[defect]) if phrase not in reason]
 
 
 def write_infeasible_grid(directory, defect, seed=0):
