@@ -19,8 +19,8 @@ _FINAL_BARRIER_RANGE = (1e-9, 3e-6)
 _CLOSING_WEIGHT_RANGE = (0.1, 10.0)
 _ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-3, 3e-3  # Discrete devices are rounded at the first, returning to the second.
 _RECOVERY_BARRIER_FACTOR = 30.0
-# A stall with primal errors above this throughout suggests infeasibility, which recovery cannot cure.
-_RECOVERABLE_PRIMAL_ERROR = 1e-2
+# A stall with a larger primal residual suggests infeasibility or a lost iterate; a new attempt is then faster.
+_RECOVERABLE_PRIMAL_ERROR = 3e-2
 
 
 def _compute_final_barrier(iterate: CoupledIterate) -> float:
@@ -61,7 +61,7 @@ def choose_barrier(iterate: CoupledIterate, strategy: Strategy, final_barrier: f
 
 def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Observer | None) -> None:
     """Move a started iterate to the optimum, or raise ``ConvergenceError``."""
-    best_error, best_primal_error, stall_count, recovery_count = math.inf, math.inf, 0, 0
+    best_error, stall_count, recovery_count = math.inf, 0, 0
     closing_weight = 0.0
     for _ in range(strategy.iteration_limit):
         report_iteration(iterate, observe)
@@ -76,13 +76,12 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
             return
 
         # Progress is a tighter barrier or a smaller error. Both are bounded below, so stalls cannot be postponed.
-        best_primal_error = min(best_primal_error, primal_error)
         best_error, stall_count = (error, 0) if error < 0.7 * best_error else (best_error, stall_count + 1)
         if stall_count >= strategy.stall_limit:
-            if recovery_count == strategy.recovery_limit or best_primal_error > _RECOVERABLE_PRIMAL_ERROR:
+            if recovery_count == strategy.recovery_limit or residuals.primal > _RECOVERABLE_PRIMAL_ERROR:
                 break
             best_error, recovery_count, strategy = math.inf, recovery_count + 1, make_cautious(strategy)
-            iterate.recenter(max(_RECOVERY_BARRIER_FACTOR * iterate.barrier, min(primal_error, 1.0) / 10))
+            iterate.recenter(max(_RECOVERY_BARRIER_FACTOR * iterate.barrier, residuals.primal / 30))
         previous_barrier = iterate.barrier
         if previous_barrier <= 1.5 * final_barrier:
             # Once the point is stationary, a growing proximal term stops the controls from drifting along directions

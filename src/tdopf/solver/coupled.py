@@ -23,6 +23,7 @@ _PENALTY = 1e11
 _COLD_PRICE = 0.3 * PRICE_SCALE
 _BALANCE_SOFTNESS_PER_BARRIER = 1e-5  # Stops the multipliers from growing without bound when steps jam.
 _BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
+_PROXIMAL_WEIGHT = 0.0  # At a barrier of 1. It limits the steps of a problem whose prices are all near zero.
 _BACKTRACK_LIMIT = 8
 
 
@@ -101,7 +102,13 @@ class CoupledIterate:
     def take_step(self, barrier: float, strategy: Strategy, closing_weight: float = 0.0) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
-        system = NewtonSystem(self.point, *models.compute_matrix_terms(), previous_regularization=self._regularization)
+        proximal_weight = _PROXIMAL_WEIGHT * max(barrier**0.5, closing_weight)
+        system = NewtonSystem(
+            self.point,
+            *models.compute_matrix_terms(),
+            previous_regularization=self._regularization,
+            proximal_weight=proximal_weight,
+        )
         self._regularization = system.regularization or self._regularization
         barrier = max(barrier, min(self.barrier, _BARRIER_PER_REGULARIZATION * system.regularization))
         # A feeder's cost is comparable between two points only at one barrier.

@@ -35,6 +35,7 @@ class NewtonSystem:
         compliance: FloatArray | None = None,
         concave_count: int = 0,
         previous_regularization: float = 0.0,
+        proximal_weight: float = 0.0,
     ) -> None:
         problem, iterate = point.problem, point.iterate
         model, solver, bus_count = problem.formulation, problem.linear_solver, problem.bus_count
@@ -63,6 +64,7 @@ class NewtonSystem:
             self._curvature[1 : 2 * bus_count : 2] += curvature
         self._curvature[2 * bus_count :: 3] += problem.cost_scale * point.cost_curvature + self._condense_segments()
 
+        self._curvature += proximal_weight
         self.regularization = 0.0
         self.factorization_count = 0
         # Negative curvature can only add negative eigenvalues; a deficit is rounding, which regularization cannot fix.
