@@ -1,8 +1,8 @@
 """CPU time of one feeder's START, PROBE and ADVANCE, measured as the workers run them.
 
 Records the commands of a cold solve, then replays them in several processes that each cycle over their own feeders,
-so that a feeder's data has left the cache by its next command. After a warm-up, one replay gives the totals and one times
-each kernel, including its dispatch.
+so that a feeder's data has left the cache by its next command. After a warm-up, one replay gives the totals and
+one times each kernel, including its dispatch.
 
     python -m benchmarks.feeder_kernel GRID_DIRECTORY --recording commands.npz
 """

@@ -6,7 +6,6 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.solver.feeder.arena import CASE_ARENA, CIRCUIT_ARENA
 from tdopf.solver.feeder.layout import CONTROL, LOAD_PORT, Problem
 from tdopf.solver.feeder.loads import build_load_shapes
 from tdopf.solver.feeder.network import Device, compile_network
@@ -34,9 +33,8 @@ class Formulation:
         self._der_size_mva = np.maximum(np.minimum(ders.rating_kva, np.hypot(ders.nominal_kw, largest_q)), 0.1) / 1e3
         load_mva = np.hypot(feeder.conditions.load_kw, feeder.conditions.load_kvar).sum() / 1e3
         self.size_mva = float(max(load_mva, self._der_size_mva.sum(), 1e-2))
-        load_shapes, self._load_shape_index = build_load_shapes(circuit.loads)
-        self._load_shapes = CIRCUIT_ARENA.copy_array(load_shapes)
-        self._voltage_scale = CIRCUIT_ARENA.copy_array(np.where(circuit.voltage_limits.is_line_to_line, 1 / 3, 1.0))
+        self._load_shapes, self._load_shape_index = build_load_shapes(circuit.loads)
+        self._voltage_scale = np.where(circuit.voltage_limits.is_line_to_line, 1 / 3, 1.0)
         self._fixed_settings: FloatArray | None = None
         self.update_network(feeder.conditions)
 
@@ -86,9 +84,9 @@ class Formulation:
             control["scale"] = control["upper"] - control["lower"]
             control["weight"] = control["scale"] * self.size_mva
         return Problem(
-            loads=CASE_ARENA.copy_array(np.repeat(load_rows, port_counts)),
+            loads=np.repeat(load_rows, port_counts),
             load_shapes=self._load_shapes,
-            controls=CASE_ARENA.copy_array(controls),
+            controls=controls,
             voltage_scale=self._voltage_scale,
             voltage_min=float(conditions.voltage_min_pu),
             voltage_max=float(conditions.voltage_max_pu),

@@ -35,7 +35,7 @@ _PREFETCH_DISTANCE = 8
 @lru_cache(maxsize=4096)
 def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters: float) -> FloatArray:
     impedance, current, power = np.eye(3, 4)
-    exponential = [{0: power, 1: current, 2: impedance}.get(value, (0, 0, 1, value)) for value in parameters[:2]]
+    exponential = [{0.0: power, 1.0: current, 2.0: impedance}.get(value, (0, 0, 1, value)) for value in parameters[:2]]
     formulas = {
         3: [power, impedance],
         4: exponential,

@@ -16,7 +16,6 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.solver.blocks import Size, make_size
 from tdopf.solver.compilation import compile_kernel
-from tdopf.solver.feeder.arena import CIRCUIT_ARENA
 from tdopf.solver.feeder.branches import BranchForm, build_branch_form
 from tdopf.solver.feeder.layout import BLOCK_COUNT, CLUSTER, PORT, TRANSFER, Network, RecordArray
 from tdopf.solver.feeder.wiring import Wiring
@@ -220,7 +219,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         voltage_ports=build_ports(circuit.voltage_limits.port),
     )
     return CompiledNetwork(
-        Network(*map(CIRCUIT_ARENA.copy_array, network)),
+        network,
         _list_runs(clusters),
         node_slot[: len(circuit.nodes.name)],
         form.limit_element[limit_order],

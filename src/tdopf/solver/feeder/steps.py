@@ -19,7 +19,7 @@ Weights = tuple[float, float, float, float]
 
 
 @compile_inline
-def _combine_columns(columns: FloatArray, weights: Weights, start: int, count: int, step: FloatArray) -> None:
+def _combine_columns(columns: FloatArray, weights: Weights, start: np.intp, count: int, step: FloatArray) -> None:
     """Write ``count`` entries of the Newton column plus the weighted other columns."""
     for index in range(start, start + count):
         total = columns.flat[index]

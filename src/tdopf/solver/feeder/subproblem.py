@@ -8,7 +8,6 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.complementarity import center_pairs, step_pairs
 from tdopf.solver.feeder import assembly, controls, inequalities, loads, recursion, steps, transfers
-from tdopf.solver.feeder.arena import CASE_ARENA
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import (
     CHANGE,
@@ -64,17 +63,15 @@ class Subproblem:
         self.hard_count = INEQUALITIES_PER_CONTROL * control_count
         self.permanent_count = self.hard_count + 2 * len(self.network.voltage_ports)
         self.iterate = Iterate(
-            point=CASE_ARENA.allocate_zeros((3, slot_count)),
+            point=np.zeros((3, slot_count)),
             control=np.zeros(control_count),
             slack=np.ones(self.permanent_count),
             dual=np.zeros(self.permanent_count),
-            load_edges=CASE_ARENA.allocate_zeros((2, len(problem.loads), 3)),
+            load_edges=np.tile([loads.IN_BAND, loads.IN_BAND, 0.0], (2, len(problem.loads), 1)),
             monitored=np.zeros(0, np.int32),
         )
-        self.iterate.load_edges[..., loads.BLEND] = self.iterate.load_edges[..., loads.SIDE] = loads.IN_BAND
         self.sensitivities = Sensitivities(
-            CASE_ARENA.allocate_zeros((3, COLUMN_COUNT, slot_count)),
-            CASE_ARENA.allocate_zeros((COLUMN_COUNT, control_count)),
+            np.empty((3, COLUMN_COUNT, slot_count)), np.empty((COLUMN_COUNT, control_count))
         )
         self._ratio_changes = self.iterate.control[self.first_ratio :]
         self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
