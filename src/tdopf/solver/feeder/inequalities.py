@@ -1,8 +1,8 @@
 """Values and Newton terms of the inequalities ``c + softness * dual = slack``, ``slack * dual = barrier``.
 
 Two parameters apply to voltage and current limits only. Softness replaces a limit by a quadratic penalty on its
-violation. Damping is the same term in the matrix but not in the residual: it caps the curvature that an active limit
-adds, and leaves the solution unchanged.
+violation. Damping adds ``damping[0] * dual + damping[1]`` to the slack in the matrix but not in the residual: it caps
+the curvature that an active limit adds, and leaves the solution unchanged.
 """
 
 import numpy as np
@@ -46,6 +46,7 @@ _COMPLEX_PER_CACHE_LINE = 4
 # A current's whole range changes its limit's value about as much as it changes a voltage.
 CURRENT_LIMIT_SCALE = 0.1
 _CONTROL_MARGIN = 0.5  # Of the control's range.
+_LIMIT_OVERSHOOT = 0.2  # Of the present distance from the limit.
 _LIMIT_MARGIN = 0.03  # In pu, at a barrier of 1.
 
 
@@ -136,11 +137,6 @@ def mark_loaded_clusters(
 
 
 @compile_inline
-def _compute_padding(is_soft, value, dual, damping):
-    return damping[0] * dual + damping[1] * max(-value, 0.0) + damping[2] if is_soft else damping[3] * max(-value, 0.0)
-
-
-@compile_inline
 def _sum_logarithms(values: FloatArray) -> float:
     """Return the sum of the logarithms of positive ``values``, with one logarithm per chunk."""
     total = 0.0
@@ -162,11 +158,11 @@ def condense_inequalities(
     barrier: float,
     softness: float,
     terms: FloatArray,
-    damping: float,
+    damping: tuple[float, float],
 ) -> tuple[float, float, float]:
     """Eliminate the slack and dual steps.
 
-    Return the largest violation, the largest complementarity product, and the inequalities' terms of the Lagrangian.
+    Return the largest violation, the duality gap, and the inequalities' terms of the Lagrangian.
     """
     hard_count = INEQUALITIES_PER_CONTROL * len(controls)
     value, newton, by_barrier = terms[VALUE], terms[NEWTON], terms[BY_BARRIER]
@@ -182,20 +178,18 @@ def condense_inequalities(
     for index in range(hard_count):
         if multiplier[index]:
             logarithms += multiplier[index] * np.log(slack[index])
-    violation, largest, lagrangian = 0.0, barrier, -barrier * logarithms
+    violation, gap, lagrangian = 0.0, 0.0, -barrier * logarithms
     for index in range(len(slack)):
         s, z, weight = slack[index], dual[index], multiplier[index]
         relaxation = softness * z if index >= hard_count else 0.0
-        inverse = weight / (
-            s + relaxation + _compute_padding(index >= hard_count, value[index] + relaxation, z, damping)
-        )
+        inverse = weight / (s + relaxation + (damping[0] * z + damping[1] if index >= hard_count else 0.0))
         newton[index], by_barrier[index] = (z * (value[index] + relaxation) - barrier) * inverse, -inverse
         multiplier[index], curvature[index] = -weight * z, z * inverse
         excess = -value[index] * (1.0 if index >= hard_count else CURRENT_LIMIT_SCALE)
         violation = select_larger(violation, excess)
-        largest = select_larger(largest, max(s, value[index]) * z if weight else 0.0)
+        gap = accumulate_sum(gap, weight * z * abs(value[index] + relaxation))
         lagrangian = accumulate_sum(lagrangian, -weight * z * (value[index] + relaxation / 2 - s))
-    return violation, largest, lagrangian
+    return violation, gap, lagrangian
 
 
 @compile_in_place
@@ -231,7 +225,7 @@ def recover_inequalities(
     hard_count: int,
     barrier: float,
     softness: float,
-    damping: float,
+    damping: tuple[float, float],
     overshoot: float,
     terms: FloatArray,
 ) -> tuple[float, float]:
@@ -244,7 +238,7 @@ def recover_inequalities(
     for index in range(len(slack)):
         s, z = slack[index], dual[index]
         relaxation = softness if index >= hard_count else 0.0
-        compliance = relaxation + _compute_padding(index >= hard_count, value[index] + relaxation * z, z, damping) / z
+        compliance = softness + damping[0] + damping[1] / z if index >= hard_count else 0.0
         linearized = value[index] + change[index] + relaxation * z
         dual_step[index] = step = (barrier - z * linearized) / (s + compliance * z)
         slack_step[index] = linearized + compliance * step - s
@@ -254,7 +248,7 @@ def recover_inequalities(
         decrease = select_larger(decrease, -min(slack_step[index] * z, dual_step[index] * s) / (s * z))
         room = (0.99 + overshoot) * min(s, 1.0) + overshoot * _CONTROL_MARGIN
         if index >= hard_count:
-            room = (0.99 + overshoot * damping[4]) * min(s, 1.0) + overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
+            room = (0.99 + overshoot * _LIMIT_OVERSHOOT) * min(s, 1.0) + overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
             room += softness * (dual[index] + max(dual_step[index], 0.0)) - min(value[index], 0.0)
         inverse_length = select_larger(inverse_length, -change[index] / room)
     return 1 / inverse_length, decrease

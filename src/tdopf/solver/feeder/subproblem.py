@@ -30,18 +30,20 @@ _MONITORED_RANGE_FRACTION = 0.25
 _SMALLEST_NEW_SLACK = 1e-2
 # By this barrier the voltages have settled, and several iterations remain. See loads.assemble_loads.
 _JUMP_LIFT_BARRIER = 2e-5
-_DAMPING = 1e-13
+_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
+_CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 _VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
+_CURRENT_ERROR_SHARE = 0.02  # At the primal tolerance, a current is then right to half the release tolerance.
 _LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
-_EDGE_WIDTH_RANGE_PU = (1e-7, 3e-3)
+_EDGE_WIDTH_RANGE_PU = (1e-5, 3e-3)
 
 
 class Residuals(NamedTuple):
     primal: float  # About the voltage error in pu that the balance residuals cause.
     dual: float  # The first-order gain from moving each variable by its own size, relative to the feeder's cost.
-    largest_product: float  # Of a slack and its dual.
+    complementarity: float  # The duality gap, relative to the same cost.
     violation: float
     der_cost: float
     lagrangian: float
@@ -75,11 +77,16 @@ class Subproblem:
         )
         self._ratio_changes = self.iterate.control[self.first_ratio :]
         self.tree = (*self.network[:3], self._ratio_changes, self.work.blocks, self.work.vectors)
+        # Converts a balance residual to the error it can cause in a voltage, or in the most limited current.
+        current_weight = (
+            _CURRENT_ERROR_SHARE * float(self.network.clusters["loading_gain"].max()) / problem.ampacity_scale
+        )
+        self._balance_weight = max(_VOLTAGE_DROP_PU / self.size_mva, current_weight)
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.response = [[0.0]]  # See assembly.close_source.
         self.barrier = 0.0
-        self.barrier_floor = 0.0
+        self.regularization_floor = 0.0
         self.softness = 0.0
         self.regularization = 0.0
         self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
@@ -132,14 +139,11 @@ class Subproblem:
         """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
         network, problem, iterate, work = self.network, self.problem, self.iterate, self.work
         values = self.evaluate_limits()
-        self.damping = (
-            1e-13 * (self.barrier * 1e6) ** 1.0,
-            0.0,
-            -0.1 * float(values[self.hard_count :].min(initial=0.0)),
-            0.0,
-            0.2,
-        )
-        violation, largest, lagrangian = inequalities.condense_inequalities(
+        # Neighbouring nodes have almost parallel limits. Undamped, those that a step has violated together would get
+        # huge duals of opposite signs.
+        excess = -float(values[self.hard_count :].min(initial=0.0))
+        self.damping = (_DAMPING_PER_BARRIER * self.barrier, _DAMPING_PER_VIOLATION * excess)
+        violation, gap, lagrangian = inequalities.condense_inequalities(
             problem.controls,
             problem.limit_weight,
             iterate.slack,
@@ -178,7 +182,7 @@ class Subproblem:
             iterate.point,
             iterate.load_edges,
             self.edge_width,
-            self.lifts_jumps,
+            bool(self.lifts_jumps),
             work.blocks,
             work.vectors,
         )
@@ -213,12 +217,14 @@ class Subproblem:
                     work,
                 )
                 negative_count, dual_error = negative_count + count, dual_error + error
-        primal = max(balance_error / self.size_mva * _VOLTAGE_DROP_PU, jump_distance / 100)
+        primal = max(balance_error * self._balance_weight, jump_distance / 100)
         price = max(
             PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
         )
         dual = (dual_error + kink_error) / (self.size_mva * price)
-        self.residuals = Residuals(primal, dual, largest, violation, der_cost, der_cost + lagrangian)
+        self.residuals = Residuals(
+            primal, dual, gap / (self.size_mva * price), violation, der_cost, der_cost + lagrangian
+        )
         self.factorization_count += 1
         return negative_count <= 0
 
@@ -247,7 +253,7 @@ class Subproblem:
         """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
         self.monitor_currents()
         # The floor limits steps along directions that are almost flat, as between two DERs of equal cost.
-        regularization = max(min(self.regularization, 1e3) / 4, 1.0 * math.sqrt(self.barrier))
+        regularization = max(min(self.regularization, 1e3) / 4, math.sqrt(self.barrier), self.regularization_floor)
         while not self._factor(regularization) and regularization < _LARGEST_REGULARIZATION:
             regularization *= 8
         self.regularization = regularization
@@ -280,7 +286,7 @@ class Subproblem:
         steps.add_scaled(iterate.control, length, work.control_step)
         # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
         # weight the next Hessian, so they may lag.
-        radius = 30.0 + 0.5 * steps.find_largest_magnitude(iterate.point[MULTIPLIER])
+        radius = 0.3 * PRICE_SCALE + steps.find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
         largest = max(steps.find_largest_magnitude(work.point_step[MULTIPLIER]), radius)
         steps.add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), work.point_step[MULTIPLIER])
         if barrier:
@@ -288,7 +294,7 @@ class Subproblem:
                 iterate.slack, iterate.dual, work.terms[SLACK_STEP], work.terms[DUAL_STEP], length, length, barrier
             )
         rise = length * steps.find_largest_magnitude(work.terms[CHANGE, self.hard_count : self.permanent_count])
-        self.edge_width = min(max(rise, 1e-5), _EDGE_WIDTH_RANGE_PU[1])
+        self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
         self.lifts_jumps, self.barrier = barrier <= _JUMP_LIFT_BARRIER < self.barrier, barrier
         iterate.load_edges[loads.PREVIOUS] = iterate.load_edges[loads.PRESENT]
         marginal = self.marginal + length * complex(p_step, q_step)
@@ -330,20 +336,11 @@ class Subproblem:
         np.clip(iterate.control, bounds["lower"], bounds["upper"], out=iterate.control)
         self.set_boundary(self.voltage, self.marginal, propagate=True)
         iterate.slack[:] = np.maximum(self.evaluate_limits(), 0.0)
-        center_pairs(iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, 10.0)
-        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, 1e4)
-        self.barrier, self.regularization = barrier, 0.0
-
-    def limit_barrier(self, barrier: float) -> float:
-        """Return the feeder's own barrier for the master's ``barrier``."""
-        return max(barrier, self.barrier_floor, self.barrier * 0.1) if self.barrier_floor else barrier
-
-    def loosen_barrier(self) -> None:
-        barrier = max(self.barrier, min(100.0 * self.barrier, 1e-2))
-        self.barrier_floor = min(barrier / 10, 2e-5)
-        dual = self.iterate.dual
-        np.minimum(dual, barrier / np.maximum(self.evaluate_limits(), barrier / 1e5), out=dual)
-        self.start_warm(barrier)
+        center_pairs(
+            iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, _CONTROL_DUAL_PER_SLACK
+        )
+        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, _LIMIT_DUAL_PER_SLACK)
+        self.barrier, self.regularization, self.regularization_floor = barrier, 0.0, 0.0
 
     def restore_linearization(self) -> None:
         """Repeat the last ``linearize`` of an imported iterate."""

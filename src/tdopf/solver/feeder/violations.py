@@ -39,7 +39,8 @@ def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> st
     elements = np.split(formulation.compiled.limit_element, np.cumsum(counts))
     element = np.concatenate([elements[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
     name = [*circuit.lines.name, b"vsource.source", *circuit.elements.name][element].decode()
-    return f"{name} carries a current {100 * excess[worst]:.3g}% above normamps x ampacity_scale {problem.ampacity_scale:g}"
+    limit = f"normamps x ampacity_scale {problem.ampacity_scale:g}"
+    return f"{name} carries a current {100 * excess[worst]:.3g}% above {limit}"
 
 
 def compute_admitting_limits(subproblem: Subproblem) -> tuple[float, float, float]:
