@@ -36,7 +36,8 @@ FEEDER_COUNT = 8
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("coordinator"), worker_count=4, use_relays=True) as running:
+    options = {"worker_count": 4, "use_relays": True, "settings": {"coordinator": {"use_relays": False}}}
+    with start_cluster(tmp_path_factory.mktemp("coordinator"), **options) as running:
         yield running
 
 

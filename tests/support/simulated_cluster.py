@@ -28,7 +28,7 @@ from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.transport.method import RemoteError, UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.cluster.worker import replicas, session
+from tdopf.cluster.worker import replicas, scheduler, session
 from tdopf.cluster.worker.node import Worker
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
@@ -94,6 +94,7 @@ class HashingSolver:
 
 
 def replace_numerics(monkeypatch):
+    monkeypatch.setattr(scheduler, "_SLICE_SECONDS", float("inf"))  # The only use of real time.
     monkeypatch.setattr(replicas, "FeederSolver", HashingSolver)
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
     monkeypatch.setattr(session, "apply_overrides", lambda *_: None)
@@ -118,7 +119,7 @@ class SimulatedWorker:
         self.worker = Worker(cluster, cluster.blobs)
         self.handlers = {**self.worker.get_handlers(), GET_STATUS: lambda _: NodeStatus(0, self.worker.get_details())}
         self.inbox = asyncio.Queue()
-        self.calls = set()
+        self.calls = []
         self.tasks = BackgroundTasks()
         self.paused_until = self.holds_replies_until = 0.0
 
@@ -175,8 +176,8 @@ class SimulatedCluster:
         timer = self.loop.call_later(timeout, _complete_call, call, UnavailableError("timeout"))
         call.add_done_callback(lambda _: (timer.cancel(), call.cancelled() or call.exception()))
         if node := self.workers.get(address.host):
-            node.calls.add(call)
-            call.add_done_callback(node.calls.discard)
+            node.calls.append(call)
+            call.add_done_callback(node.calls.remove)
             node.inbox.put_nowait((method, request, call))
         else:
             _complete_call(call, UnavailableError("connection refused"))

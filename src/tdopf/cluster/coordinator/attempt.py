@@ -153,7 +153,7 @@ class Attempt:
             self._round.finished.cancel()
         for call in self._calls:
             call.cancel()
-        for worker in self._contacted_workers:
+        for worker in sorted(self._contacted_workers):
             self._membership.call_node(worker, END_ATTEMPT, self.tag, WORK_TIMEOUT_SECONDS)
         self._contacted_workers.clear()
 

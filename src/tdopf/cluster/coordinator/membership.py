@@ -29,18 +29,18 @@ class _Member:
     def __init__(self, node: NodeConfig) -> None:
         self.node = node
         self.incarnation: str | None = None
-        self.calls: set[asyncio.Future[Any]] = set()
+        self.calls: dict[asyncio.Future[Any], None] = {}  # An ordered set.
         self._checked_calls: set[asyncio.Future[Any]] = set()
         self.is_suspected = asyncio.Event()
 
     def finish_call(self, call: asyncio.Future[Any]) -> None:
-        self.calls.discard(call)
+        self.calls.pop(call, None)
         if not call.cancelled() and call.exception():
             self.is_suspected.set()
 
     def check_unanswered_calls(self) -> None:
         """Suspect the node if a call has been pending since the previous check."""
-        if self.calls & self._checked_calls:
+        if self.calls.keys() & self._checked_calls:
             self.is_suspected.set()
         self._checked_calls = set(self.calls)
 
@@ -90,7 +90,7 @@ class Membership:
         member = self._members[name]
         if self._is_reachable(member.node):
             call = self._context.rpc.call(member.node.address, method, request, timeout=timeout)
-            member.calls.add(call)
+            member.calls[call] = None
         else:
             call = self._loop.create_future()
             call.set_exception(UnavailableError(f"{name} is unreachable"))

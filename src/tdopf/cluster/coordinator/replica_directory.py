@@ -53,7 +53,7 @@ class ReplicaDirectory:
 
         A worker that is no longer a feeder's primary or standby keeps it until both of those have caught up.
         """
-        plans = {worker: WorkerPlan({}, {}) for worker in reachable}
+        plans = {worker: WorkerPlan({}, {}) for worker in sorted(reachable)}
         for key, model in models.items():
             holders = self._get_holders(key, reachable)
             source = max(holders, key=lambda worker: holders[worker].warm_id, default=None)

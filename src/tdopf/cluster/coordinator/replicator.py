@@ -161,7 +161,7 @@ class Replicator:
         return self._inventory_stamps.get(worker) == self._get_stamp(worker)
 
     def _query_inventories(self) -> None:
-        for worker in self._membership.reachable_workers:
+        for worker in sorted(self._membership.reachable_workers):
             is_queried = worker in self._calls and self._calls[worker].plan is None
             if not (is_queried or self._is_inventory_current(worker)):
                 if self._inventory_stamps.get(worker, (None,))[0] != self._membership.get_incarnation(worker):

@@ -95,7 +95,9 @@ class Round:
         self._late_after_seconds = rules.timeout_seconds
         self._replies_until_median = (len(batches) + 1) // 2
         # Used as an ordered set, so that the actions are reproducible.
-        self._outstanding = {SendRequest(worker, indices, False, now): None for worker, indices in batches.items()}
+        self._outstanding: dict[SendRequest, None] = {}
+        self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # In an indivisible round only.
+        self._add_requests([SendRequest(worker, indices, False, now) for worker, indices in batches.items()])
         self._failed: list[SendRequest] = []
         self._is_waiting = np.zeros(feeder_count, np.bool_)
         for indices in batches.values():
@@ -142,8 +144,8 @@ class Round:
         if not is_used.any():
             return DiscardReply("already answered")
         self._is_waiting[request.feeder_indices] = False
-        if not self._rules.is_divisible and any(other.is_hedge for other in (request, *self._outstanding)):
-            self._withdraw_overlapping_requests(reply.now)
+        if not self._rules.is_divisible:
+            self._withdraw_overlapping_requests(request)
         return AcceptReply(is_used)
 
     def _update_median(self, reply: ReplyReceived) -> None:
@@ -153,11 +155,18 @@ class Round:
             self._late_after_seconds = _LATE_MEDIAN_MULTIPLE * median_seconds + self._rules.slack_seconds
             self.timer_at = min(self.timer_at, reply.request.sent_at + self._late_after_seconds)
 
-    def _withdraw_overlapping_requests(self, now: float) -> None:
-        for request in list(self._outstanding):
-            if not self._is_waiting[request.feeder_indices].all():
-                del self._outstanding[request]
-                self.timer_at = now
+    def _withdraw_overlapping_requests(self, answered: SendRequest) -> None:
+        """Give up the requests that share a feeder with ``answered``. The next timer asks for their other feeders."""
+        for index in answered.feeder_indices.tolist():
+            for request in self._requests_by_feeder[index]:
+                if request in self._outstanding:
+                    del self._outstanding[request]
+
+    def _add_requests(self, requests: list[SendRequest]) -> None:
+        self._outstanding.update(dict.fromkeys(requests))
+        for request in () if self._rules.is_divisible else requests:
+            for index in request.feeder_indices.tolist():
+                self._requests_by_feeder[index].append(request)
 
     def _is_late(self, request: SendRequest, now: float) -> bool:
         extra_seconds = self._rules.timeout_seconds if request.is_hedge else 0.0
@@ -187,7 +196,7 @@ class Round:
         if lost:
             return [AbandonRound(lost)]
         requests = [SendRequest(worker, np.array(indices, np.int32), True, now) for worker, indices in batches.items()]
-        self._outstanding.update(dict.fromkeys(requests))
+        self._add_requests(requests)
         return [*requests]
 
 

@@ -23,10 +23,8 @@ class StandbyMode(StrEnum):
 class CoordinatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     standby_mode: StandbyMode = StandbyMode.REPLAY
     checkpoint_interval: Annotated[int, Meta(ge=1)] = 8
-    # Send each round through one relay per failure domain, which saves the coordinator one TLS message per worker. Off
-    # because a relay holds its machine's replies until the slowest; turn it on when the coordinator's CPU limits the
-    # round time, at several hundred workers. See journal/fan-out.md.
-    use_relays: bool = False
+    # Send each round through the relays, which a cluster has by default only above 64 workers. See journal/fan-out.md.
+    use_relays: bool = True
     demotion_seconds: Annotated[float, Meta(ge=0)] = 900.0
     garbage_collection_interval_seconds: Annotated[float, Meta(gt=0)] = 6 * 3600.0
     garbage_grace_seconds: Annotated[float, Meta(gt=0)] = 3600.0  # Must exceed the longest `grid add` and solve.
