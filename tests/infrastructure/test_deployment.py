@@ -1,9 +1,11 @@
 import os
+import socket
 
 import pytest
 
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.supervisor import operations
+from tdopf.cluster.supervisor.status import ClusterError
 from tests.support.cluster import INFRASTRUCTURE_ROLES, wait_until
 from tests.support.deployment import create_loopback_host, start_deployment
 
@@ -57,3 +59,12 @@ async def test_full_outage_waits_for_a_missing_host_until_it_is_replaced(cluster
 
     await replace_host(cluster, context, replica_index=2)
     assert (await context.etcd.get("key", timeout=60)).value == b"value"
+
+
+def test_node_that_cannot_start_on_another_host_is_reported_with_that_host(cluster):
+    cluster.stop_node("storage-2")
+    with (
+        socket.create_server(cluster.config.get_node("storage-2").address),
+        pytest.raises(ClusterError, match=r"storage-2 fails to start.*see the logs on host c"),
+    ):
+        cluster.start_node("storage-2")

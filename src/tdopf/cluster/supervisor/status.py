@@ -95,7 +95,9 @@ async def wait_until_ready(
             if state.failure_count - initial_count >= _MAX_START_FAILURES:
                 path = directory.get_log_path(state.name)
                 path = path if path.exists() else supervisor_log_path
-                raise ClusterError(f"{state.name} fails to start: {state.problem}; {path}:\n{read_log_tail(path)}")
+                host_name = context.config.get_node(state.name).host
+                log = f"{path}:\n{read_log_tail(path)}" if path.exists() else f"see the logs on host {host_name}"
+                raise ClusterError(f"{state.name} fails to start: {state.problem}; {log}")
         if time.monotonic() > deadline:
             problems = "; ".join(f"{state.name}: {state.problem or 'not serving'}" for state in pending[:10])
             raise ClusterError(f"{len(nodes)} nodes are not ready after {timeout:g} s: {problems}")
