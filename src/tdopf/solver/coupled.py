@@ -23,7 +23,8 @@ _PENALTY = 1e11
 _COLD_PRICE = 0.3 * PRICE_SCALE
 _BALANCE_SOFTNESS_PER_BARRIER = 1e-5  # Stops the multipliers from growing without bound when steps jam.
 _BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
-_PROXIMAL_WEIGHT = 0.0  # At a barrier of 1. It limits the steps of a problem whose prices are all near zero.
+_PROXIMAL_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
+_NONLINEAR_ERROR_PER_BARRIER = 100.0
 _BACKTRACK_LIMIT = 8
 
 
@@ -68,6 +69,7 @@ class CoupledIterate:
         """Begin an attempt. ``softness`` turns the master's constraints and the feeders' limits into penalties."""
         problem, bus_index = self.problem, self.attachment.bus_index
         self.barrier, self.length, self._regularization, self._softness = barrier, 0.0, 0.0, softness[0]
+        self._proximal_weight = 0.0
         price = _COLD_PRICE * (problem.cost_scale > 0)
         if warm is None:
             buses = problem.network.buses
@@ -102,7 +104,7 @@ class CoupledIterate:
     def take_step(self, barrier: float, strategy: Strategy, closing_weight: float = 0.0) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
-        proximal_weight = _PROXIMAL_WEIGHT * max(barrier**0.5, closing_weight)
+        proximal_weight = max(self._proximal_weight, closing_weight / 10)
         system = NewtonSystem(
             self.point,
             *models.compute_matrix_terms(),
@@ -140,8 +142,21 @@ class CoupledIterate:
             self.replies = self._exchange(Operation.ADVANCE, parameters._replace(action=action, length=length), rows)
             self._evaluate()
             if not searches_line or self._compute_merit(weight) <= merit + 1e-9 * abs(merit):
-                return
+                break
             action, length, dual_length = Action.RETRY, length / 2, dual_length / 2
+        self._adapt_proximal_weight(system.point.primal_error)
+
+    def _adapt_proximal_weight(self, previous_error: float) -> None:
+        """Act as a trust region: shorten the master's steps while their second-order errors undo their progress.
+
+        That happens where prices are near zero, because the objective then has no curvature to limit a step.
+        """
+        expected_error = max((1 - self.length / 2) * previous_error, _NONLINEAR_ERROR_PER_BARRIER * self.barrier)
+        if self.point.primal_error > expected_error and self.problem.cost_scale:
+            smallest, largest = (weight * self.barrier**0.5 for weight in _PROXIMAL_WEIGHT_RANGE)
+            self._proximal_weight = min(max(4 * self._proximal_weight, smallest), largest)
+        else:
+            self._proximal_weight /= 2
 
     def compute_objective(self) -> float:
         """Return the cost of generators and DERs in $/h."""

@@ -25,7 +25,7 @@ class Strategy:
     barrier_ratio: float = 0.2
     level_tolerance: float = 1e3
     # Without progress for stall_limit iterations, the attempt returns to a larger barrier, recovery_limit times.
-    stall_limit: int = 8
+    stall_limit: int = 10
     recovery_limit: int = 2
     iteration_limit: int = 120
 

@@ -7,7 +7,7 @@ from tdopf.solver.messages import Reply
 from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.iterate import MasterIterate
 
-_INACTIVE_SLACK_PU = 1e-3
+_INACTIVE_SLACK_PU, _INACTIVE_DUAL = 1e-3, 0.1
 
 
 class VoltageWindows:
@@ -35,9 +35,8 @@ class VoltageWindows:
         )
         if master:
             slack = master.s[rows]
-            moved = np.maximum(
-                slack + sign * model.bound_limit[rows] - signed_limit, np.minimum(slack, _INACTIVE_SLACK_PU) / 10
-            )
-            master.s[rows] = np.where((slack > _INACTIVE_SLACK_PU) | (master.z[rows] < 0.1), moved, slack)
-            master.z[rows] *= np.minimum(slack / master.s[rows], 1.0)
+            moved = abs(slack + sign * model.bound_limit[rows] - signed_limit)
+            moved = np.maximum(moved, np.minimum(slack, _INACTIVE_SLACK_PU) / 2)
+            master.s[rows] = np.where((slack > _INACTIVE_SLACK_PU) | (master.z[rows] < _INACTIVE_DUAL), moved, slack)
+            master.z[rows] *= slack / master.s[rows]
         model.bound_limit[rows] = sign * signed_limit

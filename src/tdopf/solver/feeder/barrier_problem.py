@@ -16,8 +16,6 @@ from tdopf.solver.messages import PRIMAL_TOLERANCE
 # How far the feeder's boundary values yield per unit of unpredicted gradient, for a feeder of 1 MVA.
 _VOLTAGE_COMPLIANCE = 1e-4
 _POWER_COMPLIANCE = 1.0
-_TYPICAL_PRICE = 30.0
-_FLOOR = 1e9
 # The voltage yields once its gradient exceeds this multiple of the previous one, plus this much per MVA.
 _GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 3.0, 200.0
 # A level is solved when the residuals are within this multiple of the barrier, and the next Newton step would change
@@ -53,9 +51,6 @@ class Boundary(NamedTuple):
         present, predicted = min(max(present, -cap), cap), min(max(predicted, -cap), cap)
         step = length * complex(*weights[2:])
         radius = stiffness * math.hypot(step.real, step.imag)
-        # Gradients scale with the price or, where that is near zero, with the barrier.
-        price = math.hypot(subproblem.marginal.real, subproblem.marginal.imag) / _TYPICAL_PRICE
-        stiffness *= min(price + _FLOOR * subproblem.barrier**0.5, 1.0)
         return cls(
             voltage,
             power,
