@@ -22,6 +22,7 @@ from tdopf.solver.windows import VoltageWindows
 _PENALTY = 1e11
 _COLD_PRICE = 0.3 * PRICE_SCALE
 _BALANCE_SOFTNESS_PER_BARRIER = 1e-5  # Stops the multipliers from growing without bound when steps jam.
+_EXACT_BALANCE_BARRIER = 1e-4
 _BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
 _PROXIMAL_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
 _NONLINEAR_ERROR_PER_BARRIER = 100.0
@@ -196,7 +197,10 @@ class CoupledIterate:
         if not self._softness:
             self._windows.apply_windows(replies, master)
         self._models = models = FeederModels(self.attachment, replies, master, self.barrier)
-        softness = Softness(self._softness, self._softness or _BALANCE_SOFTNESS_PER_BARRIER * self.barrier)
+        softness = Softness(
+            self._softness,
+            self._softness or _BALANCE_SOFTNESS_PER_BARRIER * max(self.barrier - _EXACT_BALANCE_BARRIER, 0.0),
+        )
         draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
         self.point = point = self.problem.evaluate_point(master, draw, gradient, softness)
         # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
