@@ -51,10 +51,14 @@ def check_directory(grid_directory: Path, process_count: int | None, as_json: bo
     Prints the limits that would admit each one, and exits with 1 if there is any.
     """
     from tdopf.local.check import check_grid
+    from tdopf.solver.interface import SolveError
 
     grid = read_grid(grid_directory, process_count)
-    with show_progress("Checking feeders"):
-        findings = check_grid(grid)
+    try:
+        with show_progress("Checking feeders"):
+            findings = check_grid(grid, process_count)
+    except SolveError as error:
+        raise click.ClickException(str(error)) from error
     if as_json:
         print_json({"grid": grid.header.name, "feeder_count": len(grid.feeders), "findings": findings})
     elif findings:

@@ -1,20 +1,22 @@
 """The search for feeders that no bus voltage makes feasible, before any forecast."""
 
-import math
 from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
 from tdopf.local.solve import LocalSolver
+from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import Grid
 from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
 from tdopf.solver.boundary import Attachment
 from tdopf.solver.coupled import CoupledIterate
-from tdopf.solver.diagnosis import RELEASE_TOLERANCE, minimize_violations
-from tdopf.solver.messages import Reply
+from tdopf.solver.diagnosis import list_infeasible_feeders, minimize_violations
+from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.transmission.problem import MasterProblem
 
 _UNLIMITED_MVA = 1e4
+_LIMIT_NAMES = ("voltage_min_pu", "voltage_max_pu", "ampacity_scale")
+_PASS_LIMIT = 20
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,25 +44,30 @@ def _isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
     )
 
 
-def check_grid(grid: Grid) -> list[FeederFinding]:
-    """Return the feeders that violate a limit at the grid's own loads, alone or with the others of their bus."""
+def check_grid(grid: Grid, process_count: int | None = None) -> list[FeederFinding]:
+    """Return the feeders that violate a limit at the grid's own loads, alone or with the others of their bus.
+
+    Their limits are widened until a solve finds a feasible point, so the returned limits are known to admit them.
+    """
+    if not grid.feeders:
+        return []
     header, network = grid.header, _isolate_buses(grid.header.transmission)
     attachment = Attachment(network, np.array(header.feeder_bus_numbers, np.int64))
-    with LocalSolver(grid) as pool:
+    overrides = [FeederOverrides()] * len(grid.feeders)
+    findings: dict[int, FeederFinding] = {}
+    with LocalSolver(grid, process_count) as pool:
         iterate = CoupledIterate(MasterProblem(network), attachment, pool)
-        if not grid.feeders or not minimize_violations(iterate):
-            return []
-        is_violated = iterate.replies[:, Reply.VIOLATION] > RELEASE_TOLERANCE
-        reasons = pool.call_shards("describe_violations", is_violated)
-        limits = pool.call_shards("compute_admitting_limits", is_violated)
-    # Rounding outward leaves the solver an interior.
-    return [
-        FeederFinding(
-            header.feeder_names[index],
-            reasons[index],
-            math.floor(limits[index][0] * 1e3 + 1e-6) / 1e3,
-            math.ceil(limits[index][1] * 1e3 - 1e-6) / 1e3,
-            math.ceil(limits[index][2] * 1e2 - 1e-6) / 1e2 if math.isfinite(limits[index][2]) else 0.0,
-        )
-        for index in np.flatnonzero(is_violated).tolist()
-    ]
+        for _ in range(_PASS_LIMIT):
+            if not minimize_violations(iterate):
+                return [findings[index] for index in sorted(findings)]
+            indices = list_infeasible_feeders(iterate)
+            all_limits = pool.call_shards("compute_admitting_limits", np.isin(range(len(overrides)), indices))
+            for index, reason in zip(indices, pool.describe_violations(indices), strict=True):
+                limits = dict(zip(_LIMIT_NAMES, all_limits[index], strict=True))
+                overrides[index] = FeederOverrides({name: np.array([value]) for name, value in limits.items()})
+                limits["ampacity_scale"] = float(np.nan_to_num(limits["ampacity_scale"], posinf=0.0))
+                first_reason = findings[index].reason if index in findings else reason
+                findings[index] = FeederFinding(header.feeder_names[index], first_reason, **limits)
+            pool.call_shards("begin_case", overrides)
+    names = ", ".join(finding.feeder for finding in findings.values())
+    raise ConvergenceError(f"did not converge: no limits were found that admit the infeasible feeders {names}")

@@ -12,11 +12,16 @@ from tdopf.formats.codec import decode_value, encode_value
 from tdopf.local.shard import FeederShard
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Grid
-from tdopf.solver.interface import FeederCommand
+from tdopf.solver.interface import FeederCommand, SolveError
 
 # With fewer nodes than this, a process costs more in messages than it saves.
 _NODES_PER_PROCESS = 4000
+_EXIT_TIMEOUT_SECONDS = 5.0
 _METHODS = {name: get_type_hints(method) for name, method in vars(FeederShard).items() if not name.startswith("_")}
+
+
+class ProcessLostError(SolveError):
+    """A process of the pool has ended. The pool cannot be used again."""
 
 
 def _serve_shard(connection: Connection, inherited: Sequence[Connection], grid: Grid, indices: list[int]) -> None:
@@ -85,8 +90,20 @@ class LocalPool:
 
     def _scatter(self, name: str, values: Any, shared: Sequence[object]) -> list[Any]:
         encoded = [encode_value(argument) for argument in shared]
-        for connection, indices in zip(self._connections, self._shards, strict=True):
-            part = values[indices] if isinstance(values, np.ndarray) else [values[index] for index in indices]
-            for message in (name.encode(), encode_value(part), *encoded):
-                connection.send_bytes(message)
-        return [decode_value(connection.recv_bytes(), _METHODS[name]["return"]) for connection in self._connections]
+        results = []
+        try:
+            for shard, connection in enumerate(self._connections):
+                indices = self._shards[shard]
+                part = values[indices] if isinstance(values, np.ndarray) else [values[index] for index in indices]
+                for message in (name.encode(), encode_value(part), *encoded):
+                    connection.send_bytes(message)
+            for shard in range(len(self._shards)):
+                results.append(decode_value(self._connections[shard].recv_bytes(), _METHODS[name]["return"]))
+        except (EOFError, OSError) as error:
+            process = self._processes[shard]
+            process.join(_EXIT_TIMEOUT_SECONDS)
+            raise ProcessLostError(
+                f"solver process {process.pid} ended unexpectedly with exit code {process.exitcode}; "
+                "code -9 usually means that the machine ran out of memory"
+            ) from error
+        return results

@@ -9,12 +9,8 @@ from tdopf.formats.matpower import read_matpower
 from tdopf.model.arrays import IndexArray
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import SolveError
-from tdopf.solver.transmission.opf import solve_opf
-from tdopf.solver.transmission.problem import MasterProblem
-from tdopf.solver.transmission.start import export_iterate, import_iterate
+from tdopf.solver.transmission_only import solve_transmission
 from tdopf.synthetic.envelope import HOST_WINDOW
-
-_INITIAL_SLACK = 0.1
 
 
 class GivenCase:
@@ -22,13 +18,10 @@ class GivenCase:
         self.network = network = read_matpower(path)
         if not (network.buses.load_mw[network.buses.in_service] > 0).any():
             raise InputError(f"{path}: no bus in service has a positive Pd to move into feeders")
-        problem = MasterProblem(network)
         try:
-            optimum = solve_opf(problem).point.iterate
+            self.optimal_voltage_pu = solve_transmission(network).solution.voltage_pu
         except SolveError as error:
             raise InputError(f"{path}: no solution was found for the case without feeders: {error}") from error
-        self.optimal_voltage_pu = optimum.voltage
-        self._stored_optimum = export_iterate(problem, optimum)
 
     def is_solvable(self, hosts: IndexArray, load_scale: float, lost_generator: int | None = None) -> bool:
         """Return whether a solution is found with the voltages at ``hosts`` within HOST_WINDOW of the optimum's."""
@@ -40,15 +33,8 @@ class GivenCase:
         buses = replace(buses, load_mw=load_scale * buses.load_mw, load_mvar=load_scale * buses.load_mvar)
         in_service = generators.in_service & (np.arange(len(generators.in_service)) != lost_generator)
         network = replace(self.network, buses=buses, generators=replace(generators, in_service=in_service))
-
-        # A flat start clipped into the narrow windows has huge flows; the recentred optimum does not.
-        problem = MasterProblem(network)
-        start = import_iterate(problem, self._stored_optimum, barrier=1.0)
-        assert start is not None
-        start.s[:] = np.maximum(problem.evaluate_point(start).inequality, _INITIAL_SLACK)
-        start.z[:], start.y[:] = 1 / start.s, 0
         try:
-            solve_opf(problem, start)
+            solve_transmission(network)
         except SolveError:
             return False
         return True

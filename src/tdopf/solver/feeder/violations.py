@@ -1,12 +1,17 @@
 """A feeder's most violated limit, in the operator's terms."""
 
+import math
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.inequalities import CURRENT_LIMIT_SCALE
+from tdopf.solver.feeder.layout import Problem
 from tdopf.solver.feeder.subproblem import Subproblem
+
+_VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2
 
 
 def measure_limits(subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
@@ -19,10 +24,21 @@ def measure_limits(subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
     )
 
 
+def _compute_excess(problem: Problem, voltages: FloatArray, loadings: FloatArray) -> FloatArray:
+    """Return the excess of each voltage and then each current, or minus infinity for the kind with the smaller penalty.
+
+    Minimizing the violations of one kind causes smaller ones of the other.
+    """
+    voltage_excess = np.maximum(problem.voltage_min - voltages, voltages - problem.voltage_max)
+    current_violation = CURRENT_LIMIT_SCALE * np.maximum(loadings**2 - 1, 0.0) / 2
+    is_current = np.linalg.norm(current_violation) > np.linalg.norm(np.maximum(voltage_excess, 0.0))
+    return np.append(np.where(is_current, -np.inf, voltage_excess), np.where(is_current, loadings - 1, -np.inf))
+
+
 def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> str:
     circuit, problem = formulation.circuit, subproblem.problem
     voltages, loadings = measure_limits(subproblem)
-    excess = np.concatenate([np.maximum(problem.voltage_min - voltages, voltages - problem.voltage_max), loadings - 1])
+    excess = _compute_excess(problem, voltages, loadings)
     worst = int(excess.argmax())
     if worst < len(voltages):
         nodes = " to ".join(
@@ -40,14 +56,17 @@ def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> st
     element = np.concatenate([elements[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
     name = [*circuit.lines.name, b"vsource.source", *circuit.elements.name][element].decode()
     limit = f"normamps x ampacity_scale {problem.ampacity_scale:g}"
-    return f"{name} carries a current {100 * excess[worst]:.3g}% above {limit}"
+    return f"{name} carries a current {100 * excess[worst]:.5g}% above {limit}"
 
 
 def compute_admitting_limits(subproblem: Subproblem) -> tuple[float, float, float]:
-    voltages, loadings = measure_limits(subproblem)
-    problem = subproblem.problem
+    """Return the limits with the most violated kind widened to round values that leave the iterate strictly inside."""
+    problem, (voltages, loadings) = subproblem.problem, measure_limits(subproblem)
+    low, high, scale = problem.voltage_min, problem.voltage_max, problem.ampacity_scale
+    if _compute_excess(problem, voltages, loadings).argmax() >= len(voltages):
+        return low, high, math.ceil(100 * (1 + _CURRENT_MARGIN) * scale * loadings.max()) / 100
     return (
-        float(voltages.min(initial=problem.voltage_min)),
-        float(voltages.max(initial=problem.voltage_max)),
-        float(loadings.max(initial=1.0)) * problem.ampacity_scale,
+        math.floor(1000 * (voltages.min() - _VOLTAGE_MARGIN_PU)) / 1000 if voltages.min() < low else low,
+        math.ceil(1000 * (voltages.max() + _VOLTAGE_MARGIN_PU)) / 1000 if voltages.max() > high else high,
+        scale,
     )

@@ -27,7 +27,7 @@ def build_solution(
 
 
 def describe_violations(point: MasterPoint, count: int = 5, tolerance: float = 1e-6) -> list[str]:
-    """Describe the ``count`` largest balance, angle and flow violations above ``tolerance`` (per unit or radians).
+    """Describe the ``count`` largest violations above ``tolerance`` (per unit or radians) of each kind of constraint.
 
     Voltage and generator bounds are never soft, so their conflicts appear as violated balances.
     """
@@ -61,13 +61,12 @@ def describe_violations(point: MasterPoint, count: int = 5, tolerance: float = 1
         )
 
     groups = ((np.abs(balance), describe_balance), (angle_excess, describe_angle), (flow_excess, describe_flow))
-    violations = [
-        (amounts[row], describe_row(row))
+    return [
+        describe_row(row)
         for amounts, describe_row in groups
         for row in np.argsort(-amounts)[:count]
-        if amounts[row] > tolerance
+        if amounts[row] > max(tolerance, amounts.max() / 10)
     ]
-    return [description for _, description in sorted(violations, reverse=True)[:count]]
 
 
 def _describe_branch(network: TransmissionNetwork, branch: int) -> str:

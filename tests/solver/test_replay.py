@@ -1,0 +1,55 @@
+"""A feeder's state is a deterministic function of its requests, which standbys and hedging rely on."""
+
+import numpy as np
+import pytest
+
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.interface import Coupling, Operation
+from tdopf.solver.serial_pool import SerialPool
+from tests.support.discrete_controls import enable_discrete_controls
+from tests.support.solving import RecordingPool
+
+
+@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "line search"])
+def recording(request, grid):
+    """Return a function that creates the solvers of a case, and the exchanges of its solve."""
+    grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
+    pool, warm_starts = RecordingPool(grid), [None] * len(grid.feeders)
+    result = pool.solve_grid(coupling=Coupling.EXACT if request.param == "line search" else Coupling.DEFAULT)
+
+    def create_solvers():
+        solvers = [FeederSolver(feeder) for feeder in grid.feeders]
+        for solver, feeder, warm_start in zip(solvers, grid.feeders, warm_starts, strict=True):
+            solver.begin_case(feeder.conditions, warm_start)
+        return solvers
+
+    if request.param == "warm":
+        warm_starts = [solver.get_warm_start() for solver in pool.solvers]
+        pool.solvers, pool.exchanges = create_solvers(), []
+        pool.solve_grid(warm_start=result.warm_start)
+    return create_solvers, pool.exchanges
+
+
+def test_replay_of_one_feeder_without_probes_gives_identical_replies(recording):
+    create_solvers, exchanges = recording
+    for index, solver in enumerate(create_solvers()):
+        for command, rows, expected in exchanges:
+            if command.operation != Operation.PROBE:
+                np.testing.assert_array_equal(solver.execute_command(command, rows[index]), expected[index])
+
+
+def test_checkpoint_after_any_exchange_gives_identical_replies(recording):
+    create_solvers, exchanges = recording
+    solvers = create_solvers()
+    for command, rows, expected in exchanges:
+        np.testing.assert_array_equal(SerialPool(solvers).exchange(command, rows), expected, str(command))
+        states, solvers = [solver.export_state() for solver in solvers], create_solvers()
+        for solver, state in zip(solvers, states, strict=True):
+            solver.import_state(state)
+
+
+def test_checkpoint_of_another_feeder_is_refused(grid):
+    pool = RecordingPool(grid)
+    pool.solve_grid()
+    with pytest.raises(ValueError, match="checkpoint of another feeder"):
+        pool.solvers[0].import_state(pool.solvers[1].export_state())

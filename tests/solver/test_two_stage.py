@@ -1,0 +1,101 @@
+"""Whole solves: the couplings, partial warm starts, lost feeder state and the fallback ladder."""
+
+import numpy as np
+import pytest
+
+from tdopf.solver import two_stage
+from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, Operation
+from tests.support.monolithic import solve_monolithic_grid
+from tests.support.solving import RecordingPool
+
+
+@pytest.fixture(scope="module")
+def expected_objective(grid):
+    return pytest.approx(solve_monolithic_grid(grid).objective, rel=1e-6)
+
+
+def create_warm_pool(grid, select_warm_starts=list):
+    pool = RecordingPool(grid)
+    result = pool.solve_grid()
+    warm_starts = select_warm_starts([solver.get_warm_start() for solver in pool.solvers])
+    for solver, feeder, warm_start in zip(pool.solvers, grid.feeders, warm_starts, strict=True):
+        solver.begin_case(feeder.conditions, warm_start)
+    return pool, result
+
+
+def fail_attempts(monkeypatch, failure_count):
+    """Make the first ``failure_count`` attempts fail, and return the growing list of the attempts' strategies."""
+    strategies, follow_central_path = [], two_stage.follow_central_path
+
+    def run_attempt(iterate, strategy, *arguments, **options):
+        strategies.append(strategy)
+        if len(strategies) <= failure_count:
+            raise ConvergenceError(f"did not converge: attempt {len(strategies)}")
+        follow_central_path(iterate, strategy, *arguments, **options)
+
+    monkeypatch.setattr(two_stage, "follow_central_path", run_attempt)
+    return strategies
+
+
+@pytest.mark.parametrize("coupling", Coupling)
+def test_coupling_reaches_the_monolithic_optimum(grid, expected_objective, coupling):
+    assert RecordingPool(grid).solve_grid(coupling=coupling).statistics.objective == expected_objective
+
+
+def test_warm_start_saves_iterations(grid, expected_objective):
+    pool, cold = create_warm_pool(grid)
+    statistics = pool.solve_grid(warm_start=cold.warm_start).statistics
+    assert statistics.objective == expected_objective
+    assert statistics.master_iterations < cold.statistics.master_iterations
+
+
+@pytest.mark.parametrize(
+    "select_warm_starts",
+    [lambda starts: [None, *starts[1:]], lambda starts: [None] * len(starts), lambda starts: starts[::-1]],
+    ids=["one missing", "all missing", "of other feeders"],
+)
+def test_feeders_without_warm_start_join_a_warm_solve(grid, expected_objective, select_warm_starts):
+    pool, cold = create_warm_pool(grid, select_warm_starts)
+    statistics = pool.solve_grid(warm_start=cold.warm_start).statistics
+    assert statistics.warm_started
+    assert statistics.objective == expected_objective
+
+
+@pytest.mark.parametrize("lost_indices", [(0,), (5,), (8, 20)])
+def test_lost_feeder_state_restarts_and_gives_the_same_result(grid, lost_indices):
+    def lose_state(index, replies):
+        if index in lost_indices:
+            raise FeederStateLostError
+
+    pool = RecordingPool(grid, lose_state)
+    result = pool.solve_grid()
+
+    assert all(pool.exchanges[index + 1][0].operation == Operation.START for index in lost_indices)
+    assert result.warm_start == RecordingPool(grid).solve_grid().warm_start
+
+
+def test_diverged_feeder_leads_to_another_attempt(grid, expected_objective):
+    def corrupt_reply(index, replies):
+        if index == 4:
+            replies[2] = np.nan
+
+    assert RecordingPool(grid, corrupt_reply).solve_grid().statistics.objective == expected_objective
+
+
+@pytest.mark.parametrize("failure_count", [1, 2, 3])
+def test_each_fallback_reaches_the_optimum(grid, expected_objective, monkeypatch, failure_count):
+    pool, cold = create_warm_pool(grid)
+    strategies = fail_attempts(monkeypatch, failure_count)
+
+    statistics = pool.solve_grid(warm_start=cold.warm_start).statistics
+
+    assert len(strategies) == failure_count + 1
+    assert not statistics.warm_started
+    assert statistics.objective == expected_objective
+
+
+def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, monkeypatch):
+    strategies = fail_attempts(monkeypatch, failure_count=100)
+    with pytest.raises(ConvergenceError, match=r"^did not converge"):
+        RecordingPool(grid).solve_grid()
+    assert strategies[-1].searches_line

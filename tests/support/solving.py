@@ -1,0 +1,41 @@
+"""In-process solves of a grid, and changed copies of it."""
+
+from dataclasses import replace
+
+from tdopf.model.grid import Grid
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.two_stage import solve_two_stage
+
+
+class RecordingPool(SerialPool):
+    """Keeps the command, rows and replies of each exchange. ``intercept(index, replies)`` can inject a fault."""
+
+    def __init__(self, grid, intercept=lambda index, replies: None):
+        super().__init__([FeederSolver(feeder) for feeder in grid.feeders])
+        self._header, self._intercept, self.exchanges = grid.header, intercept, []
+
+    def exchange(self, command, rows):
+        replies = super().exchange(command, rows)
+        self.exchanges.append((command, rows.copy(), replies.copy()))
+        self._intercept(len(self.exchanges) - 1, replies)
+        return replies
+
+    def solve_grid(self, **options):
+        header = self._header
+        return solve_two_stage(header.transmission, header.feeder_names, header.feeder_bus_numbers, self, **options)
+
+
+def select_feeder(grid, name):
+    """Return ``grid`` with only the feeder ``name``."""
+    feeder = grid.feeders[grid.header.feeder_names.index(name)]
+    return Grid(replace(grid.header, feeder_names=(name,), feeder_bus_numbers=(feeder.bus_number,)), (feeder,))
+
+
+def update_conditions(grid, name, **values):
+    """Return ``grid`` with fields of the conditions of the feeder ``name`` replaced."""
+    feeders = [
+        replace(feeder, conditions=replace(feeder.conditions, **values)) if feeder.name == name else feeder
+        for feeder in grid.feeders
+    ]
+    return replace(grid, feeders=tuple(feeders))
