@@ -26,6 +26,7 @@ _EXACT_BALANCE_BARRIER = 1e-4
 _BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
 _PROXIMAL_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
 _NONLINEAR_ERROR_PER_BARRIER = 100.0
+_CLOSING_FACTOR = 3.0  # The master's closing weight over the feeders'.
 _BACKTRACK_LIMIT = 8
 
 
@@ -105,7 +106,7 @@ class CoupledIterate:
     def take_step(self, barrier: float, strategy: Strategy, closing_weight: float = 0.0) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
-        proximal_weight = max(self._proximal_weight, closing_weight / 10)
+        proximal_weight = max(self._proximal_weight, closing_weight * _CLOSING_FACTOR)
         system = NewtonSystem(
             self.point,
             *models.compute_matrix_terms(),

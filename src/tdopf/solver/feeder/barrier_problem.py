@@ -16,6 +16,7 @@ from tdopf.solver.messages import PRIMAL_TOLERANCE
 # How far the feeder's boundary values yield per unit of unpredicted gradient, for a feeder of 1 MVA.
 _VOLTAGE_COMPLIANCE = 1e-4
 _POWER_COMPLIANCE = 1.0
+_OVERREACH_COMPLIANCE = 0.01
 # The voltage yields once its gradient exceeds this multiple of the previous one, plus this much per MVA.
 _GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 3.0, 200.0
 # A level is solved when the residuals are within this multiple of the barrier, and the next Newton step would change
@@ -24,7 +25,7 @@ _LEVEL_TOLERANCE, _LARGEST_DECREASE = 1e4, 2.0
 # Newton steps that overshoot limits can cycle. A long solve therefore overshoots less, and then gets a proximal term.
 _OVERSHOOT_HALVING_STEPS = (3, 4)
 _REGULARIZATION_STEP = 6
-_LARGEST_REGULARIZATION_FLOOR = 3.0
+_LARGEST_REGULARIZATION_FLOOR = 0.3
 _REGULARIZATION_DECAY = 0.7  # Per round.
 
 
@@ -35,6 +36,7 @@ class Boundary(NamedTuple):
     marginal_radius: float  # How far the marginal values may differ from ``marginal``.
     gradient_range: tuple[float, float]  # The voltage does not yield while its gradient is in this range.
     stiffness: float = 1.0
+    marginal_direction: complex = 0j  # Of the step that led to ``marginal``; a unit vector.
 
     @classmethod
     def from_iterate(cls, subproblem: Subproblem) -> Self:
@@ -58,6 +60,7 @@ class Boundary(NamedTuple):
             radius,
             (min(present, predicted), max(present, predicted)),
             stiffness,
+            step * (stiffness / radius) if radius else 0j,
         )
 
 
@@ -76,6 +79,15 @@ def _compute_boundary_step(subproblem: Subproblem, boundary: Boundary) -> tuple[
 
     p_excess = _predict_response(p, 0.0, rise, step.real, step.imag) - boundary.power.real
     q_excess = _predict_response(q, 0.0, rise, step.real, step.imag) - boundary.power.imag
+    # A DER that is marginal switches fully within a small change of price. If the feeder would respond more than it
+    # predicted, its marginal values stop short, along their own step, where it draws the master's power.
+    unit = boundary.marginal_direction
+    overreach = -(p_excess * unit.real + q_excess * unit.imag)
+    if overreach > 0 and boundary.stiffness == 1:
+        slope = -(p[BY_MARGINAL_P] * unit.real + 2 * p[BY_MARGINAL_Q] * unit.imag) * unit.real
+        slope = max(slope - q[BY_MARGINAL_Q] * unit.imag**2, 0.0)
+        return rise, step - unit * min(overreach / (slope + _OVERREACH_COMPLIANCE * size), boundary.marginal_radius)
+
     compliance = _POWER_COMPLIANCE * size / boundary.stiffness
     p_pivot = compliance + max(-p[BY_MARGINAL_P], 0.0)
     ratio = -p[BY_MARGINAL_Q] / p_pivot
