@@ -27,6 +27,7 @@ _BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds whi
 _PROXIMAL_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
 _NONLINEAR_ERROR_PER_BARRIER = 100.0
 _CLOSING_FACTOR = 3.0  # The master's closing weight over the feeders'.
+_SETTLED_MISMATCH = 1e-5  # Below this, a closing solve keeps its windows, whose jitter would delay it.
 _BACKTRACK_LIMIT = 8
 
 
@@ -142,7 +143,7 @@ class CoupledIterate:
             self.power = start_power + length * (models.predict_power(step, barrier) - start_power)
             rows = np.column_stack([step, self.master.voltage[self.attachment.bus_index], self.power])
             self.replies = self._exchange(Operation.ADVANCE, parameters._replace(action=action, length=length), rows)
-            self._evaluate()
+            self._evaluate(moves_windows=not closing_weight or self.residuals.mismatch > _SETTLED_MISMATCH)
             if not searches_line or self._compute_merit(weight) <= merit + 1e-9 * abs(merit):
                 break
             action, length, dual_length = Action.RETRY, length / 2, dual_length / 2
@@ -193,9 +194,9 @@ class CoupledIterate:
             + feeder_terms
         )
 
-    def _evaluate(self) -> None:
+    def _evaluate(self, *, moves_windows: bool = True) -> None:
         replies, master = self.replies, self.master
-        if not self._softness:
+        if moves_windows and not self._softness:
             self._windows.apply_windows(replies, master)
         self._models = models = FeederModels(self.attachment, replies, master, self.barrier)
         softness = Softness(

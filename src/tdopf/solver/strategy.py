@@ -28,6 +28,7 @@ class Strategy:
     stall_limit: int = 10
     recovery_limit: int = 2
     iteration_limit: int = 120
+    cold_barrier: float = 1.0
 
 
 def make_cautious(strategy: Strategy) -> Strategy:
@@ -46,12 +47,19 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
     # Both alternatives to the default are slower and less reliable, and are for comparison; see journal/coupling.md.
     if coupling == Coupling.EXACT:
         return (
-            Strategy(1.0, None, 50, 1e3, searches_line=True, level_tolerance=100, stall_limit=30, iteration_limit=300),
+            Strategy(1.0, None, 50, 10.0, searches_line=True, level_tolerance=100, stall_limit=30, iteration_limit=300),
         )
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
     default = Strategy(length_quantile=_SMALL_GRID_QUANTILE if feeder_count < _SMALL_GRID_FEEDER_COUNT else None)
+    if not feeder_count:
+        default = Strategy(stall_limit=16, cold_barrier=10.0)
     cautious = replace(
-        make_cautious(default), feeder_step_limit=30, level_tolerance=100, stall_limit=30, iteration_limit=200
+        make_cautious(default),
+        feeder_step_limit=30,
+        level_tolerance=100,
+        stall_limit=30,
+        iteration_limit=200,
+        cold_barrier=10.0,
     )
     return default, cautious, replace(cautious, searches_line=True, length_quantile=1e-9, iteration_limit=300)

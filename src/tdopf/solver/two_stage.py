@@ -11,6 +11,7 @@ from tdopf.solver.boundary import Attachment
 from tdopf.solver.central_path import Observer, follow_central_path
 from tdopf.solver.coupled import CoupledIterate
 from tdopf.solver.diagnosis import describe_infeasibility, minimize_violations
+from tdopf.solver.early_stop import create_stopping_observer
 from tdopf.solver.interface import (
     ConvergenceError,
     Coupling,
@@ -27,7 +28,7 @@ from tdopf.solver.transmission.report import build_solution
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 _WARM_START_VERSION = 1
-_COLD_BARRIER = 1.0
+_LARGEST_WARM_BARRIER = 1.0
 _WARM_BARRIER = 5e-3
 
 
@@ -74,7 +75,7 @@ def _start_warm(iterate: CoupledIterate, warm: MasterIterate) -> None:
     """Start at a barrier in proportion to the change of load since the stored solution."""
     iterate.start(_WARM_BARRIER, warm)
     load = abs(iterate.problem.formulation.load.real).sum() + abs(iterate.point.draw[:, 0]).sum()
-    barrier = min(float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), _COLD_BARRIER)
+    barrier = min(float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), _LARGEST_WARM_BARRIER)
     if barrier > 10 * iterate.barrier:
         iterate.start(barrier, warm)
 
@@ -95,9 +96,9 @@ def _run_attempts(
                 _start_warm(iterate, start)
             else:
                 # Rounding can make a feasible case infeasible, so later attempts keep the present settings.
-                iterate.start(_COLD_BARRIER * 10.0 ** (strategy != strategies[0]), None, holds_devices=has_devices)
+                iterate.start(strategy.cold_barrier, None, holds_devices=has_devices)
             has_devices |= iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any()
-            follow_central_path(iterate, strategy, observe)
+            follow_central_path(iterate, strategy, observe if index else create_stopping_observer(iterate, observe))
             return start is not None
         except ConvergenceError as error:
             failure = error
