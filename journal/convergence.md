@@ -1,0 +1,70 @@
+# Making the two-stage loop converge
+
+## Problem
+
+The prototype's rule (one feeder step per round, the 5th percentile of the feeders' step lengths) had only been run on
+30-node surrogates. On real feeders it solved 8 feeders in 23 iterations, and did not solve 200 in 90. Alone, at a fixed
+price, a feeder needs 15 Newton steps on average but 30-35 in the tail, and every barrier level waited for a different
+feeder.
+
+Test beds, one run per cell: **small**, 128 grids (120 seeded random ones, 7 PowerModelsITD cases, the public feeders);
+**500**, 2,500 buses and 500 feeders of 100-500 nodes; **full**, seeds 1 and 702 at full scale. Pairs are master
+iterations / factorizations per feeder. Changes were made in the order of the table, so each row includes the rows above.
+
+## What worked
+
+| Change | Before | After |
+|---|---|---|
+| Feeders solve locally under an elastic coupling centred on their own prediction | 200 feeders: not converged in 90 | at the final barrier in 18 |
+| Symmetrize the cost-to-go matrix in the recursion | balance residuals stall at 1e-6 to 1e-4 | 1e-14 |
+| Step length from the overshoot of limits, no separate dual length, trust radius on the balance multipliers | full: dual residuals of 1e5, divergence | 500: at the final barrier in 19 |
+| Damp the limits' curvature in proportion to the barrier | 500: 3 of 5 forecasts | 5 of 5 |
+| Damp it also by a tenth of the feeder's largest violation | small, no recovery: 9 failures | 4 |
+| Voltage windows as master bounds | full: mismatch of 0.1-0.8 pu, sustained even at a fixed barrier | under 0.05 and falling |
+| Closing proximal term once stationary | full warm 27/33 to 34/42 | 18/25 |
+| No step-length exchange at 400 feeders or more | full warm 34/42 (10th percentile) | 30/39, with half the exchanges |
+| Marginal values stop where the feeder draws the master's power | seed 702: a congested area cycled by ±10 in price at barrier 1e-2 | 34/48 cold, 17-22 warm |
+| Recovery and the ladder | small: 6 failures | 0 |
+
+Reading single feeders' steps found each of these. Sweeps over constants found none.
+
+- **Windows.** One bus hosted 43 feeders. A feeder with nothing to control had its lower voltage limit at 0.9805 pu and
+  a true multiplier of 2,300, against a barrier force of 0.02 at a distance of 0.001 pu. Whenever the bus was just
+  inside, the master stepped to 0.95. Several feeders then stopped at their own limits, and the master reconciled their
+  curvatures of 1e8 with gradients of ±1e5 to ±1e6.
+- **Damping.** A step that crosses one node's limit crosses those of its neighbours. Their slacks fell to 1e-8 while
+  the violation was 0.007, and the almost parallel rows got huge duals of both signs. Clipping the negative ones left
+  the positive ones.
+- **Symmetrization.** The first guess was that the noise was inherent, and capping curvature at 5e7 hid it. That cap
+  then made duplicate limits trade their multiplier too slowly: 7 small grids stopped at violations of 2e-7 to 2e-6.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| Barrier weight of limits from 1e-5 to 1e-1 of the feeder's size | 1e-3 was best: 14.9 steps alone, against 17.2 at 1e-5 and 18.8 at 3e-2 |
+| Unlimited overshoot | over 10% of feeders cycled |
+| No overshoot at all (classical steps) | small: 24.6 iterations and 23 failures, against 16.9 and 6 |
+| Resetting slacks to the constraint values, four ways | 14.6-16.7 steps against 14.9 |
+| Secant curvature added by the master | small: 15 failures against 20, but nothing beside the step-length exchange |
+| Elasticity of the voltage in the reply, in proportion to the mismatch | 8-13 failures against 13; 56 when ten times larger |
+| A larger private barrier for a feeder in trouble | each use disturbed its neighbours: full took 62-281 iterations |
+| Complementarity as the largest product of any row | duplicate rows held it at 2e-6 for tens of iterations with the objective fixed to nine digits |
+| Tighter level tolerance (10-30 times the barrier), or holding the barrier while prices move | the cycles above continued at the larger barrier |
+| A constant proximal term in the master | case10000_goc once in 45 iterations, but it made the infeasibility test stop early |
+| Soft master balances at every barrier | two PGLib optima wrong by 1.2e-4 and 1.5e-4; now exact below a barrier of 1e-4 |
+
+## The stopping test
+
+Stationarity and the feeders' complementarity were first the largest entry, and are now means. The change was made
+while solves were failing to finish, so it needs a reason of its own: one 5 kW load crossing a kink of its model moves
+the largest entry by 1e-2 and the objective by under 1e-8, and a full grid has 1.4 million loads. The mean bounds the
+first-order gain in the objective, which is what the target of 1e-6 concerns. `benchmarks/optimality.py` checks the
+result against Ipopt. All primal tolerances remain largest entries.
+
+## Open
+
+- Where all prices are near zero (case10000_goc) the objective has no curvature and solves take about 80 iterations or
+  more. An adaptive proximal term in the master keeps them from diverging; it does not make them fast.
+- About seven of a warm solve's iterations come after the final barrier is reached, and serve a handful of feeders.
+  Skipping the others in those rounds was not built.
