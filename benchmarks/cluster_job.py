@@ -13,11 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import psutil
 
+from tdopf.api.types import Case
 from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid
@@ -66,7 +68,7 @@ def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Runni
 
 @dataclass
 class Sample:
-    forecast_time: str
+    case_id: str
     status: str
     latency_seconds: float = math.inf  # A forecast that is not published counts as infinite.
     objective: float = math.nan
@@ -110,31 +112,39 @@ class GridJob:
 
     def time_forecast(self, forecast_time: str, table: bytes, on_accepted: Callable[[], None] = lambda: None) -> Sample:
         """Time one forecast, from the first byte of its submission to the first read of its result as ``latest``."""
+        return self._time_case(partial(self.client.submit_forecast, self.name, table, forecast_time), on_accepted)
+
+    def time_study(self, forecast_time: str, table: bytes) -> Sample:
+        return self._time_case(partial(self.client.submit_study, self.name, table, forecast_time), lambda: None)
+
+    def _time_case(self, submit_case: Callable[[], Case], on_accepted: Callable[[], None]) -> Sample:
         started = time.perf_counter()
-        case = self.client.submit_forecast(self.name, table, forecast_time)
+        case = submit_case()
         accepted = time.perf_counter()
         on_accepted()
         case = self.client.wait_for_case(case)
-        sample = Sample(forecast_time, case.status)
+        sample = Sample(case.case_id, case.status)
         if case.status == "published":
             latest = self.client.get_latest(self.name)
             sample.latency_seconds = time.perf_counter() - started
-            if latest.forecast_time != case.forecast_time:
+            if case.kind == "forecast" and latest.forecast_time != case.forecast_time:
                 raise AssertionError(f"latest is {latest.forecast_time} after {case.case_id} was published")
             info = self.client.get_result(self.name, case.case_id).info
-            sample.objective, sample.counters = latest.objective, info.counters
-            sample.master_iterations, sample.gather_rounds = latest.master_iterations, latest.gather_rounds
+            sample.objective, sample.counters = info.summary.objective, info.counters
+            sample.master_iterations, sample.gather_rounds = info.summary.master_iterations, info.summary.gather_rounds
             sample.phase_seconds = {"ingest": accepted - started, **info.phase_seconds}
             sample.phase_seconds["publish and read"] = sample.latency_seconds - sum(sample.phase_seconds.values())
         details = case.reason or f"{sample.master_iterations} iterations {sample.counters}"
-        print(f"{self.name} {forecast_time} {case.status} {sample.latency_seconds:.2f} s {details}", file=sys.stderr)
+        print(f"{self.name} {case.case_id} {case.status} {sample.latency_seconds:.2f} s {details}", file=sys.stderr)
         return sample
 
     def measure_forecast(self, content_index: int | None = None) -> Sample:
-        """Time the next forecast, and count the cluster's CPU time until its warm starts are replicated."""
-        forecast = self.take_forecast(content_index)
+        return self.measure_submission(*self.take_forecast(content_index))
+
+    def measure_submission(self, forecast_time: str, table: bytes) -> Sample:
+        """Time a forecast, and count the cluster's CPU time until its warm starts are replicated."""
         started, initial_cpu_seconds = time.perf_counter(), sum_cpu_seconds(self.cluster)
-        sample = self.time_forecast(*forecast)
+        sample = self.time_forecast(forecast_time, table)
         wait_until_replicated(self.cluster, self.name)
         sample.busy_seconds = time.perf_counter() - started
         sample.core_seconds = sum_cpu_seconds(self.cluster) - initial_cpu_seconds

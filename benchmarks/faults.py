@@ -4,19 +4,20 @@
     python -m benchmarks.faults --compare standby_mode=replay,mirror,checkpoint --faults straggler machine-lost
     python -m benchmarks.faults --workers 1000 --failure-domains 16 --compare use_relays=false,true
 
-Two forecast tables alternate, so that each sample has fault-free twins that did the same work and must have the same
-objective. A fault starts at a random moment of the solve and lasts until its result is read. A lost machine is a
-failure domain whose processes are all stopped, so that no connection is reset. Faults and variants are interleaved.
+Each forecast is first solved without a fault as a study case, which has the same warm start and so does the same work.
+The row "none" shows the noise and bias of that pairing. A fault starts at a random moment of the solve and lasts until
+the result is read. A lost machine is a failure domain whose processes are all stopped, so that no connection is reset.
 """
 
 import random
-import statistics
 import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from typing import NamedTuple
 
+import numpy as np
 import psutil
 
 from benchmarks import cluster_job
@@ -34,6 +35,11 @@ from tests.support.solving_cluster import (
 
 NO_FAULT = "none"
 OBJECTIVE_TOLERANCE = 1e-6
+
+
+class Pair(NamedTuple):
+    reference: Sample
+    sample: Sample
 
 
 @contextmanager
@@ -74,14 +80,20 @@ def choose_victims(job: GridJob, role: Role, is_whole_domain: bool, generator: r
     return job.cluster.get_node_names(failure_domain=victim.failure_domain) if is_whole_domain else [victim.name]
 
 
-def measure_fault(job: GridJob, fault: str, table_index: int, solve_seconds: float, generator: random.Random) -> Sample:
+def measure_fault(job: GridJob, fault: str, generator: random.Random) -> Pair:
+    forecast = job.take_forecast()
+    reference = job.time_study(*forecast)
     print(f"{fault}: ", end="", file=sys.stderr)
-    if fault == NO_FAULT:
-        return job.measure_forecast(table_index)
-    if fault == "straggler":
-        with update_settings(job.cluster, injected_reply_delay_seconds=2.0):
-            return job.measure_forecast(table_index)
+    if fault in FAULTS:
+        return Pair(reference, time_with_process_fault(job, forecast, fault, reference, generator))
+    with update_settings(job.cluster, injected_reply_delay_seconds=2.0 if fault == "straggler" else 0.0):
+        return Pair(reference, job.measure_submission(*forecast))
 
+
+def time_with_process_fault(
+    job: GridJob, forecast: tuple[str, bytes], fault: str, reference: Sample, generator: random.Random
+) -> Sample:
+    solve_seconds = sum(reference.phase_seconds.get(phase, 0.0) for phase in ("feeders", "master"))
     role, is_whole_domain, apply_fault = FAULTS[fault]
     victims = choose_victims(job, role, is_whole_domain, generator)
     processes, config = find_processes(job.cluster, victims), job.cluster.config
@@ -95,29 +107,25 @@ def measure_fault(job: GridJob, fault: str, table_index: int, solve_seconds: flo
             time.sleep(generator.uniform(0, solve_seconds))
             active_fault.enter_context(apply_fault(processes))
 
-        sample = job.time_forecast(*job.take_forecast(table_index), start_fault)
+        sample = job.time_forecast(*forecast, start_fault)
     time.sleep(1.0)  # Lets the leader's health report show the fault.
     job.cluster.wait_until_ready(*victims)
     wait_until_replicated(job.cluster, job.name)
     return sample
 
 
-def summarize_fault(samples: list[tuple[int, Sample]], fault_free: list[tuple[int, Sample]]) -> dict[str, float]:
-    """Compare each (table index, sample) with the fault-free samples of the same table."""
-    added_seconds, objective_errors = [], []
-    for table_index, sample in samples:
-        twins = [twin for twin_index, twin in fault_free if twin_index == table_index]
-        added_seconds.append(sample.latency_seconds - statistics.median(twin.latency_seconds for twin in twins))
-        is_published = sample.status == "published"
-        objective_errors.append(abs(sample.objective / twins[0].objective - 1) if is_published else float("inf"))
-    cold_count = max(sample.counters.get("cold_feeders", 0) for _, sample in samples)
-    return summarize_values(added_seconds) | {"cold_feeders": cold_count, "objective_error": max(objective_errors)}
+def summarize_fault(pairs: list[Pair]) -> dict[str, float]:
+    errors = [abs(sample.objective / reference.objective - 1) for reference, sample in pairs]
+    return summarize_values(sample.latency_seconds - reference.latency_seconds for reference, sample in pairs) | {
+        "cold_feeders": max(sample.counters.get("cold_feeders", 0) for _, sample in pairs),
+        "objective_error": float(np.max(errors)),  # NaN if a case was not published.
+    }
 
 
 def main() -> None:
     parser = cluster_job.create_parser(__doc__)
     parser.add_argument("--faults", nargs="*", choices=["straggler", *FAULTS])
-    parser.add_argument("--repeats", type=int, default=3, help="each gives two samples per fault and variant")
+    parser.add_argument("--repeats", type=int, default=5, help="samples per fault and variant")
     parser.add_argument("--readers", type=int, default=200, help="each reads `latest` once a second")
     parser.add_argument("--compare", default="standby_mode=replay", metavar="SETTING=A,B", help="variants to compare")
     parser.add_argument("--seed", type=int, default=1)
@@ -126,7 +134,7 @@ def main() -> None:
     setting, _, variants = options.compare.partition("=")
     generator = random.Random(options.seed)
 
-    samples: dict[str, dict[str, list[tuple[int, Sample]]]] = defaultdict(lambda: defaultdict(list))
+    samples: dict[str, dict[str, list[Pair]]] = defaultdict(lambda: defaultdict(list))
     with ExitStack() as stack:
         work_directory = stack.enter_context(cluster_job.open_work_directory(options))
         directory = cluster_job.prepare_grid(options, work_directory, options.seed)
@@ -134,21 +142,19 @@ def main() -> None:
         job = GridJob(cluster, directory)
         job.add_grid()
         wait_until_replicated(cluster, job.name)
-        phases = [job.measure_forecast(table_index) for table_index in (0, 1)][-1].phase_seconds
+        job.measure_forecast()
         read_latency = stack.enter_context(run_readers(job, options.readers))
         for variant in variants.split(",") * options.repeats:
             with update_settings(cluster, **{setting: variant}):
                 for fault in (NO_FAULT, *faults):
-                    for table_index in (0, 1):
-                        sample = measure_fault(job, fault, table_index, phases["feeders"] + phases["master"], generator)
-                        samples[variant][fault].append((table_index, sample))
+                    samples[variant][fault].append(measure_fault(job, fault, generator))
 
     report = {}
     for variant, by_fault in samples.items():
         prefix, fault_free = f"{setting}={variant}:", by_fault[NO_FAULT]
         report[f"{prefix} fault-free, s"] = summarize_values(sample.latency_seconds for _, sample in fault_free)
         report[f"{prefix} fault-free, core-s"] = summarize_values(sample.core_seconds for _, sample in fault_free)
-        report |= {f"{prefix} {fault}, added s": summarize_fault(by_fault[fault], fault_free) for fault in faults}
+        report |= {f"{prefix} {fault}, added s": summarize_fault(pairs) for fault, pairs in by_fault.items()}
     report["reads of latest, ms"] = read_latency
     cluster_job.print_report(report, samples, options.json)
     sys.exit(not all(row.get("objective_error", 0.0) <= OBJECTIVE_TOLERANCE for row in report.values()))

@@ -99,7 +99,13 @@ def test_busy_standby_is_asked_only_after_it_has_replied():
     script = Script()
     assert script.fire_timer() == set()
     script.deliver_reply(("b", 2), 1.05)
-    assert script.fire_timer() == {("b", 0)}
+    assert script.record_sends(script.round.handle_event(TimerFired(2.0))) == {("b", 0)}
+
+
+def test_round_that_is_long_for_every_worker_is_not_hedged():
+    script = Script()
+    script.deliver_reply(("b", 2), 3.0)
+    assert script.round.handle_event(TimerFired(4.0)) == []
 
 
 def test_failed_request_goes_to_the_standby_at_once_even_if_it_is_busy():

@@ -143,6 +143,23 @@ async def test_assignment_that_arrives_after_a_newer_one_drops_nothing():
 
 
 @simulate
+async def test_hundreds_of_workers_load_their_models_in_turn():
+    cluster = SimulatedCluster(worker_count=200, feeder_count=600)
+    get_many, readers = cluster.blobs.get_many, asyncio.Semaphore(64)
+    was_overloaded = []
+
+    async def read_with_limited_capacity(refs):
+        was_overloaded.append(readers.locked())
+        async with readers:
+            return await get_many(refs)
+
+    cluster.blobs.get_many = read_with_limited_capacity
+    health = await SimulatedLeader(cluster).wait_until_settled()
+    assert (health.loaded_model_number, health.feeders_without_standby) == (1, 0)
+    assert not any(was_overloaded)
+
+
+@simulate
 async def test_new_model_version_keeps_the_warm_starts_of_unchanged_feeders():
     cluster, leader, first = await start_warm_cluster()
     cluster.model = cluster.create_model(["added", *list(cluster.model.blobs)[:-1]], number=2)

@@ -141,6 +141,7 @@ class CaseRunner:
                 raise WorkersUnavailableError(
                     f"too few workers answered within {_ROUTING_TIMEOUT_SECONDS:g} s"
                 ) from None
+            await self._replicator.wait_for_bulk_load()
         case, services = self._case, self._services
         tag = CaseTag(case.grid, case.model.number, case.case_id, self._leadership.epoch, next(self._attempt_numbers))
         directory, settings = self._replicator.directory, services.get_settings()

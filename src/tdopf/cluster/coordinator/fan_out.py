@@ -9,8 +9,6 @@ from tdopf.cluster.protocol.work import (
     EXECUTE_WORK,
     RELAY_WORK,
     WORK_TIMEOUT_SECONDS,
-    Exchange,
-    Prepare,
     RelayedReply,
     WorkReply,
     WorkRequest,
@@ -26,7 +24,7 @@ def send_requests(
     calls = []
     batches: dict[str, list[tuple[str, WorkRequest, asyncio.Future[WorkReply]]]] = defaultdict(list)
     for worker, request in requests:
-        is_relayed = use_relays and not request.is_hedge and isinstance(request.task, Exchange | Prepare)
+        is_relayed = use_relays and not request.is_hedge
         if is_relayed and worker in membership.reachable_workers and (relay := membership.get_relay(worker)):
             calls.append(asyncio.get_running_loop().create_future())
             batches[relay].append((worker, request, calls[-1]))

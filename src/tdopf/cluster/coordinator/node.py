@@ -26,7 +26,9 @@ from tdopf.solver.warmup import load_kernels
 
 logger = logging.getLogger(__name__)
 
-_LEASE_SECONDS = 2
+_MIN_LEASE_SECONDS = 2
+# A burst of one message per worker delays the renewal, so a large cluster needs a longer lease.
+_WORKERS_PER_LEASE_SECOND = 250
 _NEW_GRID_POLL_SECONDS = 0.25
 _CAMPAIGN_DELAY_SECONDS = 0.2
 # After losing a grid, a coordinator lets the others campaign first.
@@ -102,13 +104,14 @@ class _Coordinator:
 
     async def _serve_term(self, grid: str) -> None:
         etcd = self._services.etcd
-        lease = await etcd.grant_lease(_LEASE_SECONDS)
+        ttl_seconds = max(_MIN_LEASE_SECONDS, len(self._services.membership.workers) // _WORKERS_PER_LEASE_SECOND)
+        lease = await etcd.grant_lease(ttl_seconds)
         try:
             if leadership := await acquire_leadership(etcd, grid, self._services.node_name, lease):
                 logger.info("leading a grid", extra={"grid": grid, "epoch": leadership.epoch})
                 self.led_grids.add(grid)
                 term = lead_grid(self._services, leadership, self._inputs[grid])
-                await run_until_first_completes(term, etcd.hold_lease(lease, _LEASE_SECONDS))
+                await run_until_first_completes(term, etcd.hold_lease(lease, ttl_seconds))
                 logger.warning("leader lease expired", extra={"grid": grid, "epoch": leadership.epoch})
         finally:
             self.led_grids.discard(grid)

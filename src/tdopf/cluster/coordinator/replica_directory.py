@@ -90,6 +90,9 @@ class ReplicaDirectory:
             workers = list(dict.fromkeys([*workers, names[offset % len(names)], names[(offset + 1) % len(names)]]))
         return sorted(workers, key=lambda worker: worker not in holders or holders[worker].model != model)
 
+    def count_unloaded(self, models: Mapping[str, BlobRef]) -> int:
+        return sum(all(held.model != model for held in self._holders[key].values()) for key, model in models.items())
+
     def get_replica(self, key: str, worker: str | None, reachable: Set[str]) -> Replica | None:
         return self._holders[key].get(worker) if worker and worker in reachable else None
 

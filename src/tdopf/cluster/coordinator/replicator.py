@@ -26,6 +26,9 @@ _INVENTORY_TIMEOUT_SECONDS = 5.0
 # How long a case waits for the last inventories, once half have arrived.
 _INVENTORY_STRAGGLER_SECONDS = 0.3
 _RETRY_SECONDS = 0.5
+# A thousand workers that fetch their models at once queue on the storage nodes until their reads time out.
+_MAX_CONCURRENT_ASSIGNMENTS = 64
+_MAX_UNLOADED_FEEDERS = 512  # That a case may make its workers fetch while assignments are waiting for their turn.
 
 
 class ReplicationTarget(NamedTuple):
@@ -50,6 +53,7 @@ class Replicator:
         # The incarnation and the published solve as of which each worker's inventory is known.
         self._inventory_stamps: dict[str, tuple[str | None, int]] = {}
         self._finished_call_count = 0
+        self._has_deferred_assignments = False
         self._sequence_numbers = itertools.count()
         self._last_inventory_at = 0.0
         self._placement_inputs: Hashable = None
@@ -75,6 +79,13 @@ class Replicator:
         while not (self._has_inventories() and self.directory.placement.keys() == self._model.blobs.keys()):
             self._reconcile()
             await asyncio.sleep(_POLL_SECONDS / 10)
+
+    async def wait_for_bulk_load(self) -> None:
+        """Return when a case can fetch the models that are still missing without overloading the storage nodes."""
+        while (
+            self._has_deferred_assignments and self.directory.count_unloaded(self._model.blobs) > _MAX_UNLOADED_FEEDERS
+        ):
+            await asyncio.sleep(_POLL_SECONDS)
 
     def get_health(self, leader: str) -> GridHealth:
         workers, reachable = self._membership.workers, self._membership.reachable_workers
@@ -123,6 +134,7 @@ class Replicator:
         if (plan_inputs := self._get_plan_inputs()) != self._plan_inputs:
             self._plan_inputs = plan_inputs
             plans = self.directory.plan_inventories(self._model.blobs, self._membership.reachable_workers)
+            self._has_deferred_assignments = False
             for worker, plan in plans.items():
                 if self._is_inventory_current(worker):
                     self._assign_feeders(worker, plan)
@@ -172,6 +184,9 @@ class Replicator:
     def _assign_feeders(self, worker: str, plan: WorkerPlan) -> None:
         call = self._calls.get(worker)
         if plan == call.plan if call else plan.replicas == self.directory.inventories[worker]:
+            return
+        if call is None and len(self._calls) >= _MAX_CONCURRENT_ASSIGNMENTS:
+            self._has_deferred_assignments = True
             return
         sources = {key: self._membership.get_address(source) for key, source in plan.warm_sources.items()}
         assignment = Assignment(self._version, next(self._sequence_numbers), plan.replicas, sources)

@@ -150,9 +150,12 @@ class Round:
 
     def _update_median(self, reply: ReplyReceived) -> None:
         self._replies_until_median -= 1
-        if self._replies_until_median == 0:
-            median_seconds = reply.now - reply.request.sent_at
-            self._late_after_seconds = _LATE_MEDIAN_MULTIPLE * median_seconds + self._rules.slack_seconds
+        late_after_seconds = _LATE_MEDIAN_MULTIPLE * (reply.now - reply.request.sent_at) + self._rules.slack_seconds
+        if self._replies_until_median > 0:
+            # The median is at least this reply's time, so a round that is long for everyone is not hedged.
+            self._late_after_seconds = max(self._late_after_seconds, late_after_seconds)
+        elif self._replies_until_median == 0:
+            self._late_after_seconds = late_after_seconds
             self.timer_at = min(self.timer_at, reply.request.sent_at + self._late_after_seconds)
 
     def _withdraw_overlapping_requests(self, answered: SendRequest) -> None:

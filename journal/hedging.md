@@ -1,0 +1,47 @@
+# When to hedge
+
+**Problem.** Rounds last from 1 ms to seconds, depending on the grid and the iteration, so no fixed timeout fits, and a
+heartbeat is far too slow.
+
+**Rule.** A request is late after 1.75 times the round's own median reply time plus 20 ms (200 ms for the release, which
+includes an fsync). The constants were reasoned, not tuned: four of five fault-free warm solves at full scale sent no hedge.
+
+- A late request goes only to a standby that has finished its own share. Otherwise a slow round would double its own work.
+- The late primary keeps receiving rounds, so it returns by itself. Its standbys get each round at once until then, and the
+  wait is paid once.
+- A replay runs step by step below the standby's own work, and stops when the round has ended without it.
+- Before the median is known, the first version used a fixed timeout, which failed at 1,000 workers: see `fan-out.md`.
+
+## Measurements
+
+At full scale with 32 workers, the audit log shows one round of 443 ms instead of about 200 ms when a worker is paused, and
+one of 451 ms when a machine of four is stopped. The later rounds of those solves took their usual time.
+
+Added latency in seconds from `python -m benchmarks.faults`, with 200 readers, on a shared machine:
+
+| Fault | 200 feeders, 8 workers: lower median and maximum of 4 | Full scale: both samples | Target |
+|---|---|---|---|
+| Worker killed | 0.36, 1.46 | 1.2, 2.5 | 1 |
+| Worker paused | 0.76, 1.10 | -1.5, 6.5 | 1 |
+| Worker ten times slower | 0.09, 1.68 | 2.4, 8.8 | 1 |
+| Straggler in every iteration | 2.9, 6.9 (20 readers) | 0.5, 10.8 | 3 |
+| Machine lost | 0.15, 0.47 (20 readers) | -3.3, 8.9 | 3 |
+| Leader's machine lost | 4.2, 4.7 | 6.6, 7.2 | 8 |
+| Storage node lost | -0.34, -0.08 | -3.9, 1.3 | 3 |
+| etcd member lost | -0.26, 0.12 | -3.3, -0.2 | 3 |
+
+Every case was published with no cold start, and objectives agreed within 1.3e-7.
+
+**The full-scale column cannot confirm the targets.** Another job took up to 24 cores at times: several slow samples were
+already slow before their fault began. The method was also flawed. It alternated two tables and assumed equal work, but
+one table took 21 to 37 iterations, depending on the warm start. The benchmark now pairs each forecast with a study case
+from the same warm start; the table has not been measured again that way.
+
+The straggler target is missed regardless: each iteration pays about 0.75 of a round, roughly 170 ms at present, or 3.5 s
+a solve. That shrinks with the round time.
+
+## Heartbeats
+
+Both coordinators probed every worker each second, and an idle cluster of 32 workers used 79 core-seconds per five minutes.
+A worker is now probed when a call to it fails or stays unanswered, and otherwise every 5 s. With that and less frequent
+election polling it uses 48-51, of which etcd takes 35.
