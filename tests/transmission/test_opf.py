@@ -66,11 +66,9 @@ def test_narrow_voltage_bounds_cause_no_large_initial_flow():
     assert np.abs(problem.evaluate_point(build_cold_start(problem)).balance).max() < 2
 
 
-def test_cold_start_follows_draw_and_target_voltage():
+def test_cold_start_covers_the_draw():
     network = create_network()
-    target_voltage = np.where(np.arange(BUS_COUNT) == 4, 1.04, np.nan)
-    start = build_cold_start(MasterProblem(network), 1.0, np.full((BUS_COUNT, 2), 0.1), target_voltage)
-    assert start.voltage[4] == pytest.approx(1.04, abs=0.01)
+    start = build_cold_start(MasterProblem(network), 1.0, np.full((BUS_COUNT, 2), 0.1))
     assert start.generation[:, 0].sum() == pytest.approx(network.buses.load_mw.sum() / 100 + 0.1 * BUS_COUNT)
 
 

@@ -18,10 +18,11 @@ from tdopf.solver.transmission.report import describe_violations
 
 RELEASE_TOLERANCE = 1e-6
 _MASTER_SOFTNESS, _FEEDER_SOFTNESS = 1e-2, 1e-7
-# A larger initial violation softens the feeders' limits, so that its penalty is no larger than this one's.
-_TYPICAL_VIOLATION, _SMALLEST_SOFTENING = 0.03, 1e3
+# A gross violation that outlasts the first iterations restarts with limits so soft that its penalty is a typical one's.
+_GROSS_VIOLATION_BY_ITERATION = {4: 0.5, 12: 0.1}
+_TYPICAL_VIOLATION = 0.03
 _INITIAL_BARRIER, _FINAL_BARRIER = 10.0, 1e-9
-_STRATEGY = Strategy(barrier_ratio=0.1, level_tolerance=30, iteration_limit=60)
+_STRATEGY = Strategy(barrier_ratio=0.1, level_tolerance=300, iteration_limit=60)
 # A violation that the barrier causes shrinks with it. One that changes less than this fraction while the barrier falls
 # tenfold, to at most _SETTLED_BARRIER, is a property of the problem.
 _SETTLED_CHANGE, _SETTLED_BARRIER = 0.03, 2e-3
@@ -39,15 +40,19 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
     """
     cost_scale, iterate.problem.cost_scale = iterate.problem.cost_scale, 0.0
     try:
-        iterate.start(_INITIAL_BARRIER, None, softness=(_MASTER_SOFTNESS, _FEEDER_SOFTNESS))
-        factor = (iterate.residuals.violation / _TYPICAL_VIOLATION) ** 2
-        softness = _FEEDER_SOFTNESS * (factor if factor > _SMALLEST_SOFTENING else 1.0)
-        if softness > _FEEDER_SOFTNESS:
-            iterate.start(_INITIAL_BARRIER, None, softness=(_MASTER_SOFTNESS, softness))
+        softness, smallest_violation = _FEEDER_SOFTNESS, np.inf
+        iterate.start(_INITIAL_BARRIER, None, softness=(_MASTER_SOFTNESS, softness))
         history: list[tuple[float, float]] = []
-        for _ in range(_STRATEGY.iteration_limit):
+        for iteration in range(_STRATEGY.iteration_limit):
+            if softness == _FEEDER_SOFTNESS and smallest_violation > _GROSS_VIOLATION_BY_ITERATION.get(
+                iteration, np.inf
+            ):
+                softness *= (smallest_violation / _TYPICAL_VIOLATION) ** 2
+                iterate.start(_INITIAL_BARRIER, None, softness=(_MASTER_SOFTNESS, softness))
+                history.clear()
             iterate.take_step(choose_barrier(iterate, _STRATEGY, _FINAL_BARRIER), _STRATEGY)
             report_iteration(iterate, observe)
+            smallest_violation = min(smallest_violation, iterate.residuals.violation)
             if max(*iterate.residuals[:3], compute_max_norm(_get_master_violations(iterate))) <= RELEASE_TOLERANCE:
                 return False
             violation, is_stationary = _measure_dominant_violation(iterate, softness)
@@ -122,13 +127,14 @@ def list_infeasible_feeders(iterate: CoupledIterate) -> list[int]:
         _is_curable(iterate),
     )
     is_violated = iterate.replies[:, Reply.VIOLATION] > max(iterate.residuals.violation / 10, RELEASE_TOLERANCE)
+    is_violated &= penalties > penalties.max() / 100  # A step that overshoots a limit incurs no penalty yet.
     is_violated[penalties.argmax()] = True
     is_violated &= ~(is_curable & np.isin(bus_index, bus_index[is_violated & ~is_curable]))
     return [index for index in np.argsort(-penalties).tolist() if is_violated[index]]
 
 
 def _find_exclusive_pair(iterate: CoupledIterate, worst: int) -> list[int]:
-    """Return two feeders at the bus of ``worst`` that a higher and a lower voltage would each cure, if there are any."""
+    """Return two feeders at the bus of ``worst`` that a higher and a lower voltage would each cure, or none."""
     replies, bus_index = iterate.replies, iterate.attachment.bus_index
     is_candidate = _is_curable(iterate) & (replies[:, Reply.VIOLATION] > RELEASE_TOLERANCE)
     gradient = replies[:, Reply.GRADIENT_V] * (is_candidate & (bus_index == bus_index[worst]))

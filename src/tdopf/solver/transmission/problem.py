@@ -38,11 +38,11 @@ NO_SOFTNESS = Softness()
 class MasterProblem:
     """One network's formulation and factor storage. Use an instance from one thread at a time."""
 
-    def __init__(self, network: TransmissionNetwork, cost_scale: float | None = None) -> None:
+    def __init__(self, network: TransmissionNetwork) -> None:
         self.network = network
         self.formulation = build_formulation(network)
         self.bus_count = len(network.buses.number)
-        self.cost_scale = _compute_cost_scale(self.formulation) if cost_scale is None else cost_scale
+        self.cost_scale = _compute_cost_scale(self.formulation)
         self.linear_solver = BlockLDL(self.bus_count, self.formulation.terminal_bus.reshape(-1, 2))
 
     def evaluate_point(
@@ -129,13 +129,6 @@ class MasterPoint:
         """The divisor of dual and complementarity errors; above 1 only when the mean multiplier is large."""
         y, z = self.iterate.y, self.iterate.z
         return max(1.0, float(np.abs(y).sum() + z.sum()) / (y.size + z.size) / SCALED_GRADIENT_MAX)
-
-    @cached_property
-    def dual_error(self) -> float:
-        return compute_max_norm(self.stationarity) / self.dual_scale
-
-    def compute_complementarity_error(self, barrier: float) -> float:
-        return compute_max_norm(self.iterate.s * self.iterate.z - barrier) / self.dual_scale
 
 
 def compute_max_norm(values: FloatArray) -> float:

@@ -14,19 +14,14 @@ VOLTAGE_SLACK_MIN = 0.1
 ANGLE_SLACK_MIN = 0.1
 FLOW_SLACK_MIN = 1.0
 NOMINAL_VOLTAGE_RANGE = 0.2  # The midpoint of a range this wide has weight 1 in the least-squares start.
-TARGET_VOLTAGE_RANGE = 0.02  # The range that a target voltage stands for, and the narrowest one used as a weight.
+VOLTAGE_RANGE_MIN = 0.02  # The narrowest range used as a weight.
 _HEADER_LENGTH = 4
 
 
-def build_cold_start(
-    problem: MasterProblem,
-    barrier: float = 1.0,
-    draw: FloatArray | None = None,
-    target_voltage: FloatArray | None = None,
-) -> MasterIterate:
+def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatArray | None = None) -> MasterIterate:
     """Return a centered iterate with small branch flows, whose generation covers the load and ``draw[bus, (P, Q)]``.
 
-    ``target_voltage[bus]``, unless NaN, replaces the midpoint of the bounds. This overwrites the problem's factor.
+    This overwrites the problem's factor.
     """
     model = problem.formulation
     midpoint, width = compute_nominal_ranges(model)
@@ -42,12 +37,7 @@ def build_cold_start(
 
     voltages = slice(1, iterate.y.size, 2)
     central_voltage, voltage_range = midpoint[voltages], width[voltages]
-    if target_voltage is not None:
-        has_target = ~np.isnan(target_voltage)
-        clipped_target = np.clip(target_voltage, model.lower[voltages], model.upper[voltages])
-        central_voltage = np.where(has_target, clipped_target, central_voltage)
-        voltage_range = np.where(has_target, TARGET_VOLTAGE_RANGE, voltage_range)
-    voltage_weight = (NOMINAL_VOLTAGE_RANGE / np.clip(voltage_range, TARGET_VOLTAGE_RANGE, NOMINAL_VOLTAGE_RANGE)) ** 2
+    voltage_weight = (NOMINAL_VOLTAGE_RANGE / np.clip(voltage_range, VOLTAGE_RANGE_MIN, NOMINAL_VOLTAGE_RANGE)) ** 2
     iterate.angle[:], voltage = _minimize_series_flows(problem, central_voltage, voltage_weight)
     np.copyto(iterate.voltage, voltage, where=model.is_free[voltages])
 
