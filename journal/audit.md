@@ -1,0 +1,87 @@
+# The independent audit
+
+The auditor wrote none of the system. The promises below come from the brief, the interface and the manual. The checker
+(`tests/support/history/`, run by `python -m benchmarks.history`) was written from them, the API's reply types and the
+audit log's format. The coordinator's, catalog's and storage client's logic was read only afterwards, to plant bugs.
+
+## The promises
+
+| # | Promise | Check |
+|---|---|---|
+| 1 | A saved result survives the loss of any minority, and always reads back the same bytes | `durability` |
+| 2 | So does an acknowledged forecast, and it reaches a final status | `durability`, `acceptance` |
+| 3 | A published result passes the release check against the table that was submitted | `verification` |
+| 4 | A master step uses only replies with its exact tag, one per feeder | `tags` |
+| 5 | A result's rounds are in the audit log | `tags` |
+| 6 | Results appear in forecast order, and `latest` is linearizable over all gateways and clients | `latest_order` |
+| 7 | A gateway that is cut off gives an error, never an older `latest` | `latest_order`; each reader keeps to one gateway |
+| 8 | A result is visible whole or not at all, and never mixes two solves | `durability`, `summaries`, `verification` |
+| 9 | A final status never changes, so a case that ended unpublished is never published | `final_status` |
+| 10 | `latest` is stale after a newer case fails or expires, and not while one is solving in time | `stale_flag` |
+| 11 | The deadline runs from arrival, and clock skew moves it by at most about 2 s | `deadlines` |
+| 12 | The same bytes give the same case; other bytes, or an older time, are refused | `acceptance` |
+| 13 | Without a majority nothing is accepted or published, and nothing acknowledged is lost | `majority`, `durability` |
+| 14 | A replica with an old or empty disk catches up before it votes or answers | all of the above, with such disks |
+| 15 | Objectives under faults are within 1e-6 of the fault-free ones | `objective` |
+| 16 | A fault gives a documented error, never 500 | `status_codes` |
+| 17 | A minority's failure costs time only; a replaced leader changes nothing | publication gaps, failure reasons; 4, 6, 9 |
+
+This record does not check that studies and failed cases leave warm starts unchanged, that results are bit-identical
+under faults, that no feeder starts cold, retention, access control, the two-interval staleness rule (no run is that
+long), a full disk, or the refusal after etcd loses data. Promise 4 rests on the coordinator's own log: a worker that
+labelled an old state with a new tag would show only in checks 3 and 15.
+
+## The workload
+
+Three submitters race for consecutive forecast times with 12 tables of a 60-bus, 24-feeder grid. 15% of the deadlines
+are between 0.05 and 1 s, around the solve time, so that expiry races with publication. 3% of the tables are infeasible,
+10% reuse a recent time, and 25% are sent twice. Four readers poll `latest`, statuses and files. At the end every case,
+table and file is read back, and every published result is verified from the downloaded bytes.
+
+## Does the checker detect bugs?
+
+`tests/history/test_checker.py` plants three in the processes of a real cluster, and each is reported: one reply of an
+earlier round accepted (`tags`), a write acknowledged by one replica of three (`majority`), and a gateway that caches
+`latest` (`latest_order`). Thirteen corruptions of a correct history cover the other checks.
+`tests/history/test_campaign.py` kills and pauses every role under load, and then kills every process, in about 50 s.
+
+## Campaigns on separate machines
+
+Five 4-core virtual machines with two workers each: three hold etcd and storage, two the coordinators and gateways. The
+clients run on a sixth. A run has 20 faults in 275 s, on a fixed schedule; the seed draws the machine for most of them.
+They are power loss (unsynced writes dropped), SIGKILL, pauses, one-way and two-way partitions, 20% packet loss,
+duplication and reordering, a disk of 20 IOPS, clocks 40 s ahead and behind, an empty disk, an old disk, no majority for
+10 s, and power lost everywhere for 8 s. The audit logs are kept on a disk that the power loss leaves intact.
+
+| Commit, seed | 3280ed6, 1 | 2670c7f, 2 | e88d13c, 3 |
+|---|---|---|---|
+| **Violations** | **0** | **0** | **0** |
+| Requests | 31,714 | 31,524 | 27,966 |
+| Published and verified, of which 12 before the faults | 326 | 361 | 313 |
+| Superseded; missed deadline; failed, all as infeasible | 149; 48; 6 | 130; 42; 8 | 124; 48; 8 |
+| Reads of `latest`; stale ones | 8,691; 1,605 | 8,855; 1,541 | 7,070; 1,506 |
+| Rounds; stale replies discarded | 10,078; 222 | over 7,269; at least 78 | 7,146; 116 |
+| Leader epochs | 8 | 8 | 7 |
+| Largest relative objective error | 2.7e-8 | 1.2e-7 | 1.0e-7 |
+| Longest time without a publication: a minority failed | 5.4 s | 7.6 s | 5.8 s |
+| No majority for 10 s | 14.9 s | 14.1 s | 15.0 s |
+| Power lost everywhere for 8 s | 20.1 s | 19.0 s | 21.3 s |
+
+The first check of the second run reported 39 results with no rounds in the audit log. The fault was in the procedure:
+the logs had been copied about 20 s before the load ended. With the complete logs, the same history passes unchanged.
+
+## Findings
+
+All are from the [full-scale runs](several-machines.md); none is a wrong answer or a loss of data.
+
+1. **A cold forecast did not converge** at 2670c7f: seed 702, forecast 0, after 185 iterations. Forecast 3 took 78
+   iterations warm, and at e88d13c forecast 1 took 79 cold.
+2. **Many workers joining at once overload the storage nodes.** Loading a grid onto 976 workers gave about 300 read
+   timeouts and then finished. Scaling from 4 to 988 workers (2670c7f) was worse: after 107 s only 130 of 2,400 feeders
+   had a standby, one storage node did not answer its status probe, and the leader had lost its lease. It was not
+   observed further.
+3. **A leader lost its lease with no fault,** once, with 976 workers at 2670c7f, which cost that case 10 s. The probable
+   cause is a quadratic loop in a hedged release round: 0.58 s of the event loop in isolation, 0.014 s since b91b022. It
+   did not recur in 11 solves afterwards.
+4. **A remote node that failed to start** was reported with the path of a log that does not exist. Fixed, with a test.
+5. `tdopf cluster status` takes 9 s for 1,002 nodes.
