@@ -97,7 +97,7 @@ def _run_attempts(
             else:
                 # Rounding can make a feasible case infeasible, so later attempts keep the present settings.
                 iterate.start(strategy.cold_barrier, None, holds_devices=has_devices)
-            has_devices |= iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any()
+            has_devices |= bool(iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
             follow_central_path(iterate, strategy, observe if index else create_stopping_observer(iterate, observe))
             return start is not None
         except ConvergenceError as error:
