@@ -78,8 +78,9 @@ All are from the [full-scale runs](several-machines.md); none is a wrong answer 
    iterations warm, and at e88d13c forecast 1 took 79 cold.
 2. **Many workers joining at once overload the storage nodes.** Loading a grid onto 976 workers gave about 300 read
    timeouts and then finished. Scaling from 4 to 988 workers (2670c7f) was worse: after 107 s only 130 of 2,400 feeders
-   had a standby, one storage node did not answer its status probe, and the leader had lost its lease. It was not
-   observed further.
+   had a standby, one storage node did not answer its status probe, and the leader had lost its lease. Nothing
+   bounded the concurrent loads, and each slow read was hedged to every replica. d4cfe92 allows 64 assignments at once
+   (`tests/coordinator/test_replicator.py`). Neither this run nor a campaign on separate machines has been repeated since.
 3. **A leader lost its lease with no fault,** once, with 976 workers at 2670c7f, which cost that case 10 s. The probable
    cause is a quadratic loop in a hedged release round: 0.58 s of the event loop in isolation, 0.014 s since b91b022. It
    did not recur in 11 solves afterwards.
