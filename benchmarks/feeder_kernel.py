@@ -1,8 +1,8 @@
-"""CPU time of one feeder's START, PROBE and ADVANCE, measured as the workers run them.
+"""CPU time of one feeder's warm START and ADVANCE, measured as the workers run them.
 
-Records the commands of a cold solve, then replays them in several processes that each cycle over their own feeders,
-so that a feeder's data has left the cache by its next command. After a warm-up, one replay gives the totals and
-one times each kernel, including its dispatch.
+Records the commands that solve a grid's first two forecasts, then replays them in several processes that each cycle
+over their own feeders, so that a feeder's data has left the cache by its next command. After the cold solve, one
+replay of the warm solve gives the totals and one times each kernel, including its dispatch.
 
     python -m benchmarks.feeder_kernel GRID_DIRECTORY --recording commands.npz
 """
@@ -18,32 +18,38 @@ from pathlib import Path
 import numpy as np
 from numba.core.dispatcher import Dispatcher
 
+from tdopf.formats.forecast import read_forecast
 from tdopf.formats.grid_directory import read_grid_directory
 from tdopf.local.solve import LocalSolver
+from tdopf.model.forecast import apply_overrides
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.messages import Reply
 from tdopf.solver.warmup import load_kernels
 
 
-def record_commands(grid, process_count, path):
+def record_commands(grid, forecasts, process_count, path):
     arrays = []
 
     class RecordingSolver(LocalSolver):
         def exchange(self, command, rows):
-            arrays.extend([np.hstack(astuple(command)), rows.copy()])
+            arrays.extend([np.hstack([self.warm_start is not None, *astuple(command)]), rows.copy()])
             return super().exchange(command, rows)
 
     with RecordingSolver(grid, process_count) as solver:
-        solver.solve_forecast(None)
+        for forecast in forecasts:
+            solver.solve_forecast(forecast)
     np.savez(path, *arrays)
 
 
 def load_commands(path):
-    arrays = list(np.load(path).values())
+    """Return the commands of the cold solve and those of the warm solve."""
+    arrays, solves = list(np.load(path).values()), ([], [])
     for header, rows in zip(arrays[::2], arrays[1::2], strict=True):
-        operation, barrier, penalty, *parameters = header.tolist()
-        yield FeederCommand(Operation(int(operation)), barrier, penalty, tuple(parameters)), rows
+        is_warm, operation, barrier, penalty, *parameters = header.tolist()
+        command = FeederCommand(Operation(int(operation)), barrier, penalty, tuple(parameters))
+        solves[int(is_warm)].append((command, rows))
+    return solves
 
 
 def instrument_kernels(seconds):
@@ -71,13 +77,21 @@ def instrument_kernels(seconds):
 def replay_commands(solvers, commands):
     """Return the mean CPU seconds of each operation per feeder, and the last replies."""
     seconds, counts = Counter(), Counter(command.operation for command, _ in commands)
+    for solver in solvers.values():
+        solver.end_case()
     for command, rows in commands:
         start_time = time.thread_time()
         replies = [solver.execute_command(command, rows[index]) for index, solver in solvers.items()]
         seconds[command.operation.name] += (time.thread_time() - start_time) / counts[command.operation] / len(solvers)
-    for solver in solvers.values():
-        solver.end_case()
     return seconds, np.array(replies)
+
+
+def prepare_warm_solve(solvers, conditions, cold_commands):
+    for index, solver in solvers.items():
+        solver.begin_case(conditions[index][0], None)
+    replay_commands(solvers, cold_commands)
+    for index, solver in solvers.items():
+        solver.begin_case(conditions[index][1], solver.get_warm_start())
 
 
 def measure_read_bandwidth():
@@ -88,11 +102,11 @@ def measure_read_bandwidth():
     return 8 * values.nbytes / (time.thread_time() - start_time)
 
 
-def measure_process(feeders, commands, barrier, results):
+def measure_process(feeders, conditions, cold_commands, commands, barrier, results):
     start_time = time.thread_time()
     solvers = {index: FeederSolver(feeder) for index, feeder in feeders.items()}
     construction_seconds = (time.thread_time() - start_time) / len(solvers)
-    replay_commands(solvers, commands)
+    prepare_warm_solve(solvers, conditions, cold_commands)
     barrier.wait()
     seconds, replies = replay_commands(solvers, commands)
     round_count = sum(command.operation != Operation.PROBE for command, _ in commands)
@@ -124,14 +138,20 @@ def main():
     options = parser.parse_args()
     load_kernels()
     grid = read_grid_directory(options.grid_directory, process_count=options.process_count)
+    forecasts = [read_forecast(path, grid) for path in sorted((options.grid_directory / "forecasts").iterdir())[:2]]
+    conditions = [
+        [apply_overrides(feeder, forecast.feeders[index], grid.header.settings) for forecast in forecasts]
+        for index, feeder in enumerate(grid.feeders)
+    ]
     if not options.recording.exists():
-        record_commands(grid, options.process_count, options.recording)
-    commands, context = list(load_commands(options.recording)), multiprocessing.get_context("fork")
+        record_commands(grid, forecasts, options.process_count, options.recording)
+    solves, context = load_commands(options.recording), multiprocessing.get_context("fork")
     barrier, results = context.Barrier(options.process_count), context.SimpleQueue()
     indices = np.arange(options.process_count * options.feeder_count) % len(grid.feeders)
     for part in indices.reshape(options.process_count, -1).tolist():
         feeders = {index: grid.feeders[index] for index in part}
-        context.Process(target=measure_process, args=(feeders, commands, barrier, results), daemon=True).start()
+        arguments = (feeders, conditions, *solves, barrier, results)
+        context.Process(target=measure_process, args=arguments, daemon=True).start()
     reports = [results.get() for _ in range(options.process_count)]
     for name in dict.fromkeys(name for report in reports for name in report):
         print(f"{name:48}{np.mean([report.get(name, 0.0) for report in reports]):14.3f}")

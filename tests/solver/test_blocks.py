@@ -3,7 +3,8 @@ import pytest
 from numba import njit
 
 from tdopf.solver.block_factorization import factor_symmetric, invert_block
-from tdopf.solver.blocks import get_count, load_block, make_size, store_block
+from tdopf.solver.blocks import get_count, load_block, store_block
+from tdopf.solver.static_blocks import make_size
 
 
 @njit
@@ -19,7 +20,7 @@ def evaluate_formulas(conductors, real, complex_matrix, output):
     return negative_count
 
 
-@pytest.mark.parametrize("conductors", [make_size(1), make_size(3), 4])
+@pytest.mark.parametrize("conductors", [make_size(1), make_size(3), 4, 7, 9])
 def test_static_and_dynamic_blocks_match_numpy(conductors):
     count = conductors if isinstance(conductors, int) else len(conductors)
     random = np.random.default_rng(count)

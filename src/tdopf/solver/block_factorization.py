@@ -2,18 +2,23 @@
 
 from typing import Any
 
-import numpy as np
-from llvmlite import ir
 from numba import types
-from numba.core import cgutils
 from numba.extending import intrinsic, register_jitable
 
-from tdopf.solver.blocks import (
+from tdopf.solver.blocks import define_kernel_function
+from tdopf.solver.dynamic_blocks import (
+    DynamicBlock,
+    allocate_block,
+    make_dynamic_diagonal,
+    scale_dynamic,
+    subtract_row,
+    swap_and_scale_rows,
+)
+from tdopf.solver.static_blocks import (
     FUSED,
     Block,
     BlockType,
     combine_rows,
-    define_kernel_function,
     get_lane,
     pack_lanes,
     pack_rows,
@@ -59,48 +64,24 @@ def _invert_static(_: Any, matrix: Any) -> Any:
     return matrix(matrix), generate
 
 
-@intrinsic
-def _subtract_row(_: Any, matrix: Any, target: Any, factor: Any, source: Any) -> Any:
-    """Subtract ``factor`` times row ``source`` from row ``target`` of an array with an even column count."""
-
-    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        array, pair_type = context.make_array(matrix)(context, builder, arguments[0]), ir.VectorType(ir.DoubleType(), 2)
-        count, factors = builder.extract_value(array.shape, 1), pack_lanes(builder, [arguments[2]] * 2)
-        rows = [
-            builder.bitcast(builder.gep(array.data, [builder.mul(row, count)]), pair_type.as_pointer())
-            for row in arguments[1::2]
-        ]
-        with cgutils.for_range(builder, builder.lshr(count, count.type(1))) as loop:
-            pointers = [builder.gep(row, [loop.index]) for row in rows]
-            old, other = (builder.load(pointer, align=8, typ=pair_type) for pointer in pointers)
-            builder.store(
-                builder.fsub(old, builder.fmul(factors, other, flags=FUSED), flags=FUSED), pointers[0], align=8
-            )
-
-    return types.none(matrix, types.intp, types.float64, types.intp), generate
-
-
 @register_jitable(error_model="numpy")
-def _invert_dynamic(matrix: Block) -> Block:
-    count = len(matrix)
-    reduced, inverse = matrix.copy(), np.zeros((count, count))
-    for k in range(count):
-        inverse[k, k] = 1.0
+def _invert_dynamic(matrix: DynamicBlock) -> DynamicBlock:
+    count, result = matrix.row_count, make_dynamic_diagonal(matrix, 1.0)
+    reduced, inverse = scale_dynamic(1.0, matrix).entries, result.entries
     for k in range(count):
         pivot = k
         for row in range(k, count):
             if abs(reduced[row, k]) > abs(reduced[pivot, k]):
                 pivot = row
         scale = 1 / reduced[pivot, k]
-        for column in range(count):
-            reduced[pivot, column], reduced[k, column] = reduced[k, column], reduced[pivot, column] * scale
-            inverse[pivot, column], inverse[k, column] = inverse[k, column], inverse[pivot, column] * scale
+        swap_and_scale_rows(reduced, k, scale, pivot)
+        swap_and_scale_rows(inverse, k, scale, pivot)
         for row in range(count):
             factor = reduced[row, k] * (row != k)
             if factor:  # The carried copies have no impedance, so most factors are zero.
-                _subtract_row(reduced, row, factor, k)
-                _subtract_row(inverse, row, factor, k)
-    return inverse
+                subtract_row(reduced, row, factor, k)
+                subtract_row(inverse, row, factor, k)
+    return result
 
 
 @define_kernel_function
@@ -147,19 +128,22 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
 
 @register_jitable(error_model="numpy")
 def _eliminate_dynamic(matrix: Block, shift: Block, right: Block) -> tuple[Block, Block, Block, Block, int]:
-    count = len(matrix)
-    reduced, solved, scaled = matrix.copy(), right.copy(), right.copy()
-    reciprocals, upper, negative_count = np.zeros((1, count)), np.zeros((count, count)), 0
+    count, negative_count = matrix.row_count, 0
+    reciprocals, upper, solved = allocate_block(1, count), scale_dynamic(1.0, matrix), scale_dynamic(1.0, right)
+    original, reduced, solved_rows, factors = matrix.entries, upper.entries, solved.entries, reciprocals.entries
     for k in range(count):
-        reduced[k, k] += matrix[k, k] * _RELATIVE_SHIFT + _ABSOLUTE_SHIFT if shift is None else shift[0, k]
-        reciprocals[0, k] = 1 / reduced[k, k]
+        reduced[k, k] += original[k, k] * _RELATIVE_SHIFT + _ABSOLUTE_SHIFT if shift is None else shift.entries[0, k]
+        factors[0, k] = 1 / reduced[k, k]
         negative_count += reduced[k, k] < 0
-        for column in range(count):
-            upper[k, column] = reduced[k, column] * reciprocals[0, k] if column >= k else 0.0
-            scaled[k, column] = solved[k, column] * reciprocals[0, k]
         for row in range(k + 1, count):
-            _subtract_row(reduced, row, upper[k, row], k)
-            _subtract_row(solved, row, upper[k, row], k)
+            multiplier = reduced[k, row] * factors[0, k]
+            subtract_row(reduced, row, multiplier, k)
+            subtract_row(solved_rows, row, multiplier, k)
+        reduced[k, :k] = 0.0
+    scaled = scale_dynamic(1.0, solved)
+    for k in range(count):
+        swap_and_scale_rows(reduced, k, factors[0, k], k)
+        swap_and_scale_rows(scaled.entries, k, factors[0, k], k)
     return reciprocals, upper, solved, scaled, negative_count
 
 

@@ -10,7 +10,6 @@ import numpy as np
 from numba import typeof
 
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
-from tdopf.solver.blocks import make_size
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
 from tdopf.solver.feeder import assembly, recursion, transfers
@@ -19,6 +18,7 @@ from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.static_blocks import make_size
 from tdopf.solver.two_stage import solve_two_stage
 
 

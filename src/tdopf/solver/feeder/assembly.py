@@ -1,7 +1,7 @@
 """The passive network's and the current limits' terms of the KKT system, and the ideal source's."""
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.blocks import ONE, Size, get_count, load_block, make_diagonal, store_block
+from tdopf.solver.blocks import get_count, load_block, make_diagonal, store_block
 from tdopf.solver.compilation import compile_by_size_type, compile_in_place
 from tdopf.solver.feeder.inequalities import compute_limited_current
 from tdopf.solver.feeder.layout import (
@@ -30,6 +30,7 @@ from tdopf.solver.feeder.layout import (
 from tdopf.solver.feeder.prefetch import FORWARD, prefetch_sweep
 from tdopf.solver.feeder.primitives import add_complex, get_complex, prefetch_element, scale_complex
 from tdopf.solver.feeder.transfers import get_coefficient
+from tdopf.solver.static_blocks import ONE, Size
 
 _MATRIX_PREFETCH_DISTANCE = 128
 

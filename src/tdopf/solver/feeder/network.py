@@ -14,11 +14,11 @@ import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit
-from tdopf.solver.blocks import Size, make_size
 from tdopf.solver.compilation import compile_kernel
 from tdopf.solver.feeder.branches import BranchForm, build_branch_form
 from tdopf.solver.feeder.layout import BLOCK_COUNT, CLUSTER, PORT, TRANSFER, Network, RecordArray
 from tdopf.solver.feeder.wiring import Wiring
+from tdopf.solver.static_blocks import Size, make_size
 
 STATIC_CONDUCTOR_COUNTS = (1, 2, 3, 6)
 # No feeder voltage exceeds this, so it bounds the charging current of a line.

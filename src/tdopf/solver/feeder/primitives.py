@@ -9,7 +9,7 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
-from tdopf.solver.blocks import FUSED, get_lane, pack_lanes, scale_by_lane, shuffle_lanes
+from tdopf.solver.static_blocks import FUSED, get_lane, pack_lanes, scale_by_lane, shuffle_lanes
 
 _PAIR = ir.VectorType(ir.DoubleType(), 2)
 

@@ -23,17 +23,7 @@ In the code, vectors are rows, so each product is written transposed.
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.solver.block_factorization import factor_symmetric, invert_block
-from tdopf.solver.blocks import (
-    ONE,
-    TWO,
-    Size,
-    add_to_first_rows,
-    get_count,
-    load_block,
-    make_diagonal,
-    make_size,
-    store_block,
-)
+from tdopf.solver.blocks import add_to_first_rows, get_count, load_block, make_diagonal, store_block
 from tdopf.solver.compilation import compile_by_size_type
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -53,6 +43,7 @@ from tdopf.solver.feeder.layout import (
 )
 from tdopf.solver.feeder.prefetch import BACKWARD, FORWARD, prefetch_sweep
 from tdopf.solver.feeder.transfers import transfer_from_parent, transfer_to_parent
+from tdopf.solver.static_blocks import ONE, TWO, Size, make_size
 
 _THREE, _COLUMNS = make_size(3), make_size(COLUMN_COUNT)
 

@@ -3,8 +3,9 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.blocks import ONE, Block, load_block, make_size, store_block
+from tdopf.solver.blocks import load_block, store_block
 from tdopf.solver.compilation import compile_inline
+from tdopf.solver.static_blocks import ONE, Block, make_size
 
 FOUR = make_size(4)
 CACHE_LINE_BYTES = 64
