@@ -12,7 +12,7 @@ from numba import typeof
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import assembly, recursion, transfers
+from tdopf.solver.feeder import assembly, newton, recursion, transfers
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
 from tdopf.solver.feeder.solver import FeederSolver
@@ -33,12 +33,17 @@ def _list_specializations() -> list[Callable[[], None]]:
     formulation = Formulation(feeder)
     subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0))
     tree, work, point, sensitivities = (
-        subproblem.tree,
+        subproblem.system.tree,
         subproblem.work,
         subproblem.iterate.point,
         subproblem.sensitivities,
     )
-    calls: list[tuple[Any, ...]] = []
+    arrays, weights = subproblem.pack_arrays(), (0.0, 0.0, 0.0, 0.0)
+    calls: list[tuple[Any, ...]] = [
+        (newton.assemble_terms, arrays, 0.0, 0.0, 0.0, 0.0, False),
+        (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
+        (newton.take_step, arrays, weights, 0.0, 0.0),
+    ]
     for size in (0, *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
         calls.append(
             (recursion.ELIMINATE[type(size)], size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian)
@@ -47,6 +52,7 @@ def _list_specializations() -> list[Callable[[], None]]:
         calls.append((assembly.ASSEMBLE_NETWORK[type(size)], size, 0, 0, *tree, point))
     calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
     calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
+    calls.append((newton.project_controls, arrays))
     calls.append((center_pairs, subproblem.iterate.slack, subproblem.iterate.dual, 1.0, 1.0))
     return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
 

@@ -2,7 +2,7 @@
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.solver.blocks import get_count, load_block, make_diagonal, store_block
-from tdopf.solver.compilation import compile_by_size_type, compile_in_place
+from tdopf.solver.compilation import compile_by_size_type, compile_in_place, compile_subroutine
 from tdopf.solver.feeder.inequalities import compute_limited_current
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -82,7 +82,7 @@ def assemble_network(
 ASSEMBLE_NETWORK = compile_by_size_type(assemble_network)
 
 
-@compile_in_place
+@compile_subroutine
 def assemble_current_limits(
     clusters: RecordArray,
     matrices: ComplexArray,

@@ -1,9 +1,7 @@
 """Condensation of the controls into their clusters, and recovery of their steps."""
 
-import numpy as np
-
 from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -90,10 +88,10 @@ def recover_control(
 
 @compile_inline
 def _locate_cluster(port: Record) -> tuple[int, int, int]:
-    return port.slot - port.row, port.block - port.row * (port.stride + 1), np.int64(port.stride)
+    return port.slot - port.row, port.block - port.row * (port.stride + 1), port.stride + 0
 
 
-@compile_in_place
+@compile_subroutine
 def assemble_ders(
     ports: RecordArray,
     offset: IndexArray,

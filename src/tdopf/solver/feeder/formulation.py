@@ -4,12 +4,14 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.solver.feeder.layout import CONTROL, LOAD_PORT, Problem
+from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.solver.feeder.layout import CONTROL, LOAD_PORT, Problem, Record, RecordArray
 from tdopf.solver.feeder.loads import build_load_shapes
 from tdopf.solver.feeder.network import Device, compile_network
 from tdopf.solver.feeder.wiring import build_wiring
+from tdopf.solver.feeder.workspace import compute_workspace_layout
 
 # A control whose range is narrower than this, in MW, is fixed at its lower bound.
 _SMALLEST_RANGE_MW = 1e-9
@@ -23,8 +25,57 @@ def convert_to_control(device: Device, setting: Any) -> Any:
     return (1 / ratio if device.is_reversed else ratio) - 1
 
 
+@compile_in_place
+def _fill_load_ports(offset: IndexArray, values: FloatArray, shape_index: IndexArray, ports: RecordArray) -> None:
+    """Divide each load among its ports. The rows of ``values`` are kW, kvar and the rated voltage in pu."""
+    for load in range(len(shape_index)):
+        share = 1e-3 / (offset[load + 1] - offset[load])
+        for index in range(offset[load], offset[load + 1]):
+            port = ports[index]
+            port["power"] = complex(share * values[0, load], share * values[1, load])
+            port["inverse_rated_voltage"], port["shape"] = 1 / values[2, load], shape_index[load]
+
+
+@compile_inline
+def _set_der_range(control: Record, lower: float, upper: float, reach: float, size: float) -> None:
+    control.lower, upper = min(max(lower, -reach), reach), min(max(upper, -reach), reach)
+    is_free = upper - control.lower > _SMALLEST_RANGE_MW
+    control.upper = upper if is_free else control.lower
+    control.scale = control.weight = min(upper - control.lower, 2 * size) if is_free else size
+
+
+@compile_inline
+def _compute_reach(rating: float, other_lower: float, other_upper: float) -> float:
+    """Return the largest magnitude of P or Q that ``rating`` allows when the other one is smallest."""
+    other = min(max(0.0, other_lower), other_upper)
+    return np.sqrt(max((rating - other) * (rating + other), 0.0))
+
+
+@compile_in_place
+def _fill_der_controls(limits: FloatArray, costs: FloatArray, size_mva: FloatArray, controls: RecordArray) -> None:
+    """Write each DER's P and Q. The rows of ``limits`` are the bounds of P, the bounds of Q and the rating."""
+    for der in range(len(size_mva)):
+        p, q = controls[2 * der], controls[2 * der + 1]
+        p_min, p_max, q_min, q_max, rating = limits[:, der]
+        p_reach, q_reach = _compute_reach(rating, q_min, q_max), _compute_reach(rating, p_min, p_max)
+        _set_der_range(p, p_min, p_max, p_reach, size_mva[der])
+        _set_der_range(q, q_min, q_max, q_reach, size_mva[der])
+        p.linear_cost, p.quadratic_cost = costs[0, der], costs[1, der]
+        if (
+            p.lower < p.upper
+            and q.lower < q.upper
+            and np.hypot(max(-p.lower, p.upper), max(-q.lower, q.upper)) > rating
+        ):
+            p.inverse_rating_squared = 1 / rating**2
+            for control, reach in ((p, p_reach), (q, q_reach)):
+                control.lower = -np.inf if control.lower <= -reach else control.lower
+                control.upper = np.inf if control.upper >= reach else control.upper
+
+
 class Formulation:
     """The parts of a feeder's problem that outlast a case."""
+
+    _is_optimized: BoolArray
 
     def __init__(self, feeder: Feeder) -> None:
         self.circuit = circuit = feeder.circuit
@@ -35,6 +86,7 @@ class Formulation:
         load_mva = np.hypot(feeder.conditions.load_kw, feeder.conditions.load_kvar).sum() / 1e3
         self.size_mva = float(max(load_mva, self._der_size_mva.sum(), 1e-2))
         self._load_shapes, self._load_shape_index = build_load_shapes(circuit.loads)
+        self._load_offset = circuit.loads.offset.astype(np.int32)
         self._voltage_scale = np.where(circuit.voltage_limits.is_line_to_line, 1 / 3, 1.0)
         self._fixed_settings: FloatArray | None = None
         self.update_network(feeder.conditions)
@@ -48,36 +100,29 @@ class Formulation:
                 return
         wiring = build_wiring(self.circuit, conditions.device_setting, is_optimized)
         self.compiled = compile_network(self.circuit, wiring, self._der_size_mva)
+        self.largest_loading_gain = float(self.compiled.network.clusters["loading_gain"].max())
+        self._control_count = 2 * len(self._der_size_mva) + len(self.compiled.devices)
+        self.workspace_layout = compute_workspace_layout(self.compiled.network, self._control_count)
         self._is_optimized, self._fixed_settings = is_optimized, conditions.device_setting.copy()
         self._fixed_settings[[device.device_index for device in self.compiled.devices]] = np.nan
 
     def build_problem(self, conditions: FeederConditions, price_scale: float) -> Problem:
         """Build the case's problem; ``price_scale`` converts $/MWh to the objective's units."""
         loads, ders, devices = self.circuit.loads, self.circuit.ders, self.compiled.devices
-        port_counts = np.diff(loads.offset)
-        load_rows = np.empty(len(port_counts), LOAD_PORT)
-        load_rows["power"] = (conditions.load_kw + 1j * conditions.load_kvar) * (1e-3 / port_counts)
-        load_rows["inverse_rated_voltage"], load_rows["shape"] = 1 / loads.rated_voltage_pu, self._load_shape_index
-
-        # Rows are DERs, and columns P and Q. The reach is what the circle leaves of one when the other is smallest.
-        rating = ders.rating_kva[:, None] / 1e3
-        lower = np.column_stack([conditions.der_p_min_kw, ders.q_min_kvar]) / 1e3
-        upper = np.column_stack([conditions.der_p_max_kw, ders.q_max_kvar]) / 1e3
-        reach = np.sqrt(np.maximum(rating**2 - np.clip(0.0, lower, upper)[:, ::-1] ** 2, 0.0))
-        lower, upper = np.clip(lower, -reach, reach), np.clip(upper, -reach, reach)
-        is_free = upper - lower > _SMALLEST_RANGE_MW
-        upper = np.where(is_free, upper, lower)
-        has_circle = is_free.all(axis=1) & (np.hypot(*np.maximum(-lower, upper).T) > rating[:, 0])
-        controls = np.zeros(lower.size + len(devices), CONTROL)
-        of_ders = controls[: lower.size].reshape(-1, 2)
-        of_ders["lower"] = np.where(has_circle[:, None] & (lower <= -reach), -np.inf, lower)
-        of_ders["upper"] = np.where(has_circle[:, None] & (upper >= reach), np.inf, upper)
-        size = self._der_size_mva[:, None]
-        of_ders["scale"] = of_ders["weight"] = np.where(is_free, np.minimum(upper - lower, 2 * size), size)
-        of_ders["linear_cost"][:, 0] = price_scale * conditions.der_cost_per_mwh
-        of_ders["quadratic_cost"][:, 0] = price_scale * conditions.der_cost_per_mw2h
-        of_ders["inverse_rating_squared"][has_circle, 0] = rating[has_circle, 0] ** -2.0
-        for control, device in zip(controls[lower.size :], devices, strict=True):
+        load_rows = np.empty(len(loads.port), LOAD_PORT)
+        _fill_load_ports(
+            self._load_offset,
+            np.array([conditions.load_kw, conditions.load_kvar, loads.rated_voltage_pu]),
+            self._load_shape_index,
+            load_rows,
+        )
+        controls = np.zeros(self._control_count, CONTROL)
+        limits = np.array(
+            [conditions.der_p_min_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar, ders.rating_kva]
+        )
+        costs = np.array([conditions.der_cost_per_mwh, conditions.der_cost_per_mw2h])
+        _fill_der_controls(limits / 1e3, price_scale * costs, self._der_size_mva, controls)
+        for control, device in zip(controls[len(controls) - len(devices) :], devices, strict=True):
             bounds = (conditions.device_setting_min, conditions.device_setting_max)
             control["lower"], control["upper"] = sorted(
                 convert_to_control(device, bound[device.device_index]) for bound in bounds
@@ -85,7 +130,7 @@ class Formulation:
             control["scale"] = control["upper"] - control["lower"]
             control["weight"] = control["scale"] * self.size_mva
         return Problem(
-            loads=np.repeat(load_rows, port_counts),
+            loads=load_rows,
             load_shapes=self._load_shapes,
             controls=controls,
             voltage_scale=self._voltage_scale,

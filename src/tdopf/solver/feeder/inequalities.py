@@ -7,8 +7,8 @@ the curvature that an active limit adds, and leaves the solution unchanged.
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.feeder.layout import (
     BLOCK_P,
     BY_BARRIER,
@@ -23,8 +23,12 @@ from tdopf.solver.feeder.layout import (
     VALUE,
     VOLTAGE,
     VOLTAGE_ROWS,
+    Iterate,
+    Network,
+    Problem,
     Record,
     RecordArray,
+    Workspace,
     compute_dot,
 )
 from tdopf.solver.feeder.ports import add_port_matrix, add_port_value, get_port_value
@@ -62,24 +66,17 @@ def compute_limited_current(cluster: Record, limit: int, matrices: ComplexArray,
     return total
 
 
-@compile_in_place
+@compile_subroutine
 def evaluate_inequalities(
-    clusters: RecordArray,
-    matrices: ComplexArray,
-    ports: RecordArray,
-    controls: RecordArray,
-    scales: FloatArray,
-    voltage_min: float,
-    voltage_max: float,
-    ampacity_scale: float,
-    point: FloatArray,
-    control_values: FloatArray,
-    monitored: IndexArray,
-    point_step: FloatArray,
-    control_step: FloatArray,
-    terms: FloatArray,
+    network: Network, problem: Problem, iterate: Iterate, point_step: FloatArray | None, work: Workspace
 ) -> None:
-    """Write each inequality's VALUE, and its first-order CHANGE along a step, to ``terms``. An absent one is 1."""
+    """Write each inequality's VALUE to ``work.terms``. An absent one is 1.
+
+    Also write its first-order CHANGE along ``point_step`` and ``work.control_step``, unless ``point_step`` is None.
+    """
+    clusters, matrices, ports = network.clusters, network.limit_matrices, network.voltage_ports
+    controls, scales, control_step, terms = problem.controls, problem.voltage_scale, work.control_step, work.terms
+    point, control_values, monitored = iterate.point, iterate.control, iterate.monitored
     prefetch_range(point, VOLTAGE * point.shape[1], point.shape[1])
     for index in monitored:
         cluster = clusters[index]
@@ -99,22 +96,24 @@ def evaluate_inequalities(
             value[first + 2] = (1 - compute_dot(power, power) * control.inverse_rating_squared) / 2
             change[first + 2] = -compute_dot(power, get_complex(control_step, index)) * control.inverse_rating_squared
     position = INEQUALITIES_PER_CONTROL * len(controls)
+    # The real parts belong to the lower limit, and the imaginary parts to the upper limit.
+    bounds = complex(-(problem.voltage_min**2) / 2, problem.voltage_max**2 / 2)
     for index in range(len(ports)):
         voltage = get_port_value(point, VOLTAGE, ports[index])
         squared = scales[index] * compute_dot(voltage, voltage)
-        rise = scales[index] * compute_dot(voltage, get_port_value(point_step, VOLTAGE, ports[index]))
-        # The real parts belong to the lower limit, and the imaginary parts to the upper limit.
-        margins = scale_complex(squared, 0.5 - 0.5j) + complex(-(voltage_min**2) / 2, voltage_max**2 / 2)
-        set_complex(terms, VALUE * terms.shape[1] + position, margins)
-        set_complex(terms, CHANGE * terms.shape[1] + position, scale_complex(rise, 1 - 1j))
+        if point_step is not None:
+            rise = scales[index] * compute_dot(voltage, get_port_value(point_step, VOLTAGE, ports[index]))
+            set_complex(terms, CHANGE * terms.shape[1] + position, scale_complex(rise, 1 - 1j))
+        set_complex(terms, VALUE * terms.shape[1] + position, scale_complex(squared, 0.5 - 0.5j) + bounds)
         position += 2
-    scale = CURRENT_LIMIT_SCALE / ampacity_scale**2
+    scale = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2
     for index in monitored:
         for limit in range(clusters[index].limit_count):
             current = compute_limited_current(clusters[index], limit, matrices, point)
-            step = compute_limited_current(clusters[index], limit, matrices, point_step)
             value[position] = (CURRENT_LIMIT_SCALE - scale * compute_dot(current, current)) / 2
-            change[position] = -scale * compute_dot(current, step)
+            if point_step is not None:
+                step = compute_limited_current(clusters[index], limit, matrices, point_step)
+                change[position] = -scale * compute_dot(current, step)
             position += 1
 
 
@@ -149,7 +148,7 @@ def _sum_logarithms(values: FloatArray) -> float:
     return total
 
 
-@compile_in_place
+@compile_subroutine
 def condense_inequalities(
     controls: RecordArray,
     limit_weight: float,
@@ -192,7 +191,7 @@ def condense_inequalities(
     return violation, gap, lagrangian
 
 
-@compile_in_place
+@compile_subroutine
 def assemble_voltage_limits(
     ports: RecordArray,
     scales: FloatArray,
@@ -218,7 +217,7 @@ def assemble_voltage_limits(
         )
 
 
-@compile_in_place
+@compile_subroutine
 def recover_inequalities(
     slack: FloatArray,
     dual: FloatArray,

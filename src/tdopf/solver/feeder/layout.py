@@ -140,3 +140,13 @@ class Workspace(NamedTuple):
 @compile_inline
 def compute_dot(first: complex, second: complex) -> float:
     return first.real * second.real + first.imag * second.imag
+
+
+# A feeder's five named tuples as plain tuples, whose types Numba's dispatcher resolves several times faster.
+PackedArrays = tuple[tuple[Any, ...], ...]
+
+
+@compile_inline
+def unpack_arrays(arrays: PackedArrays) -> tuple[Network, Problem, Iterate, Sensitivities, Workspace]:
+    network, problem, iterate, sensitivities, work = arrays
+    return Network(*network), Problem(*problem), Iterate(*iterate), Sensitivities(*sensitivities), Workspace(*work)

@@ -10,12 +10,13 @@ count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
 """
 
 from functools import lru_cache
+from typing import Any
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.solver.compilation import compile_inline, compile_subroutine
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot
 from tdopf.solver.feeder.ports import add_port_current, get_port_value, prefetch_port
 from tdopf.solver.feeder.primitives import prefetch_element, scale_complex
@@ -36,7 +37,7 @@ _PREFETCH_DISTANCE = 8
 def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters: float) -> FloatArray:
     impedance, current, power = np.eye(3, 4)
     exponential = [{0.0: power, 1.0: current, 2.0: impedance}.get(value, (0, 0, 1, value)) for value in parameters[:2]]
-    formulas = {
+    formulas: dict[int, list[Any]] = {
         3: [power, impedance],
         4: exponential,
         5: [current, current],
@@ -101,7 +102,7 @@ def _evaluate_power(
     )
 
 
-@compile_in_place
+@compile_subroutine
 def assemble_loads(
     ports: RecordArray,
     loads: RecordArray,

@@ -171,7 +171,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     clusters["loading_range"] = clusters["loading_gain"] * control_mva[cluster_bus]
 
     # Rows of (bus, own node, upstream node, coefficient, projector entry).
-    parts = [
+    parts: list[tuple[Any, ...]] = [
         (node_bus[form.transfer.row], form.transfer.row, form.transfer.col, form.transfer.data, 0.0),
         (copy_bus, copy_node, copy_node, 1.0, 0.0),
     ]

@@ -3,16 +3,15 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.compilation import compile_in_place, compile_inline
+from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.feeder.layout import (
     COLUMN_COUNT,
     CURRENT,
     MULTIPLIER,
     VOLTAGE,
-    Network,
     RecordArray,
 )
-from tdopf.solver.feeder.primitives import add_complex, get_complex, select_larger
+from tdopf.solver.feeder.primitives import add_complex, get_complex, multiply_complex, select_larger
 from tdopf.solver.feeder.transfers import get_coefficient
 
 Weights = tuple[float, float, float, float]
@@ -28,7 +27,7 @@ def _combine_columns(columns: FloatArray, weights: Weights, start: np.intp, coun
         step.flat[index] = total
 
 
-@compile_in_place
+@compile_subroutine
 def combine_limited_entries(
     clusters: RecordArray,
     monitored: IndexArray,
@@ -46,23 +45,24 @@ def combine_limited_entries(
         _combine_columns(columns[CURRENT], weights, start, count, point_step[CURRENT])
 
 
-@compile_in_place
+@compile_subroutine
 def combine_remaining_entries(columns: FloatArray, weights: Weights, point_step: FloatArray) -> None:
     """Write the entries that only a step that is taken needs."""
     for row in (CURRENT, MULTIPLIER):
         _combine_columns(columns[row], weights, np.intp(0), columns.shape[2], point_step[row])
 
 
-@compile_in_place
+@compile_subroutine
 def add_scaled(values: FloatArray, length: float, step: FloatArray) -> None:
     for index in range(values.size):
         values.flat[index] += length * step.flat[index]
 
 
 @compile_in_place
-def propagate_voltages(network: Network, point: FloatArray, ratio_changes: FloatArray) -> None:
+def propagate_voltages(
+    clusters: RecordArray, transfers: RecordArray, matrices: ComplexArray, point: FloatArray, ratio_changes: FloatArray
+) -> None:
     """Recompute all voltages from the source's, the branch currents and the ratios."""
-    clusters, transfers, matrices = network.clusters, network.transfers, network.matrices
     for index in range(1, len(clusters)):
         cluster = clusters[index]
         count = cluster.conductor_count
@@ -70,7 +70,7 @@ def propagate_voltages(network: Network, point: FloatArray, ratio_changes: Float
             drop = 0j
             for column in range(count):
                 current = get_complex(point, CURRENT * point.shape[1] + cluster.slot + 2 * column)
-                drop += matrices[cluster.matrix + row * count + column] * current
+                drop += multiply_complex(current, get_complex(matrices, cluster.matrix + row * count + column))
             point.flat[cluster.slot + 2 * row], point.flat[cluster.slot + 2 * row + 1] = -drop.real, -drop.imag
         for entry in range(cluster.transfer_start, cluster.transfer_end):
             transfer = transfers[entry]

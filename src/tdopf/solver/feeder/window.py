@@ -4,9 +4,13 @@ A limit's barrier weight is tiny beside the force with which the transmission ne
 master cannot see the limit in the feeder's cost until it has crossed it. The window shows it in advance.
 """
 
+import math
+
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_kernel
-from tdopf.solver.feeder.layout import BY_VOLTAGE, CHANGE, MULTIPLIER, VALUE
+from tdopf.solver.compilation import compile_in_place
+from tdopf.solver.feeder.inequalities import evaluate_inequalities
+from tdopf.solver.feeder.layout import CHANGE, INEQUALITIES_PER_CONTROL, VALUE, PackedArrays, unpack_arrays
+from tdopf.solver.feeder.primitives import select_larger
 from tdopf.solver.feeder.subproblem import Subproblem
 
 _LARGEST_DISTANCE_PU = 0.3
@@ -15,18 +19,24 @@ _ALLOWANCE_RANGE_PU = (1e-4, 1e-2)
 _SMALLEST_RESTORING_GAIN = 0.3  # A violated limit that depends less on the boundary voltage does not move the window.
 
 
-@compile_kernel
-def _find_distances(value: FloatArray, gain: FloatArray, allowance: float) -> tuple[float, float]:
-    down = up = _LARGEST_DISTANCE_PU
+@compile_in_place
+def _find_distances(arrays: PackedArrays, by_voltage: FloatArray, size_mva: float) -> tuple[float, float]:
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    evaluate_inequalities(network, problem, iterate, by_voltage, work)
+    share = 0.0
+    for control in problem.controls:
+        share += control.weight * (control.lower < control.upper) / size_mva
+    allowance = min(max(_ALLOWANCE_PU * share, _ALLOWANCE_RANGE_PU[0]), _ALLOWANCE_RANGE_PU[1]) if share else 0.0
+    first, end = INEQUALITIES_PER_CONTROL * len(problem.controls), len(iterate.slack)
+    value, gain = work.terms[VALUE, first:end], work.terms[CHANGE, first:end]
+    negated_down = negated_up = -_LARGEST_DISTANCE_PU
     for index in range(len(value)):
         room = max(value[index], 0.0) + allowance if allowance else value[index]
-        if room < 0 and abs(gain[index]) < _SMALLEST_RESTORING_GAIN:
-            continue
-        if gain[index] > 0 and room < down * gain[index]:
-            down = room / gain[index]
-        elif gain[index] < 0 and room < -up * gain[index]:
-            up = -room / gain[index]
-    return down, up
+        distance = room / abs(gain[index])
+        is_limiting = (distance < _LARGEST_DISTANCE_PU) & ((room >= 0) | (abs(gain[index]) >= _SMALLEST_RESTORING_GAIN))
+        negated_down = select_larger(negated_down, -distance if is_limiting & (gain[index] > 0) else -math.inf)
+        negated_up = select_larger(negated_up, -distance if is_limiting & (gain[index] < 0) else -math.inf)
+    return -negated_down, -negated_up
 
 
 def estimate_voltage_window(subproblem: Subproblem) -> tuple[float, float]:
@@ -35,11 +45,5 @@ def estimate_voltage_window(subproblem: Subproblem) -> tuple[float, float]:
     For a feeder with controls, each limit is first widened by an allowance for them. Its window then always contains
     its present voltage strictly, so it limits the master's steps but can never bind at the solution.
     """
-    work, rows = subproblem.work, slice(subproblem.hard_count, len(subproblem.iterate.slack))
-    work.point_step[:MULTIPLIER] = subproblem.sensitivities.point[:MULTIPLIER, BY_VOLTAGE]
-    subproblem.evaluate_limits()
-    controls = subproblem.problem.controls
-    share = float(controls["weight"] @ (controls["lower"] < controls["upper"])) / subproblem.size_mva
-    allowance = min(max(_ALLOWANCE_PU * share, _ALLOWANCE_RANGE_PU[0]), _ALLOWANCE_RANGE_PU[1]) if share else 0.0
-    down, up = _find_distances(work.terms[VALUE, rows], work.terms[CHANGE, rows], allowance)
+    down, up = _find_distances(subproblem.pack_arrays(), subproblem.system.by_voltage, subproblem.size_mva)
     return subproblem.voltage - down, subproblem.voltage + up

@@ -2,17 +2,24 @@
 
 import math
 import threading
+from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.solver.feeder.layout import BLOCK_COUNT, DUAL_STEP, INEQUALITIES_PER_CONTROL, Network, Workspace
 
 _MINIMUM_BUFFER_LENGTH = 1 << 21  # Pages that no feeder touches cost nothing.
+_CACHE_LINE_LENGTH = 8
 _thread_state = threading.local()
 
 
-def create_workspace(network: Network, control_count: int) -> Workspace:
-    """Return views of the thread's buffer, whose contents last only until another feeder is evaluated."""
+class WorkspaceLayout(NamedTuple):
+    views: dict[str, tuple[tuple[int, ...], int]]  # Each array's shape and byte offset in the buffer.
+    length: int
+    cluster_count: int
+
+
+def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceLayout:
     sizes = 2 * network.clusters["conductor_count"]
     slot_count, largest_size = int(sizes.sum()), int(sizes.max())
     inequality_count = INEQUALITIES_PER_CONTROL * control_count + 2 * len(network.voltage_ports)
@@ -21,16 +28,27 @@ def create_workspace(network: Network, control_count: int) -> Workspace:
         "reduced_hessian": (largest_size**2 + 10,),
         "couplings": (control_count + 1, 2, largest_size),
         "pivots": (control_count, 4),
-        "terms": (DUAL_STEP + 1, inequality_count + int(network.clusters["limit_count"].sum())),
+        "terms": (DUAL_STEP + 1, _round_to_cache_lines(inequality_count + int(network.clusters["limit_count"].sum()))),
         "point_step": (3, slot_count),
         "control_step": (control_count,),
         "blocks": (BLOCK_COUNT * int(sizes @ sizes),),
     }
-    length = sum(map(math.prod, shapes.values()))
-    if len(getattr(_thread_state, "buffer", ())) < length:
-        _thread_state.buffer = np.zeros(max(length, _MINIMUM_BUFFER_LENGTH))
-    views, start = {}, 0
+    views, length = {}, 0
     for name, shape in shapes.items():
-        views[name] = _thread_state.buffer[start : start + math.prod(shape)].reshape(shape)
-        start += math.prod(shape)
-    return Workspace(**views, is_monitored=np.zeros(len(sizes), np.bool_))
+        views[name] = shape, length * np.float64().itemsize
+        length += _round_to_cache_lines(math.prod(shape))
+    return WorkspaceLayout(views, length, len(sizes))
+
+
+def create_workspace(layout: WorkspaceLayout) -> Workspace:
+    """Return views of the thread's buffer, whose contents last only until another feeder is evaluated."""
+    if len(getattr(_thread_state, "buffer", ())) < layout.length:
+        memory = np.zeros(max(layout.length, _MINIMUM_BUFFER_LENGTH) + _CACHE_LINE_LENGTH)
+        _thread_state.buffer = memory[-memory.ctypes.data // memory.itemsize % _CACHE_LINE_LENGTH :]
+    buffer = _thread_state.buffer
+    views = {name: np.ndarray(shape, np.float64, buffer, offset) for name, (shape, offset) in layout.views.items()}
+    return Workspace(**views, is_monitored=np.zeros(layout.cluster_count, np.bool_))
+
+
+def _round_to_cache_lines(length: int) -> int:
+    return length + -length % _CACHE_LINE_LENGTH
