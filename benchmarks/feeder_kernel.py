@@ -60,7 +60,8 @@ def instrument_kernels(seconds):
             start_time = time.thread_time()
             result = kernel(*arguments)
             elapsed = time.thread_time() - start_time
-            seconds[f"{name}[{len(arguments[0])}]" if type(arguments[0]) is tuple else name] += elapsed
+            has_static_size = type(arguments[0]) is tuple and arguments[0][0] is False
+            seconds[f"{name}[{len(arguments[0])}]" if has_static_size else name] += elapsed
             return result
 
         return call_kernel
@@ -70,8 +71,6 @@ def instrument_kernels(seconds):
             for name, value in list(vars(module).items()):
                 if isinstance(value, Dispatcher):
                     setattr(module, name, wrap_kernel(name, value))
-                elif isinstance(value, dict) and isinstance(value.get(int), Dispatcher):
-                    value.update({key: wrap_kernel(kernel.__name__, kernel) for key, kernel in value.items()})
 
 
 def replay_commands(solvers, commands):

@@ -8,8 +8,8 @@ from numba.extending import intrinsic, register_jitable
 from tdopf.solver.blocks import define_kernel_function
 from tdopf.solver.dynamic_blocks import (
     DynamicBlock,
-    allocate_block,
     make_dynamic_diagonal,
+    make_zero_block,
     scale_dynamic,
     subtract_row,
     swap_and_scale_rows,
@@ -129,7 +129,11 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
 @register_jitable(error_model="numpy")
 def _eliminate_dynamic(matrix: Block, shift: Block, right: Block) -> tuple[Block, Block, Block, Block, int]:
     count, negative_count = matrix.row_count, 0
-    reciprocals, upper, solved = allocate_block(1, count), scale_dynamic(1.0, matrix), scale_dynamic(1.0, right)
+    reciprocals, upper, solved = (
+        make_zero_block(matrix.arena, 1, count),
+        scale_dynamic(1.0, matrix),
+        scale_dynamic(1.0, right),
+    )
     original, reduced, solved_rows, factors = matrix.entries, upper.entries, solved.entries, reciprocals.entries
     for k in range(count):
         reduced[k, k] += original[k, k] * _RELATIVE_SHIFT + _ABSOLUTE_SHIFT if shift is None else shift.entries[0, k]
@@ -141,9 +145,9 @@ def _eliminate_dynamic(matrix: Block, shift: Block, right: Block) -> tuple[Block
             subtract_row(solved_rows, row, multiplier, k)
         reduced[k, :k] = 0.0
     scaled = scale_dynamic(1.0, solved)
-    for k in range(count):
-        swap_and_scale_rows(reduced, k, factors[0, k], k)
-        swap_and_scale_rows(scaled.entries, k, factors[0, k], k)
+    for entries in (reduced, scaled.entries):
+        for k in range(count):
+            swap_and_scale_rows(entries, k, factors[0, k], k)
     return reciprocals, upper, solved, scaled, negative_count
 
 

@@ -1,8 +1,8 @@
 """Small dense matrices for Numba kernels, with ``@``, ``+``, ``-`` and ``.T``.
 
-A dimension is either a static size (``make_size(6)``), which yields a block in SIMD registers, or an integer, which
-yields a block on the heap. A formula written against this module therefore compiles to both, and is written once.
-The functions exist only inside kernels. Offsets and strides count elements of a C-contiguous array and are not
+A dimension is either a static size (``make_size(6)``), which yields a block in SIMD registers, or a ``DynamicSize``,
+which yields a block in its arena. A formula written against this module therefore compiles to both, and is written
+once. The functions exist only inside kernels. Offsets and strides count elements of a C-contiguous array and are not
 bounds-checked.
 """
 
@@ -18,6 +18,7 @@ from tdopf.solver.dynamic_blocks import (
     load_complex,
     load_real,
     make_dynamic_diagonal,
+    reset_arena,
     store_dynamic,
 )
 from tdopf.solver.static_blocks import (
@@ -40,7 +41,13 @@ def define_kernel_function(select_implementation: Callable[..., Any]) -> Any:
 @define_kernel_function
 def get_count(size: Size) -> Any:
     """Return a static or dynamic size as an integer."""
-    return (lambda size: len(size)) if isinstance(size, types.UniTuple) else (lambda size: size)
+    return (lambda size: len(size)) if isinstance(size, types.UniTuple) else (lambda size: size.length)
+
+
+@define_kernel_function
+def release_blocks(size: Size) -> Any:
+    """Invalidate all dynamic blocks in the arena of ``size``. Call it before each evaluation of a formula."""
+    return (lambda size: None) if isinstance(size, types.UniTuple) else (lambda size: reset_arena(size.arena))
 
 
 @define_kernel_function
@@ -48,7 +55,7 @@ def load_block(array: Any, offset: Any, stride: Any, rows: Size, columns: Size) 
     """Read a block. A complex array yields the real matrix that acts on interleaved real and imaginary parts."""
     if isinstance(columns, types.UniTuple):
         return lambda array, offset, stride, rows, columns: load_static(array, offset, stride, rows, columns)
-    load = load_complex if isinstance(array.dtype, types.Complex) else load_real
+    load: Any = load_complex if isinstance(array.dtype, types.Complex) else load_real
     return lambda array, offset, stride, rows, columns: load(
         array, np.intp(offset), np.intp(stride), get_count(rows), columns
     )
@@ -57,7 +64,7 @@ def load_block(array: Any, offset: Any, stride: Any, rows: Size, columns: Size) 
 @define_kernel_function
 def store_block(array: Any, offset: Any, stride: Any, block: Block) -> Any:
     """Write a block to a real array."""
-    store = store_static if isinstance(block, BlockType) else store_dynamic
+    store: Any = store_static if isinstance(block, BlockType) else store_dynamic
     return lambda array, offset, stride, block: store(array, np.intp(offset), np.intp(stride), block)
 
 

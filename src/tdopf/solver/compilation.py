@@ -52,11 +52,6 @@ def compile_in_place(function: Function) -> Function:
     return compile_kernel(function, _nrt=False)
 
 
-def compile_by_size_type(function: Function) -> dict[type, Function]:
-    """Compile a kernel for each type of ``blocks.Size``. Only dynamic sizes allocate their blocks."""
-    return {tuple: compile_in_place(function), int: compile_kernel(function)}
-
-
 def is_cached(kernel: Any) -> bool:
     """Return whether the disk cache holds a specialization of ``kernel`` for the present source."""
     return bool(kernel._cache._cache_file._load_index())

@@ -1,13 +1,14 @@
 """Blocks whose size is known only at run time, processed in static tiles. Kernels use them through ``blocks``.
 
 At these sizes, BLAS spends more time packing and NumPy's operators more time indexing than either does on arithmetic.
+Heap allocation and reference counting would cost as much again, so blocks come from an arena.
 """
 
+import math
 import operator
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-import numpy as np
 from numba import types
 from numba.extending import overload, overload_attribute
 
@@ -20,38 +21,85 @@ _TILE_HEIGHT, _TILE_WIDTH = 6, 8
 _TILE_ROWS, _TILE_COLUMNS = make_size(_TILE_HEIGHT), make_size(_TILE_WIDTH)
 
 
+_ARENA_BLOCK_COUNT = 96
+
+
+class DynamicSize(NamedTuple):
+    length: int
+    arena: FloatArray  # Its first vector holds the count of allocated elements, which follow it.
+
+
 class DynamicBlock(NamedTuple):
     entries: FloatArray  # Padded to whole tiles. The padding never affects the other entries.
     row_count: int
     column_count: int
-
-
-@compile_subroutine
-def allocate_block(row_count: int, column_count: int) -> DynamicBlock:
-    shape = (row_count + -row_count % _TILE_HEIGHT, column_count + -column_count % _TILE_WIDTH)
-    return DynamicBlock(np.zeros(shape), row_count, column_count)
+    arena: FloatArray
 
 
 @compile_inline
-def _copy_range(target: FloatArray, target_start: int, source: FloatArray, source_start: int, count: int) -> None:
-    tiled_count = count - count % _TILE_WIDTH
-    for index in range(0, tiled_count, _TILE_WIDTH):
-        store_static(target, target_start + index, 0, load_static(source, source_start + index, 0, ONE, _TILE_COLUMNS))
-    for index in range(tiled_count, count):
-        target.flat[target_start + index] = source.flat[source_start + index]
+def _pad_shape(row_count: int, column_count: int) -> tuple[int, int]:
+    return row_count + -row_count % _TILE_HEIGHT, column_count + -column_count % _TILE_WIDTH
+
+
+def compute_arena_length(largest_size: int) -> int:
+    return _TILE_WIDTH + _ARENA_BLOCK_COUNT * math.prod(_pad_shape(largest_size, largest_size))
+
+
+@compile_inline
+def reset_arena(arena: FloatArray) -> None:
+    arena[0] = 0.0
 
 
 @compile_subroutine
-def load_real(array: FloatArray, offset: int, stride: int, row_count: int, column_count: int) -> DynamicBlock:
-    block = allocate_block(row_count, column_count)
-    for row in range(row_count):
-        _copy_range(block.entries, row * block.entries.shape[1], array, offset + row * stride, column_count)
+def _allocate_block(arena: FloatArray, row_count: int, column_count: int) -> DynamicBlock:
+    shape, start = _pad_shape(row_count, column_count), _TILE_WIDTH + int(arena[0])
+    end = start + shape[0] * shape[1]
+    if end > len(arena):
+        raise MemoryError("arena is too short for the blocks allocated since release_blocks")
+    arena[0] += end - start
+    return DynamicBlock(arena[start:end].reshape(shape), row_count, column_count, arena)
+
+
+@compile_subroutine
+def make_zero_block(arena: FloatArray, row_count: int, column_count: int) -> DynamicBlock:
+    block = _allocate_block(arena, row_count, column_count)
+    for index in range(block.entries.size):
+        block.entries.flat[index] = 0.0
+    return block
+
+
+@compile_inline
+def _copy_rows(
+    target: FloatArray,
+    target_rows: tuple[int, int],
+    source: FloatArray,
+    source_rows: tuple[int, int],
+    shape: tuple[int, int],
+) -> None:
+    """Copy a matrix; ``target_rows`` and ``source_rows`` are each an offset and a stride."""
+    for row in range(shape[0]):
+        at_target, at_source = target_rows[0] + row * target_rows[1], source_rows[0] + row * source_rows[1]
+        if shape[1] < _TILE_WIDTH:
+            for column in range(shape[1]):
+                target.flat[at_target + column] = source.flat[at_source + column]
+            continue
+        for start in range(0, shape[1], _TILE_WIDTH):
+            column = min(start, shape[1] - _TILE_WIDTH)  # The last vector overlaps the one before it.
+            store_static(target, at_target + column, 0, load_static(source, at_source + column, 0, ONE, _TILE_COLUMNS))
+
+
+@compile_subroutine
+def load_real(array: FloatArray, offset: int, stride: int, row_count: int, columns: DynamicSize) -> DynamicBlock:
+    column_count, arena = columns
+    block = make_zero_block(arena, row_count, column_count)
+    _copy_rows(block.entries, (0, block.entries.shape[1]), array, (offset, stride), (row_count, column_count))
     return block
 
 
 @compile_subroutine
-def load_complex(array: ComplexArray, offset: int, stride: int, row_count: int, column_count: int) -> DynamicBlock:
-    block = allocate_block(2 * row_count, 2 * column_count)
+def load_complex(array: ComplexArray, offset: int, stride: int, row_count: int, columns: DynamicSize) -> DynamicBlock:
+    column_count, arena = columns
+    block = make_zero_block(arena, 2 * row_count, 2 * column_count)
     entries = block.entries
     for row in range(row_count):
         for column in range(column_count):
@@ -63,13 +111,13 @@ def load_complex(array: ComplexArray, offset: int, stride: int, row_count: int, 
 
 @compile_subroutine
 def store_dynamic(array: FloatArray, offset: int, stride: int, block: DynamicBlock) -> None:
-    for row in range(block.row_count):
-        _copy_range(array, offset + row * stride, block.entries, row * block.entries.shape[1], block.column_count)
+    entries, row_count, column_count, _ = block
+    _copy_rows(array, (offset, stride), entries, (0, entries.shape[1]), (row_count, column_count))
 
 
 @compile_subroutine
 def make_dynamic_diagonal(template: DynamicBlock, diagonal: float) -> DynamicBlock:
-    block = allocate_block(template.row_count, template.column_count)
+    block = make_zero_block(template.arena, template.row_count, template.column_count)
     for index in range(min(block.row_count, block.column_count)):
         block.entries[index, index] = diagonal
     return block
@@ -77,21 +125,23 @@ def make_dynamic_diagonal(template: DynamicBlock, diagonal: float) -> DynamicBlo
 
 @compile_subroutine
 def scale_dynamic(factor: float, block: DynamicBlock) -> DynamicBlock:
-    source, target = block.entries, np.empty(block.entries.shape)
+    result = _allocate_block(block.arena, block.row_count, block.column_count)
+    source, target = block.entries, result.entries
     for index in range(0, source.size, _TILE_WIDTH):
         store_static(target, index, 0, factor * load_static(source, index, 0, ONE, _TILE_COLUMNS))
-    return DynamicBlock(target, block.row_count, block.column_count)
+    return result
 
 
 @compile_subroutine
 def _add_scaled(block: DynamicBlock, factor: float, addend: DynamicBlock) -> DynamicBlock:
-    first, second, total = block.entries, addend.entries, np.empty(block.entries.shape)
+    result = _allocate_block(block.arena, block.row_count, block.column_count)
+    first, second, total = block.entries, addend.entries, result.entries
     for index in range(0, first.size, _TILE_WIDTH):
         lanes = load_static(first, index, 0, ONE, _TILE_COLUMNS)
         if index < second.size:
             lanes = lanes + factor * load_static(second, index, 0, ONE, _TILE_COLUMNS)
         store_static(total, index, 0, lanes)
-    return DynamicBlock(total, block.row_count, block.column_count)
+    return result
 
 
 @compile_inline
@@ -106,7 +156,7 @@ def _subtract_blocks(left: DynamicBlock, right: DynamicBlock) -> DynamicBlock:
 def _multiply_blocks(left: DynamicBlock, right: DynamicBlock) -> DynamicBlock:
     factors, rows = left.entries, right.entries
     left_stride, stride = factors.shape[1], rows.shape[1]
-    product = np.empty((len(factors), stride))
+    result = _allocate_block(left.arena, left.row_count, right.column_count)
     for row in range(0, len(factors), _TILE_HEIGHT):
         for column in range(0, stride, _TILE_WIDTH):
             factor = load_static(factors, row * left_stride, left_stride, _TILE_ROWS, ONE)
@@ -114,12 +164,12 @@ def _multiply_blocks(left: DynamicBlock, right: DynamicBlock) -> DynamicBlock:
             for k in range(1, left.column_count):
                 factor = load_static(factors, row * left_stride + k, left_stride, _TILE_ROWS, ONE)
                 tile = tile + factor @ load_static(rows, k * stride + column, 0, ONE, _TILE_COLUMNS)
-            store_static(product, row * stride + column, stride, tile)
-    return DynamicBlock(product, left.row_count, right.column_count)
+            store_static(result.entries, row * stride + column, stride, tile)
+    return result
 
 
 def _transpose_block(block: DynamicBlock) -> DynamicBlock:
-    result = allocate_block(block.column_count, block.row_count)
+    result = make_zero_block(block.arena, block.column_count, block.row_count)
     source, target = block.entries, result.entries
     for row in range(0, block.row_count, 2):
         for column in range(0, block.column_count, 2):
@@ -149,16 +199,25 @@ def swap_and_scale_rows(entries: FloatArray, target: int, factor: float, source:
         store_static(entries, at_target, 0, lanes)
 
 
-def _is_dynamic(operand: Any) -> bool:
-    return isinstance(operand, types.NamedTuple) and operand.instance_class is DynamicBlock
+def _add_sizes(left: DynamicSize, right: DynamicSize) -> DynamicSize:
+    return DynamicSize(left.length + right.length, left.arena)
 
 
-def _define_operator(symbol: Callable[..., Any], implementation: Callable[..., DynamicBlock]) -> None:
-    overload(symbol, strict=False)(lambda _, right: implementation if _is_dynamic(right) else None)
+def _has_class(operand: Any, expected: type) -> bool:
+    return isinstance(operand, types.NamedTuple) and operand.instance_class is expected
 
 
-_define_operator(operator.add, add_to_first_dynamic)
-_define_operator(operator.sub, _subtract_blocks)
-_define_operator(operator.mul, scale_dynamic)
-_define_operator(operator.matmul, _multiply_blocks)
-overload_attribute(types.NamedTuple, "T", strict=False)(lambda block: _transpose_block if _is_dynamic(block) else None)
+def _define_operator(symbol: Callable[..., Any], right_class: type, implementation: Callable[..., Any]) -> None:
+    overload(symbol, strict=False)(lambda _, right: implementation if _has_class(right, right_class) else None)
+
+
+_define_operator(operator.add, DynamicSize, _add_sizes)
+_define_operator(operator.add, DynamicBlock, add_to_first_dynamic)
+_define_operator(operator.sub, DynamicBlock, _subtract_blocks)
+_define_operator(operator.mul, DynamicBlock, scale_dynamic)
+_define_operator(operator.matmul, DynamicBlock, _multiply_blocks)
+
+
+@overload_attribute(types.NamedTuple, "T", strict=False)
+def _select_transpose(block: Any) -> Any:
+    return _transpose_block if _has_class(block, DynamicBlock) else None

@@ -12,6 +12,7 @@ from numba import typeof
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
+from tdopf.solver.dynamic_blocks import DynamicSize
 from tdopf.solver.feeder import assembly, newton, recursion, transfers
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
@@ -44,12 +45,10 @@ def _list_specializations() -> list[Callable[[], None]]:
         (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
         (newton.take_step, arrays, weights, 0.0, 0.0),
     ]
-    for size in (0, *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
-        calls.append(
-            (recursion.ELIMINATE[type(size)], size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian)
-        )
-        calls.append((recursion.SUBSTITUTE[type(size)], size, 0, 0, *tree, sensitivities.point))
-        calls.append((assembly.ASSEMBLE_NETWORK[type(size)], size, 0, 0, *tree, point))
+    for size in (DynamicSize(0, work.arena), *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
+        calls.append((recursion.eliminate_clusters, size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
+        calls.append((recursion.substitute_clusters, size, 0, 0, *tree, sensitivities.point))
+        calls.append((assembly.assemble_network, size, 0, 0, *tree, point))
     calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
     calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
     calls.append((newton.project_controls, arrays))
@@ -70,7 +69,7 @@ def _list_tasks() -> list[Callable[[], None]]:
 def load_kernels() -> None:
     """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
     tasks = _list_tasks()
-    if not is_cached(recursion.ELIMINATE[tuple]) and not multiprocessing.current_process().daemon:
+    if not is_cached(recursion.eliminate_clusters) and not multiprocessing.current_process().daemon:
         with multiprocessing.get_context("fork").Pool(min(len(tasks), len(os.sched_getaffinity(0)))) as pool:
             pool.map(_run_task, range(len(tasks)), chunksize=1)
     for task in tasks:

@@ -1,8 +1,8 @@
 """The passive network's and the current limits' terms of the KKT system, and the ideal source's."""
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.blocks import get_count, load_block, make_diagonal, store_block
-from tdopf.solver.compilation import compile_by_size_type, compile_in_place, compile_subroutine
+from tdopf.solver.blocks import get_count, load_block, make_diagonal, release_blocks, store_block
+from tdopf.solver.compilation import compile_in_place, compile_subroutine
 from tdopf.solver.feeder.inequalities import compute_limited_current
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
@@ -35,6 +35,7 @@ from tdopf.solver.static_blocks import ONE, Size
 _MATRIX_PREFETCH_DISTANCE = 128
 
 
+@compile_in_place
 def assemble_network(
     conductors: Size,
     start: int,
@@ -53,6 +54,7 @@ def assemble_network(
     for index in range(start, end):
         cluster = clusters[index]
         slot, upstream_slot = cluster.slot, MULTIPLIER * stride + clusters[cluster.parent].slot
+        release_blocks(size)
         prefetch_sweep(FORWARD, count, blocks, cluster.block, vectors, len(vectors), slot)
         for offset in range(0, area // 2, 4):
             prefetch_element(matrices, cluster.matrix + _MATRIX_PREFETCH_DISTANCE + offset)
@@ -77,9 +79,6 @@ def assemble_network(
                 value = get_complex(point, upstream_slot + transfer.upstream)
                 value *= get_coefficient(cluster, transfer, ratio_changes).conjugate()
                 add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, value)
-
-
-ASSEMBLE_NETWORK = compile_by_size_type(assemble_network)
 
 
 @compile_subroutine

@@ -184,7 +184,7 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
     # The voltage at a line's parent end is that at its child end plus the drop along it.
     drop = end_admittance @ _build_block_diagonal(line_sizes, wiring.impedance)
     with_drop = sparse.eye_array(len(node)) + sparse.block_diag([drop, drop, padding], "csr") * at_parent[:, None]
-    child_end = np.where(at_parent, np.r_[wiring.to_node, wiring.from_node, wiring.element_node], node)
+    child_end = np.where(at_parent, np.concatenate([wiring.to_node, wiring.from_node, wiring.element_node]), node)
     rating: FloatArray = np.r_[np.tile(wiring.line_current_max[conductor_line], 2), wiring.element_current_max]
     rating[: len(conductor_line)][abs(end_admittance).sum(axis=1) == 0] = np.inf  # Both ends carry the same current.
     limited = np.flatnonzero(np.isfinite(rating))

@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from tdopf.solver.feeder.assembly import ASSEMBLE_NETWORK, close_source
+from tdopf.solver.dynamic_blocks import DynamicSize
+from tdopf.solver.feeder.assembly import assemble_network, close_source
 from tdopf.solver.feeder.controls import recover_ders
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import BY_VOLTAGE, COLUMN_COUNT, MULTIPLIER, Iterate, Problem, Sensitivities, Workspace
-from tdopf.solver.feeder.recursion import ELIMINATE, SUBSTITUTE
+from tdopf.solver.feeder.recursion import eliminate_clusters, substitute_clusters
 from tdopf.solver.feeder.steps import propagate_voltages
 from tdopf.solver.feeder.transfers import condense_ratio, recover_ratio
 
@@ -16,7 +17,11 @@ class KktSystem:
 
     def __init__(self, formulation: Formulation, problem: Problem, iterate: Iterate, work: Workspace) -> None:
         compiled, slot_count = formulation.compiled, iterate.point.shape[1]
-        self._network, self._runs, self._phasor = compiled.network, compiled.runs, formulation.phasor
+        self._network, self._phasor = compiled.network, formulation.phasor
+        self._runs = [
+            run._replace(conductors=DynamicSize(run.conductors, work.arena)) if isinstance(run.conductors, int) else run
+            for run in compiled.runs
+        ]
         self._controls, self._point, self._work = problem.controls, iterate.point, work
         self._first_ratio = len(iterate.control) - len(compiled.devices)
         self._ratio_changes = iterate.control[self._first_ratio :]
@@ -34,14 +39,14 @@ class KktSystem:
 
     def assemble_network(self) -> None:
         for conductors, start, end, _ in self._runs:
-            ASSEMBLE_NETWORK[type(conductors)](conductors, start, end, *self.tree, self._point)
+            assemble_network(conductors, start, end, *self.tree, self._point)
 
     def eliminate_clusters(self, regularization: float) -> tuple[bool, float, float]:
         """Return whether the reduced Hessian is positive definite, and the summed balance and dual residuals."""
         network, point, work = self._network, self._point, self._work
         negative_count, balance_error, dual_error = 0, 0.0, 0.0
         for conductors, start, end, is_stage in self._runs[:0:-1]:
-            count, error, dual = ELIMINATE[type(conductors)](
+            count, error, dual = eliminate_clusters(
                 conductors, start, end, *self.tree, point, work.is_monitored, work.reduced_hessian
             )
             negative_count, balance_error, dual_error = negative_count + count, balance_error + error, dual_error + dual
@@ -60,6 +65,6 @@ class KktSystem:
         for conductors, start, end, is_stage in self._runs[1:]:
             if is_stage:
                 recover_ratio(start, *network[:2], self._first_ratio, self._point, work, self.sensitivities)
-            SUBSTITUTE[type(conductors)](conductors, start, end, *self.tree, columns)
+            substitute_clusters(conductors, start, end, *self.tree, columns)
         recover_ders(network.der_ports, network.der_offset, work.couplings, work.pivots, columns, control_columns)
         return response.tolist()

@@ -134,6 +134,7 @@ class Workspace(NamedTuple):
     terms: FloatArray
     point_step: FloatArray
     control_step: FloatArray
+    arena: FloatArray  # For the dynamic blocks of one cluster.
     is_monitored: BoolArray
 
 

@@ -23,8 +23,8 @@ In the code, vectors are rows, so each product is written transposed.
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.solver.block_factorization import factor_symmetric, invert_block
-from tdopf.solver.blocks import add_to_first_rows, get_count, load_block, make_diagonal, store_block
-from tdopf.solver.compilation import compile_by_size_type
+from tdopf.solver.blocks import add_to_first_rows, get_count, load_block, make_diagonal, release_blocks, store_block
+from tdopf.solver.compilation import compile_in_place
 from tdopf.solver.feeder.layout import (
     BALANCE_ROWS,
     BLOCK_A,
@@ -48,6 +48,7 @@ from tdopf.solver.static_blocks import ONE, TWO, Size, make_size
 _THREE, _COLUMNS = make_size(3), make_size(COLUMN_COUNT)
 
 
+@compile_in_place
 def eliminate_clusters(
     conductors: Size,
     start: int,
@@ -71,6 +72,7 @@ def eliminate_clusters(
     for index in range(end - 1, start - 1, -1):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
+        release_blocks(size)
         prefetch_sweep(BACKWARD, count, blocks, block, vectors, len(vectors), slot)
         z = load_block(matrices, cluster.matrix, count // 2, conductors, conductors)
         p = load_block(blocks, block + BLOCK_P * area, count, size, size)
@@ -144,6 +146,7 @@ def eliminate_clusters(
     return negative_count, balance_error, dual_error
 
 
+@compile_in_place
 def substitute_clusters(
     conductors: Size,
     start: int,
@@ -162,6 +165,7 @@ def substitute_clusters(
     for index in range(start, end):
         cluster = clusters[index]
         parent, block, slot = clusters[cluster.parent], cluster.block, cluster.slot
+        release_blocks(size)
         prefetch_sweep(FORWARD, count, blocks, block, columns, 3 * COLUMN_COUNT, slot)
         upstream = parent.slot if cluster.is_identity else slot
         if not cluster.is_identity:
@@ -180,6 +184,3 @@ def substitute_clusters(
         store_block(columns, VOLTAGE * row_length + slot, stride, u - i @ z.T)
         store_block(columns, CURRENT * row_length + slot, stride, i)
         store_block(columns, MULTIPLIER * row_length + slot, stride, add_to_first_rows(m - u @ q.T + i @ s, t) @ f)
-
-
-ELIMINATE, SUBSTITUTE = compile_by_size_type(eliminate_clusters), compile_by_size_type(substitute_clusters)

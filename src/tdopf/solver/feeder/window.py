@@ -4,8 +4,6 @@ A limit's barrier weight is tiny beside the force with which the transmission ne
 master cannot see the limit in the feeder's cost until it has crossed it. The window shows it in advance.
 """
 
-import math
-
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_in_place
 from tdopf.solver.feeder.inequalities import evaluate_inequalities
@@ -34,8 +32,10 @@ def _find_distances(arrays: PackedArrays, by_voltage: FloatArray, size_mva: floa
         room = max(value[index], 0.0) + allowance if allowance else value[index]
         distance = room / abs(gain[index])
         is_limiting = (distance < _LARGEST_DISTANCE_PU) & ((room >= 0) | (abs(gain[index]) >= _SMALLEST_RESTORING_GAIN))
-        negated_down = select_larger(negated_down, -distance if is_limiting & (gain[index] > 0) else -math.inf)
-        negated_up = select_larger(negated_up, -distance if is_limiting & (gain[index] < 0) else -math.inf)
+        # With an infinite default, LLVM would turn these into conditional updates, which do not vectorize.
+        negated = -distance if is_limiting else -_LARGEST_DISTANCE_PU
+        negated_down = select_larger(negated_down, negated if gain[index] > 0 else -_LARGEST_DISTANCE_PU)
+        negated_up = select_larger(negated_up, negated if gain[index] < 0 else -_LARGEST_DISTANCE_PU)
     return -negated_down, -negated_up
 
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.solver.dynamic_blocks import compute_arena_length
 from tdopf.solver.feeder.layout import BLOCK_COUNT, DUAL_STEP, INEQUALITIES_PER_CONTROL, Network, Workspace
 
 _MINIMUM_BUFFER_LENGTH = 1 << 21  # Pages that no feeder touches cost nothing.
@@ -32,6 +33,7 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
         "point_step": (3, slot_count),
         "control_step": (control_count,),
         "blocks": (BLOCK_COUNT * int(sizes @ sizes),),
+        "arena": (compute_arena_length(largest_size),),
     }
     views, length = {}, 0
     for name, shape in shapes.items():
