@@ -41,7 +41,7 @@ def _list_specializations() -> list[Callable[[], None]]:
     )
     arrays, weights = subproblem.pack_arrays(), (0.0, 0.0, 0.0, 0.0)
     calls: list[tuple[Any, ...]] = [
-        (newton.assemble_terms, arrays, 0.0, 0.0, 0.0, 0.0, False),
+        (newton.assemble_terms, arrays, 0.0, 0.0, (0.0, 0.0), 0.0, 0.0, False),
         (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
         (newton.take_step, arrays, weights, 0.0, 0.0),
     ]

@@ -34,8 +34,6 @@ from tdopf.solver.feeder.steps import (
 )
 from tdopf.solver.messages import PRICE_SCALE
 
-_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
-
 Damping = tuple[float, float]  # See inequalities.py.
 
 
@@ -47,7 +45,7 @@ def evaluate_limits(arrays: PackedArrays) -> None:
 
 @compile_in_place
 def assemble_terms(
-    arrays: PackedArrays, barrier: float, softness: float, regularization: float, edge_width: float, lifts_jumps: bool
+    arrays: PackedArrays, barrier: float, softness: float, damping_factors: Damping, regularization: float, edge_width: float, lifts_jumps: bool
 ) -> tuple[Damping, float, float, float, float, float, float]:
     """Add the inequalities, loads and DERs to the passive network's KKT system.
 
@@ -64,7 +62,7 @@ def assemble_terms(
     excess, values = 0.0, terms[VALUE, first_voltage : len(iterate.slack)]
     for index in range(len(values)):
         excess = select_larger(excess, -values[index])
-    damping = (_DAMPING_PER_BARRIER * barrier, _DAMPING_PER_VIOLATION * excess)
+    damping = (damping_factors[0] * barrier, damping_factors[1] * excess)
     violation, gap, lagrangian = condense_inequalities(
         controls, problem.limit_weight, iterate.slack, iterate.dual, barrier, softness, terms, damping
     )

@@ -20,6 +20,7 @@ _MONITORED_RANGE_FRACTION = 0.25
 _SMALLEST_NEW_SLACK = 1e-2
 # By this barrier the voltages have settled, and several iterations remain. See loads.assemble_loads.
 _JUMP_LIFT_BARRIER = 2e-5
+_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
 _CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 _VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
 _CURRENT_ERROR_SHARE = 0.02  # At the primal tolerance, a current is then right to half the release tolerance.
@@ -109,8 +110,9 @@ class Subproblem:
     def _factor(self, regularization: float) -> bool:
         """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
         self.system.assemble_network()
+        arrays, factors = self.pack_arrays(), (_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION)
         self.damping, violation, gap, lagrangian, jump_distance, der_cost, injection_error = newton.assemble_terms(
-            self.pack_arrays(), self.barrier, self.softness, regularization, self.edge_width, bool(self.lifts_jumps)
+            arrays, self.barrier, self.softness, factors, regularization, self.edge_width, bool(self.lifts_jumps)
         )
         is_convex, balance_error, network_error = self.system.eliminate_clusters(regularization)
         primal = max(balance_error * self._balance_weight, jump_distance / 100)
