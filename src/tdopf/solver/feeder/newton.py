@@ -45,7 +45,13 @@ def evaluate_limits(arrays: PackedArrays) -> None:
 
 @compile_in_place
 def assemble_terms(
-    arrays: PackedArrays, barrier: float, softness: float, damping_factors: Damping, regularization: float, edge_width: float, lifts_jumps: bool
+    arrays: PackedArrays,
+    barrier: float,
+    softness: float,
+    damping_factors: Damping,
+    regularization: float,
+    edge_width: float,
+    lifts_jumps: bool,
 ) -> tuple[Damping, float, float, float, float, float, float]:
     """Add the inequalities, loads and DERs to the passive network's KKT system.
 
