@@ -105,7 +105,8 @@ without PROBE. One process per version holds 50 ordinary feeders and the grid's 
 | START, nine conductors | 4822 (3862-5967) | 3444 (2525-4202) | -29% |
 | ADVANCE, nine conductors | 5546 (4644-5962) | 4356 (3827-4644) | -21% |
 
-START varies most, because a replay has only one. Compiling all kernels on four cores took 41 s instead of 31 s.
+START varies most, because a replay has only one. Compiling all kernels takes about 110 core-seconds instead of 97.
+Cold and warm solves of two grids take the same iterations, and their objectives change by less than 1e-13 of their value.
 
 Each row below is relative to the row above, over two to six replays. Differences below about 4% are within the noise.
 
