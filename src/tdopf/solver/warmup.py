@@ -10,15 +10,16 @@ import numpy as np
 from numba import typeof
 
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
-from tdopf.solver.blocks import make_size
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import assembly, recursion, transfers
+from tdopf.solver.dynamic_blocks import DynamicSize
+from tdopf.solver.feeder import assembly, newton, recursion, transfers
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.serial_pool import SerialPool
+from tdopf.solver.static_blocks import make_size
 from tdopf.solver.two_stage import solve_two_stage
 
 
@@ -33,20 +34,24 @@ def _list_specializations() -> list[Callable[[], None]]:
     formulation = Formulation(feeder)
     subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0))
     tree, work, point, sensitivities = (
-        subproblem.tree,
+        subproblem.system.tree,
         subproblem.work,
         subproblem.iterate.point,
         subproblem.sensitivities,
     )
-    calls: list[tuple[Any, ...]] = []
-    for size in (0, *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
-        calls.append(
-            (recursion.ELIMINATE[type(size)], size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian)
-        )
-        calls.append((recursion.SUBSTITUTE[type(size)], size, 0, 0, *tree, sensitivities.point))
-        calls.append((assembly.ASSEMBLE_NETWORK[type(size)], size, 0, 0, *tree, point))
+    arrays, weights = subproblem.pack_arrays(), (0.0, 0.0, 0.0, 0.0)
+    calls: list[tuple[Any, ...]] = [
+        (newton.assemble_terms, arrays, 0.0, 0.0, (0.0, 0.0), 0.0, 0.0, False),
+        (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
+        (newton.take_step, arrays, weights, 0.0, 0.0),
+    ]
+    for size in (DynamicSize(0, work.arena), *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
+        calls.append((recursion.eliminate_clusters, size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
+        calls.append((recursion.substitute_clusters, size, 0, 0, *tree, sensitivities.point))
+        calls.append((assembly.assemble_network, size, 0, 0, *tree, point))
     calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
     calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
+    calls.append((newton.project_controls, arrays))
     calls.append((center_pairs, subproblem.iterate.slack, subproblem.iterate.dual, 1.0, 1.0))
     return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
 
@@ -64,7 +69,7 @@ def _list_tasks() -> list[Callable[[], None]]:
 def load_kernels() -> None:
     """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
     tasks = _list_tasks()
-    if not is_cached(recursion.ELIMINATE[tuple]) and not multiprocessing.current_process().daemon:
+    if not is_cached(recursion.eliminate_clusters) and not multiprocessing.current_process().daemon:
         with multiprocessing.get_context("fork").Pool(min(len(tasks), len(os.sched_getaffinity(0)))) as pool:
             pool.map(_run_task, range(len(tasks)), chunksize=1)
     for task in tasks:
