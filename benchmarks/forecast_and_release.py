@@ -25,8 +25,9 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides
 from tdopf.model.grid import Grid
-from tdopf.model.result import build_feeder_solution, find_bus_indices
+from tdopf.model.result import build_feeder_solution
 from tdopf.model.solution import SolveStatistics
+from tdopf.model.transmission import find_bus_indices
 
 REPEAT_COUNT = 9
 

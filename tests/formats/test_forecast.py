@@ -13,12 +13,12 @@ from tdopf.formats import forecast_names
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.forecast import parse_forecast
 from tdopf.formats.initial_state import apply_initial_state, encode_initial_state, needs_initial_state
+from tdopf.model.arrays import encode_names
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.element_index import FeederIndex, build_feeder_index, build_grid_index, index_grid
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Grid, GridSettings
-from tdopf.model.result import encode_names
 from tests.support.fuzzing import fuzz_settings, mutate_bytes
 from tests.support.solved_grid import copy_small_grid
 

@@ -17,9 +17,9 @@ from tdopf.formats.result_nodes import encode_node_footer, encode_node_part
 from tdopf.local.export import export_matpower
 from tdopf.local.release import FeederResult
 from tdopf.local.verify import verify_result
+from tdopf.model.arrays import encode_names
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Grid
-from tdopf.model.result import encode_names
 from tests.support.monolithic import solve_monolithic
 from tests.support.solved_grid import SolvedGrid, copy_solved_grid
 

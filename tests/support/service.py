@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 
 import httpx
 
-from tdopf.cluster.catalog.records import format_time
+from tdopf.model.forecast_time import format_time
 from tests.support.grids import FEEDER_FIXTURES, write_grid_directory
 
 FEEDER_ROWS = (

@@ -7,8 +7,8 @@ from functools import cache
 from tdopf.formats.grid_directory import read_grid_directory
 from tdopf.local.release import assemble_result, release_feeder
 from tdopf.model.grid import Grid
-from tdopf.model.result import find_bus_indices
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
+from tdopf.model.transmission import find_bus_indices
 from tests.support.grids import SMALL_GRID_DIRECTORY
 from tests.support.monolithic import solve_monolithic_grid
 

@@ -1,13 +1,12 @@
 """The JSON types of the HTTP API. The gateway, its OpenAPI document and the client all use these definitions."""
 
 import zlib
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Annotated, Any
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from tdopf.cluster.catalog.records import CaseKind, CaseStatus, GridHealth, GridPolicy, IterationRecord
-from tdopf.model.errors import InputError
 
 CSV_MEDIA_TYPE = "text/csv"
 PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
@@ -19,17 +18,6 @@ DEFAULT_DEADLINE_SECONDS = 90.0
 LATEST = "latest"  # Accepted in place of a forecast time.
 
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e10)]
-
-
-def parse_time(text: str) -> datetime:
-    """Parse an RFC 3339 time and convert it to UTC."""
-    try:
-        time = datetime.fromisoformat(text.strip().upper())
-        if time.tzinfo is not None:
-            return time.astimezone(UTC)
-    except (ValueError, OverflowError) as error:
-        raise InputError(f"time {text!r} is not an RFC 3339 time such as 2025-06-21T10:05:00Z") from error
-    raise InputError(f"time {text!r} has no UTC offset; append Z or an offset such as +02:00")
 
 
 def detect_table_media_type(table: bytes) -> str:

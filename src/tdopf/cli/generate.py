@@ -38,7 +38,7 @@ def generate_files(
     """Write a synthetic grid directory to DIR, with its forecasts in DIR/forecasts."""
     from dataclasses import asdict
 
-    from tdopf.api.types import parse_time
+    from tdopf.model.forecast_time import parse_time
     from tdopf.synthetic.forecasts import ForecastSchedule
     from tdopf.synthetic.generate import generate_grid
 

@@ -60,12 +60,12 @@ def solve_locally(
     """Solve and verify one forecast on this machine. A solve that fails writes nothing."""
     import msgspec
 
-    from tdopf.api.types import Summary, parse_time
-    from tdopf.cluster.catalog.records import format_time
+    from tdopf.api.types import Summary
     from tdopf.formats.forecast import read_forecast
     from tdopf.formats.model_blobs import compute_grid_digest
     from tdopf.formats.result import SUMMARY_FILE, write_result_directory
     from tdopf.local.solve import solve_grid
+    from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.solver.interface import Coupling, SolveError
 
     forecast_time = format_time(parse_time(time)) if time else None

@@ -3,14 +3,13 @@
 from typing import TYPE_CHECKING
 
 from tdopf.cli.terminal import print_fields, print_table
+from tdopf.model.forecast_time import format_time
 
 if TYPE_CHECKING:
     from tdopf.api.types import Case, Summary
 
 
 def print_summary(summary: "Summary", **other_fields: object) -> None:
-    from tdopf.cluster.catalog.records import format_time
-
     fields = {
         "Grid": summary.grid,
         "Forecast time": summary.forecast_time and format_time(summary.forecast_time),

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from tdopf.formats.arrow_arrays import convert_to_numpy
 from tdopf.formats.result import FORMAT_VERSION, SUMMARY_FILE, decode_table
+from tdopf.model.arrays import encode_names
 from tdopf.model.conditions import get_device_names
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder, GridHeader
@@ -21,7 +22,6 @@ from tdopf.model.result import (
     Tables,
     build_feeder_solution,
     build_transmission_solution,
-    encode_names,
 )
 from tdopf.model.solution import FeederSolution, TransmissionSolution
 

@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 
 from tdopf.formats.arrow_arrays import convert_to_arrow, join_names
 from tdopf.formats.result import decode_table
-from tdopf.model.result import TRANSMISSION_SCHEMAS, Columns, Schema, Tables, encode_names
+from tdopf.model.arrays import encode_names
+from tdopf.model.result import TRANSMISSION_SCHEMAS, Columns, Schema, Tables
 
 # One entry per column: names each followed by a zero byte, or little-endian 64-bit numbers. This form is canonical,
 # so digests use it, and joining many feeders' rows is a concatenation of bytes.

@@ -11,12 +11,11 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
-from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
+from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray, encode_names
 from tdopf.model.conditions import get_device_names
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder, Grid, GridHeader
 from tdopf.model.name_hashing import HashArray, NameTable, build_name_table, hash_names
-from tdopf.model.result import encode_names
 from tdopf.model.transmission import TransmissionNetwork
 
 

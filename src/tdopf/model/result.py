@@ -1,15 +1,13 @@
 """The tables of a result, as arrays."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray, NameArray
+from tdopf.model.arrays import encode_names
 from tdopf.model.circuit import Circuit
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import GridHeader
 from tdopf.model.solution import FeederSolution, TransmissionSolution
-from tdopf.model.transmission import Buses
+from tdopf.model.transmission import find_bus_indices
 
 Columns = dict[str, np.ndarray]  # Text is a NameArray.
 Tables = dict[str, Columns]
@@ -27,16 +25,6 @@ FEEDER_SCHEMAS: dict[str, Schema] = {
     "nodes": {"node": bytes, "vm_pu": float, "va_deg": float},
 }
 LIMITS_SCHEMA: Schema = {"element": bytes, "limit": bytes, "value": float, "bound": float, "unit": bytes}
-
-
-def encode_names(names: Sequence[str]) -> NameArray:
-    return np.array([name.encode() for name in names], np.bytes_)
-
-
-def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:
-    """Return the row of each of ``bus_numbers``, which must all exist."""
-    order = np.argsort(buses.number)
-    return order[np.searchsorted(buses.number, bus_numbers, sorter=order)]
 
 
 def build_feeder_tables(circuit: Circuit, solution: FeederSolution) -> Tables:

@@ -3,7 +3,10 @@
 An absent limit is an infinity. A forecast yields a modified copy of the network.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
+
+import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 
@@ -59,3 +62,9 @@ class TransmissionNetwork:
     buses: Buses
     generators: Generators
     branches: Branches
+
+
+def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:
+    """Return the row of each of ``bus_numbers``, which must all exist."""
+    order = np.argsort(buses.number)
+    return order[np.searchsorted(buses.number, bus_numbers, sorter=order)]

@@ -5,11 +5,12 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from tdopf.api.types import LATEST, parse_time
+from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
-from tdopf.cluster.catalog.records import CaseRecord, format_time
+from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota

@@ -6,11 +6,11 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray
+from tdopf.model.arrays import IntegerArray, encode_names
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import Columns, Tables, build_transmission_solution, encode_names, find_bus_indices
+from tdopf.model.result import Columns, Tables, build_transmission_solution
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.verification.feeder import FeederCheck
 from tdopf.verification.findings import KKT_TOLERANCE, OBJECTIVE_TOLERANCE, TOLERANCE_PU, Elements, Findings, Violation
 from tdopf.verification.transmission import check_transmission, compute_generator_costs

@@ -17,21 +17,14 @@ from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundEr
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.manifest_reader import ManifestReader
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
-from tdopf.cluster.catalog.records import (
-    CaseKind,
-    CaseRecord,
-    CaseStatus,
-    GridPolicy,
-    GridRecord,
-    ModelVersion,
-    format_time,
-)
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
+from tdopf.model.forecast_time import format_time
 
 logger = logging.getLogger(__name__)
 

@@ -13,12 +13,13 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindError, NotFoundError
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord, format_time
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, Put, get_prefix_end
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import merge_marks
+from tdopf.model.forecast_time import format_time
 
 # A high-water mark is a forecast time in microseconds since this instant, so that every mark is positive.
 _MARK_ORIGIN = datetime.min.replace(tzinfo=UTC)

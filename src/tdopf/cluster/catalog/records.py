@@ -1,16 +1,11 @@
 """The values stored in etcd, as JSON. Timestamps named ``*_at`` are Unix seconds on the writer's clock."""
 
-from datetime import UTC, datetime
+from datetime import datetime
 from enum import StrEnum
 
 from msgspec import Struct
 
 from tdopf.cluster.storage.digest import BlobRef
-
-
-def format_time(time: datetime) -> str:
-    """Return the canonical RFC 3339 spelling of ``time``, which is also the case ID of its forecast."""
-    return time.astimezone(UTC).isoformat().replace("+00:00", "Z")
 
 
 class CaseKind(StrEnum):

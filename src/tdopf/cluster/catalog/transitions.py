@@ -21,9 +21,9 @@ from tdopf.cluster.catalog.records import (
     GridRecord,
     ModelVersion,
     Publication,
-    format_time,
 )
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.forecast_time import format_time
 
 MAX_PENDING_STUDIES = 32
 _MAX_REASON_LENGTH = 4000

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from tdopf.cluster.config.files import write_durably
 from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.formats.durability import write_durably
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)

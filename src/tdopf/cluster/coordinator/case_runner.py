@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.manifests import ResultManifest
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridRecord, Publication, format_time
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridRecord, Publication
 from tdopf.cluster.coordinator.attempt import Attempt
 from tdopf.cluster.coordinator.case_inputs import CaseInputs, LoadedModel, WarmState
 from tdopf.cluster.coordinator.feeder_pool import ClusterFeederPool, ReleasedBatch, WorkersUnavailableError
@@ -29,6 +29,7 @@ from tdopf.formats.initial_state import apply_initial_state
 from tdopf.formats.result import SUMMARY_FILE
 from tdopf.local.release import assemble_result
 from tdopf.model.forecast import Forecast
+from tdopf.model.forecast_time import format_time
 from tdopf.solver.interface import IterationReport, MasterResult
 from tdopf.solver.two_stage import solve_two_stage
 

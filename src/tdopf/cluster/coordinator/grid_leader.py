@@ -4,10 +4,8 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Coroutine
 from contextlib import suppress
 from functools import partial
-from typing import Any
 
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.errors import CaseEndedError, LeadershipLostError, MetadataBehindError
@@ -22,7 +20,7 @@ from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
-from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import FeederStateLostError, SolveError
 
@@ -130,16 +128,6 @@ class _GridLeader:
         # The catalog's periodic refresh repeats this after a failure.
         with suppress(EtcdError, StorageError):
             await self._catalog.store.advance_marks([await self._catalog.get_grid(self._leadership.grid)])
-
-
-async def run_until_first_completes(*coroutines: Coroutine[Any, Any, None]) -> None:
-    """Run ``coroutines`` concurrently; when one returns or raises, cancel the others and do the same."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        await cancel_tasks(tasks)
-    finished.pop().result()
 
 
 async def _load_target(inputs: CaseInputs, grid: GridRecord) -> ReplicationTarget:

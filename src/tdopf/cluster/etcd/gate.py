@@ -16,7 +16,6 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
-from tdopf.cluster.config.files import create_directory, remove_durably, write_durably
 from tdopf.cluster.config.schema import Address, NodeConfig, Role
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.membership import (
@@ -33,6 +32,7 @@ from tdopf.cluster.etcd.wal import read_log_position
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.formats.durability import create_directory, remove_durably, write_durably
 
 logger = logging.getLogger(__name__)
 

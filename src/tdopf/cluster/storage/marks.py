@@ -6,10 +6,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from tdopf.cluster.config.files import create_directory, write_durably
 from tdopf.cluster.storage.digest import HASH_BYTES
 from tdopf.cluster.storage.messages import Marks, merge_marks
-from tdopf.formats.durability import sync_path
+from tdopf.formats.durability import create_directory, sync_path, write_durably
 
 
 class MarkStore:

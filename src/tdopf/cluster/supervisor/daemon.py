@@ -17,11 +17,11 @@ from pathlib import Path
 import psutil
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.files import create_directory
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
 from tdopf.cluster.supervisor.host import Supervisor
+from tdopf.formats.durability import create_directory
 from tdopf.model.errors import InputError
 
 SUPERVISOR_NAME = "supervisor"

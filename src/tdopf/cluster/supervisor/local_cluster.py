@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.files import create_directory
 from tdopf.cluster.config.provisioning import initialize_single_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.etcd.binary import find_etcd
@@ -21,6 +20,7 @@ from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
 from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
+from tdopf.formats.durability import create_directory
 from tdopf.model.errors import InputError
 
 T = TypeVar("T")

@@ -1,8 +1,8 @@
-"""Concurrency patterns for requests to replicas: background tasks, hedging and quorums."""
+"""Concurrency patterns: background tasks, cancellation, hedging and quorums."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
@@ -109,3 +109,13 @@ async def gather_quorum(calls: Iterable[asyncio.Future[T]], quorum_size: int) ->
             else:
                 results.append(call.result())
     return results
+
+
+async def run_until_first_completes(*coroutines: Coroutine[Any, Any, None]) -> None:
+    """Run ``coroutines`` concurrently; when one returns or raises, cancel the others and do the same."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        await cancel_tasks(tasks)
+    finished.pop().result()

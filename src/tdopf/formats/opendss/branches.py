@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.formats.opendss.primitives import Primitives, compute_offsets, expand_counts
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.formats.opendss.primitives import Primitives
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, compute_offsets, expand_counts
 from tdopf.model.circuit import GROUND, AdmittanceElements, Lines, Nodes
 
 

@@ -17,13 +17,13 @@ from tdopf.formats.opendss.injections import (
     read_loads,
     split_energised,
 )
-from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, expand_counts, read_primitives
+from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
 from tdopf.formats.opendss.reference import ReferenceStatus, find_power_flow_problem, solve_no_load, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
-from tdopf.model.arrays import ComplexArray
+from tdopf.model.arrays import ComplexArray, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source, VoltageLimits
 from tdopf.model.conditions import (
     DEFAULT_VOLTAGE_MAX_PU,
@@ -33,7 +33,6 @@ from tdopf.model.conditions import (
 )
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
-from tdopf.model.result import encode_names
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.loads import compute_port_voltages
 

@@ -6,10 +6,8 @@ import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap
 from tdopf.formats.opendss.engine import Batch
-from tdopf.formats.opendss.primitives import compute_offsets, expand_counts
-from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.arrays import FloatArray, IndexArray, compute_offsets, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, DerKind, Ders, Loads
-from tdopf.model.result import encode_names
 
 DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "storage": DerKind.STORAGE}
 

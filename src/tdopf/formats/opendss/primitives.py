@@ -5,25 +5,23 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.formats.opendss.engine import Batch
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, NameArray
+from tdopf.model.arrays import (
+    BoolArray,
+    ComplexArray,
+    FloatArray,
+    IndexArray,
+    NameArray,
+    compute_offsets,
+    encode_names,
+    expand_counts,
+)
 from tdopf.model.circuit import GROUND
-from tdopf.model.result import encode_names
 
 NETWORK_CLASSES = ("line", "capacitor", "reactor", "transformer", "autotrans")
 TRANSFORMER_CLASSES = ("transformer", "autotrans")
 
 # The engine gives an open conductor 1e-12 S, and leaves rounding error and stray capacitance at its other end.
 _OPEN_CONDUCTOR_SIEMENS = 1e-8
-
-
-def compute_offsets(counts: np.ndarray) -> IndexArray:
-    return np.concatenate([[0], np.cumsum(counts)]).astype(np.int32)
-
-
-def expand_counts(counts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return, for each entry of a ragged array with ``counts`` entries per owner, its owner and its index there."""
-    owner = np.repeat(np.arange(len(counts)), counts)
-    return owner, np.arange(len(owner)) - compute_offsets(counts)[owner]
 
 
 @dataclass(frozen=True, slots=True)

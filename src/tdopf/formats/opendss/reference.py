@@ -6,10 +6,9 @@ import numpy as np
 
 from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.injections import DER_KINDS
-from tdopf.formats.opendss.primitives import compute_offsets
 from tdopf.formats.opendss.session import run_command
 from tdopf.formats.opendss.setpoints import SOLVE_AS_WRITTEN, SOLVE_WITHOUT_CONTROLS
-from tdopf.model.arrays import ComplexArray
+from tdopf.model.arrays import ComplexArray, compute_offsets
 from tdopf.model.circuit import Circuit, Lines
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions

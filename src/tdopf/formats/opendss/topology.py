@@ -7,8 +7,8 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from tdopf.formats.opendss.engine import Batch
-from tdopf.formats.opendss.primitives import Primitives, expand_counts
-from tdopf.model.arrays import BoolArray, ComplexArray, IndexArray
+from tdopf.formats.opendss.primitives import Primitives
+from tdopf.model.arrays import BoolArray, ComplexArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND, VoltageLimits
 
 # At no load a phase is near 1 pu. A neutral or an open conductor is near 0, or 0.5 if back-fed between two phases.

@@ -10,20 +10,14 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta
 
-from tdopf.api.types import (
-    CSV_MEDIA_TYPE,
-    DEFAULT_DEADLINE_SECONDS,
-    PARQUET_MEDIA_TYPE,
-    Case,
-    detect_table_media_type,
-    parse_time,
-)
+from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
-from tdopf.cluster.catalog.records import GridRecord, format_time
+from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.formats.forecast import parse_forecast
 from tdopf.model.errors import InputError
+from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
 from tdopf.service.limits import iterate_body
