@@ -13,7 +13,7 @@ from benchmarks.cluster_job import print_report, summarize_values
 from benchmarks.local_job import Workload, summarize_samples, time_solve
 from tdopf.formats.initial_state import apply_initial_state, encode_initial_state
 from tdopf.local.solve import LocalSolver
-from tdopf.model.element_index import build_feeder_index, build_grid_index
+from tdopf.model.element_index import index_grid
 from tests.support.discrete_controls import enable_discrete_controls
 
 LATENCY_RATIO_MAX = 2.0
@@ -28,7 +28,7 @@ def main() -> None:
     with local_job.open_grid_directory(options.grid, options, **sizes) as directory:
         workload = Workload(directory, options.forecasts, options.processes)
     grid = enable_discrete_controls(workload.grid)
-    grid_index = build_grid_index(grid.header, [build_feeder_index(feeder) for feeder in grid.feeders])
+    grid_index = index_grid(grid)
 
     pairs, initial_state = [], None
     with LocalSolver(workload.grid, options.processes) as fixed_solver, LocalSolver(grid, options.processes) as solver:

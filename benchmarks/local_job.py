@@ -16,7 +16,7 @@ from tdopf.formats.forecast import parse_forecast
 from tdopf.formats.grid_directory import read_grid_directory
 from tdopf.formats.result import SUMMARY_FILE
 from tdopf.local.solve import LocalSolver
-from tdopf.model.element_index import build_feeder_index, build_grid_index
+from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast
 from tdopf.solver.interface import IterationReport, SolveError
 from tdopf.synthetic.forecasts import ForecastSeries
@@ -51,7 +51,7 @@ class Workload:
 
     def __init__(self, directory: Path, forecast_count: int, process_count: int | None) -> None:
         self.grid = read_grid_directory(directory, process_count=process_count)
-        self.index = build_grid_index(self.grid.header, [build_feeder_index(feeder) for feeder in self.grid.feeders])
+        self.index = index_grid(self.grid)
         self._tables = list(map(ForecastSeries(directory).encode_forecast, range(forecast_count)))
 
     def iterate_forecasts(self) -> Iterator[Forecast]:

@@ -7,7 +7,7 @@ import numpy as np
 
 from tdopf.formats.forecast import parse_forecast, read_forecast
 from tdopf.formats.grid_directory import read_grid_directory
-from tdopf.model.element_index import build_feeder_index, build_grid_index
+from tdopf.model.element_index import index_grid
 from tdopf.synthetic.attachment import attach_to_generated_network
 from tdopf.synthetic.feeder import generate_feeder
 from tdopf.synthetic.feeder_plan import plan_feeders
@@ -40,7 +40,7 @@ def write_planned_grid(directory, plans, bus_count, seed):
 def create_forecast(directory, grid, index, forecast_format="parquet", **events):
     """Return forecast ``index`` of a generated grid; ``events`` are fields of ``ForecastSchedule``."""
     data = ForecastSeries(directory, ForecastSchedule(**events)).encode_forecast(index, forecast_format)
-    return parse_forecast(data, build_grid_index(grid.header, [build_feeder_index(feeder) for feeder in grid.feeders]))
+    return parse_forecast(data, index_grid(grid))
 
 
 def create_random_grid(directory, seed):

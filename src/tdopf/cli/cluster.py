@@ -1,6 +1,7 @@
 """``tdopf cluster``: starting, inspecting, scaling and stopping a cluster."""
 
 import shlex
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +19,7 @@ from tdopf.cli.deployment import DEPLOYMENT_COMMANDS
 from tdopf.cli.output import json_option, print_json
 
 if TYPE_CHECKING:
+    from tdopf.cluster.runtime.context import ClusterContext
     from tdopf.cluster.supervisor.status import ClusterStatus
 
 _MAX_LISTED_WORKERS = 8
@@ -94,11 +96,8 @@ def stop_cluster(data_directory: Path, as_json: bool) -> None:
 def scale_cluster(data_directory: Path, worker_count: int, host_names: tuple[str, ...], as_json: bool) -> None:
     """Add workers, or drain and remove them, while serving."""
     from tdopf.cluster.supervisor import operations
-    from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
 
-    with report_cluster_errors():
-        run_with_context(data_directory, lambda context: operations.scale_hosts(context, worker_count, host_names))
-    _print_status(read_cluster_status(data_directory), as_json)
+    _run_operation(data_directory, lambda context: operations.scale_hosts(context, worker_count, host_names), as_json)
 
 
 @command.command("stop-node")
@@ -108,11 +107,8 @@ def scale_cluster(data_directory: Path, worker_count: int, host_names: tuple[str
 def stop_node(node_name: str, data_directory: Path, as_json: bool) -> None:
     """Stop one node until start-node, or until its host restarts."""
     from tdopf.cluster.supervisor import operations
-    from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
 
-    with report_cluster_errors():
-        run_with_context(data_directory, lambda context: operations.stop_node(context, node_name))
-    _print_status(read_cluster_status(data_directory), as_json)
+    _run_operation(data_directory, lambda context: operations.stop_node(context, node_name), as_json)
 
 
 @command.command("start-node")
@@ -122,10 +118,18 @@ def stop_node(node_name: str, data_directory: Path, as_json: bool) -> None:
 def start_node(node_name: str, data_directory: Path, as_json: bool) -> None:
     """Start a node that stop-node stopped."""
     from tdopf.cluster.supervisor import operations
+
+    _run_operation(data_directory, lambda context: operations.start_node(context, node_name), as_json)
+
+
+def _run_operation(
+    data_directory: Path, operation: Callable[["ClusterContext"], Awaitable[None]], as_json: bool
+) -> None:
+    """Run ``operation`` on the cluster, and print the resulting status."""
     from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
 
     with report_cluster_errors():
-        run_with_context(data_directory, lambda context: operations.start_node(context, node_name))
+        run_with_context(data_directory, operation)
     _print_status(read_cluster_status(data_directory), as_json)
 
 

@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 from tdopf.cli.output import CommandError, ExitStatus
+from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
 from tdopf.model.errors import InputError
 
 # Section of the help page -> command name -> (object path under tdopf.cli, one-line description).
@@ -76,7 +77,5 @@ def command() -> None:
 
 
 def main() -> None:
-    # Parallelism is by process. BLAS reads these variables when it is loaded, and child processes inherit them.
-    for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"):
-        os.environ[variable] = "1"
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     command(prog_name="tdopf")

@@ -40,6 +40,13 @@ def get_device_settings(circuit: Circuit) -> FloatArray:
     return np.array(taps + [capacitor.closed_step_count for capacitor in circuit.capacitors], np.float64)
 
 
+def get_device_ranges(circuit: Circuit) -> FloatArray:
+    """Return [device, 3]: the lowest setting, the highest and the step."""
+    ranges = [(item.tap_min, item.tap_max, item.tap_step) for item in circuit.regulators]
+    ranges += [(0, len(item.admittance_by_setting) - 1, 1) for item in circuit.capacitors]
+    return np.array(ranges, np.float64).reshape(-1, 3)
+
+
 def compute_device_bounds(
     circuit: Circuit, device_setting: FloatArray, is_optimized: BoolArray, settings: GridSettings
 ) -> tuple[FloatArray, FloatArray]:
@@ -47,9 +54,9 @@ def compute_device_bounds(
 
     Both bounds equal ``device_setting`` where ``is_optimized`` is false or no whole setting is within reach.
     """
-    ranges = [(item.tap_min, item.tap_max, item.tap_step, settings.max_tap_moves) for item in circuit.regulators]
-    ranges += [(0, len(item.admittance_by_setting) - 1, 1, settings.max_capacitor_moves) for item in circuit.capacitors]
-    first, last, step, max_moves = np.array(ranges, np.float64).reshape(-1, 4).T
+    first, last, step = get_device_ranges(circuit).T
+    device_counts = (len(circuit.regulators), len(circuit.capacitors))
+    max_moves = np.repeat((settings.max_tap_moves, settings.max_capacitor_moves), device_counts)
     position = (device_setting - first) / step
     lowest = np.ceil(np.maximum(position - max_moves, 0.0) - _POSITION_TOLERANCE)
     highest = np.floor(np.minimum(position + max_moves, (last - first) / step) + _POSITION_TOLERANCE)

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray, encode_names
-from tdopf.model.conditions import get_device_names
+from tdopf.model.conditions import get_device_names, get_device_ranges
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder, Grid, GridHeader
 from tdopf.model.name_hashing import HashArray, NameTable, build_name_table, hash_names
@@ -90,14 +90,12 @@ def build_feeder_index(feeder: Feeder) -> FeederIndex:
     )
     if not np.diff(np.sort(hashes)).all():
         raise InputError(f"feeder {feeder.name}: two element names are equal when letter case is ignored")
-    ranges = [(item.tap_min, item.tap_max, item.tap_step) for item in circuit.regulators]
-    ranges += [(0, len(item.admittance_by_setting) - 1, 1) for item in circuit.capacitors]
     return FeederIndex(
         name_hashes=hashes,
         element_class=element_class,
         load_count=len(circuit.loads.name),
         capacity_kwh=circuit.ders.capacity_kwh,
-        device_range=np.array(ranges, float).reshape(-1, 3),
+        device_range=get_device_ranges(circuit),
         voltage_limits_pu=(conditions.voltage_min_pu, conditions.voltage_max_pu),
     )
 

@@ -1,13 +1,13 @@
 """Generate a grid directory and its forecasts. docs/generator.md states why every forecast is feasible."""
 
 import multiprocessing
-import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from tdopf.cpu import count_cores
 from tdopf.model.errors import InputError
 from tdopf.synthetic.attachment import attach_to_generated_network, attach_to_given_case
 from tdopf.synthetic.envelope import RandomStream, create_rng
@@ -59,7 +59,7 @@ def generate_grid(
 
     plans = plan_feeders(feeder_count, node_range, seed)
     feeders = []
-    for feeder in _generate_feeders(directory, plans, process_count or os.cpu_count() or 1):
+    for feeder in _generate_feeders(directory, plans, process_count or count_cores()):
         feeders.append(feeder)
         report_progress(len(feeders), feeder_count + forecast_count)
     rng = create_rng(seed, RandomStream.TRANSMISSION)

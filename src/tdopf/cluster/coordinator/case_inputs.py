@@ -5,7 +5,6 @@ import hashlib
 import logging
 from dataclasses import dataclass
 
-import numpy as np
 from async_lru import alru_cache
 from msgspec import Struct
 
@@ -19,10 +18,11 @@ from tdopf.formats.codec import decode_value
 from tdopf.formats.forecast import parse_forecast
 from tdopf.formats.initial_state import encode_initial_state, needs_initial_state
 from tdopf.formats.model_blobs import decode_header
-from tdopf.model.arrays import IndexArray
+from tdopf.model.arrays import IntegerArray
 from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import GridHeader
+from tdopf.model.transmission import find_bus_indices
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ class LoadedModel:
     version: ModelVersion
     header: GridHeader
     index: GridIndex
-    feeder_bus_indices: IndexArray
+    feeder_bus_indices: IntegerArray
     # By feeder key, in feeder order.
     blobs: dict[str, BlobRef]
     node_counts: dict[str, int]
@@ -78,12 +78,11 @@ class CaseInputs:
         header_data, index_data = await self._blobs.get_many([manifest.header, manifest.index])
         header = decode_header(header_data)
         index = await asyncio.to_thread(build_grid_index, header, decode_value(index_data, tuple[FeederIndex, ...]))
-        bus_index = {number: row for row, number in enumerate(header.transmission.buses.number.tolist())}
         return LoadedModel(
             version,
             header,
             index,
-            np.array([bus_index[number] for number in header.feeder_bus_numbers], np.int32),
+            find_bus_indices(header.transmission.buses, header.feeder_bus_numbers),
             {format_feeder_key(feeder): feeder.blob for feeder in manifest.feeders},
             {format_feeder_key(feeder): feeder.node_count for feeder in manifest.feeders},
         )

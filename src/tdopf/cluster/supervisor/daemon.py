@@ -21,6 +21,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
 from tdopf.cluster.supervisor.host import Supervisor
+from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
 from tdopf.formats.durability import create_directory
 from tdopf.model.errors import InputError
 
@@ -68,7 +69,7 @@ def spawn_supervisor(
             stderr=log_file,
             pass_fds=inherited_descriptors,
             start_new_session=True,
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            env=os.environ | SINGLE_THREAD_ENVIRONMENT,
         )
     reaper = threading.Thread(target=process.wait, daemon=True)
     reaper.start()

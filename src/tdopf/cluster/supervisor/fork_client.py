@@ -12,10 +12,9 @@ import msgspec
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.runtime.process import ProcessState, exit_with_parent
 from tdopf.cluster.supervisor.messages import ForkEvent
+from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
 
 _TERMINATION_TIMEOUT_SECONDS = 3.0
-# A node is one core's worth of work, and a thread pool does not survive a fork.
-_THREAD_LIMITS = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 
 
 class _Child:
@@ -71,7 +70,7 @@ class ForkClient:
                     *(sys.executable, "-P", "-m", "tdopf.cluster.supervisor.fork_server", self._directory.path),
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
-                    env=os.environ | _THREAD_LIMITS,
+                    env=os.environ | SINGLE_THREAD_ENVIRONMENT,
                     process_group=0,
                     preexec_fn=partial(exit_with_parent, os.getpid()),
                 )

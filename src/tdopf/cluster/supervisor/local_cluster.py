@@ -2,7 +2,6 @@
 
 import asyncio
 import fcntl
-import os
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import ExitStack
 from pathlib import Path
@@ -20,6 +19,7 @@ from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
 from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
+from tdopf.cpu import count_cores
 from tdopf.formats.durability import create_directory
 from tdopf.model.errors import InputError
 
@@ -70,7 +70,7 @@ def start_local_cluster(
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             existing = _read_local_config(directory)
             if existing is None:
-                worker_count = len(os.sched_getaffinity(0)) if worker_count is None else worker_count
+                worker_count = count_cores() if worker_count is None else worker_count
                 default_domain_count = max(replica_count, min(worker_count, _MAX_DEFAULT_DOMAIN_COUNT))
                 failure_domain_count = failure_domain_count or default_domain_count
             domains = [f"domain-{index}" for index in range(failure_domain_count or 0)]

@@ -27,6 +27,7 @@ from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.session import Session
+from tdopf.cpu import count_cores
 from tdopf.local.release import load_release_kernels
 from tdopf.solver.warmup import load_kernels
 
@@ -116,7 +117,7 @@ def preload() -> None:
 def _lower_cpu_priority(context: NodeContext) -> None:
     """Keep this machine's workers from delaying its other nodes. See journal/fan-out.md."""
     worker_count = sum(node.host == context.node.host for node in context.config.get_nodes(Role.WORKER))
-    workers_per_core = max(worker_count / len(os.sched_getaffinity(0)), 1.0)
+    workers_per_core = max(worker_count / count_cores(), 1.0)
     # However many workers there are, together they weigh as much as one ordinary process per core.
     os.nice(round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))
     # A batch process preempts no other on waking, so a coordinator can finish sending its round.

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap, build_elements
-from tdopf.formats.opendss.engine import Batch, Engine
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine
 from tdopf.formats.opendss.primitives import read_primitives
 from tdopf.formats.opendss.setpoints import format_capacitor_commands, format_tap_command
 from tdopf.model.arrays import ComplexArray, IndexArray
@@ -11,7 +11,6 @@ from tdopf.model.circuit import AdmittanceElements, Regulator, SwitchedCapacitor
 from tdopf.model.errors import InputError
 
 _SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
-_WYE_CONNECTION = 0
 
 
 def select_controlled(engine: Engine, class_name: str) -> Batch:
@@ -57,7 +56,7 @@ def _read_winding_ports(device: Batch, node_map: NodeMap) -> IndexArray:
     (phase_count,) = device.get_integers("phases")
     connections = device.get_integer_arrays("conns")
     nodes = node_map.index[device.get_nodes()].reshape(len(connections), -1)[1]
-    if connections[1] == _WYE_CONNECTION or phase_count == 1:
+    if connections[1] == WYE_CONNECTION or phase_count == 1:
         return np.column_stack([nodes[:phase_count], np.full(phase_count, nodes[-1])])
     return np.column_stack([nodes[:phase_count], np.roll(nodes[: max(phase_count, 3)], -1)[:phase_count]])
 

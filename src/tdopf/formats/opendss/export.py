@@ -13,7 +13,7 @@ from tdopf.formats.opendss.setpoints import (
     format_tap_command,
 )
 from tdopf.formats.opendss.syntax import quote_text
-from tdopf.model.arrays import ComplexArray, IndexArray
+from tdopf.model.arrays import ComplexArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Nodes
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import Feeder, FeederConditions
@@ -95,7 +95,7 @@ def _format_ders(circuit: Circuit, solution: FeederSolution) -> Iterator[str]:
 def _format_initial_solve(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> list[str]:
     """Start the engine at ``solution`` if loads near a jump of their model give the feeder several power flows."""
     loads, voltage_pu = circuit.loads, solution.voltage_pu
-    owner = np.repeat(np.arange(len(loads.name)), np.diff(loads.offset))
+    owner, _ = expand_counts(np.diff(loads.offset))
     magnitude = np.abs(compute_port_voltages(loads.port, voltage_pu)) / loads.rated_voltage_pu[owner]
     distance = np.minimum(np.abs(magnitude - loads.vmin_pu[owner]), np.abs(magnitude - loads.vmax_pu[owner]))
     indices = np.unique(owner[(distance < _NEAR_EDGE_PU) & np.isin(loads.model[owner], _DISCONTINUOUS_MODELS)])

@@ -5,13 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap
-from tdopf.formats.opendss.engine import Batch
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch
 from tdopf.model.arrays import FloatArray, IndexArray, compute_offsets, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, DerKind, Ders, Loads
 
 DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "storage": DerKind.STORAGE}
 
-_WYE_CONNECTION = 0
 _VARIABLE_STATUS = 0
 _NO_STORAGE: dict[str, FloatArray | float] = {
     "capacity_kwh": 0.0,
@@ -40,7 +39,7 @@ def _read_ports(batch: Batch, node_map: NodeMap) -> IndexArray:
     conductor_count = batch.get_conductor_counts()
     owner, phase = expand_counts(batch.get_integers("phases"))
     count = conductor_count[owner]
-    second = np.where(batch.get_integers("conn")[owner] == _WYE_CONNECTION, count - 1, (phase + 1) % count)
+    second = np.where(batch.get_integers("conn")[owner] == WYE_CONNECTION, count - 1, (phase + 1) % count)
     conductors = compute_offsets(conductor_count)[owner, None] + np.column_stack([phase, second])
     port = node_map.index[batch.get_nodes()[conductors]]
     return np.where(port[:, :1] == GROUND, port[:, ::-1], port)
@@ -49,7 +48,7 @@ def _read_ports(batch: Batch, node_map: NodeMap) -> IndexArray:
 def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float) -> LoadData:
     phase_count, model = batch.get_integers("phases"), batch.get_integers("model")
     offset, port = compute_offsets(phase_count), _read_ports(batch, node_map)
-    is_rated_line_to_line = (batch.get_integers("conn") == _WYE_CONNECTION) & np.isin(phase_count, (2, 3))
+    is_rated_line_to_line = (batch.get_integers("conn") == WYE_CONNECTION) & np.isin(phase_count, (2, 3))
     rated_kv = batch.get_floats("kv") / np.where(is_rated_line_to_line, np.sqrt(3), 1)
     parameters = np.zeros((len(batch), 7))
     parameters[:, 0] = np.where(model == 4, batch.get_floats("cvrwatts"), 0)
@@ -73,7 +72,7 @@ def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float) -> LoadD
 
 def find_neutral_impedances(loads: Batch) -> list[str]:
     """Return the loads that set Rneut on a neutral other than ground. The engine's iteration cancels that impedance."""
-    loads = loads.select_objects((loads.get_floats("rneut") >= 0) & (loads.get_integers("conn") == _WYE_CONNECTION))
+    loads = loads.select_objects((loads.get_floats("rneut") >= 0) & (loads.get_integers("conn") == WYE_CONNECTION))
     neutrals = loads.get_nodes()[compute_offsets(loads.get_conductor_counts())[1:] - 1]
     return loads.select_objects(neutrals != GROUND).get_names()
 

@@ -17,6 +17,7 @@ from multiprocessing.connection import Connection, Pipe
 from queue import SimpleQueue
 from typing import Any, TypeVar, get_type_hints
 
+from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT, count_cores
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.model.errors import InputError
 
@@ -46,8 +47,7 @@ class _Subprocess:
         environment = {
             "PYTHONPATH": os.pathsep.join(os.path.realpath(entry) for entry in sys.path),
             "TMPDIR": self._scratch_directory,
-            "OPENBLAS_NUM_THREADS": "1",
-            "OMP_NUM_THREADS": "1",
+            **SINGLE_THREAD_ENVIRONMENT,
         }
         with child_connection:
             return subprocess.Popen(
@@ -98,7 +98,7 @@ def map_in_subprocesses(
     timeout_seconds: int = TASK_TIMEOUT_SECONDS,
 ) -> Generator[Result | InputError, None, None]:
     """Yield the result of the module-level ``function`` for each task in order, or the task's ``InputError``."""
-    process_count = max(1, min(process_count or len(os.sched_getaffinity(0)), len(tasks)))
+    process_count = max(1, min(process_count or count_cores(), len(tasks)))
     idle_processes: SimpleQueue[_Subprocess] = SimpleQueue()
 
     def run_task(task: Task) -> Result | InputError:

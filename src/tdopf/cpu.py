@@ -1,0 +1,11 @@
+"""The CPU cores available to this process, and the environment that keeps each process on one of them."""
+
+import os
+
+# Parallelism is by process, and a BLAS thread pool does not survive a fork. BLAS reads these when it is loaded.
+SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
+
+
+def count_cores() -> int:
+    """Return the count of cores in this process's affinity mask."""
+    return len(os.sched_getaffinity(0))
