@@ -8,7 +8,7 @@ from functools import partial
 
 import pytest
 from msgspec import json
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from tdopf.cluster.catalog import errors, keys, transitions
 from tdopf.cluster.catalog.catalog import Catalog
@@ -169,7 +169,7 @@ async def test_stale_flag_follows_failures_deadlines_and_age(grid):
     assert "missed its deadline" in (await grid.get_latest()).stale_reason
     await grid.publish_case(await grid.submit_case(15))
     assert (await grid.get_latest()).stale_reason is None
-    await grid.catalog.set_policy(grid.name, GridPolicy(interval_seconds=1e-6))
+    await grid.catalog.update_policy(grid.name, interval_seconds=1e-6)
     assert "two intervals" in (await grid.get_latest()).stale_reason
 
 
@@ -247,10 +247,10 @@ async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
         return await grid.create_catalog().read_result_file(await grid.reload_case(case), name)
 
     async def collect_under_policy(policy, expected_deleted):
-        await grid.catalog.set_policy(grid.name, policy)
+        await grid.catalog.update_policy(grid.name, **asdict(policy))
         await asyncio.sleep(0.5)  # A put returns before its last replica has the blob.
         await collect_garbage(grid.catalog, grid.blobs, 0.0)
-        await grid.catalog.set_policy(grid.name, GridPolicy())
+        await grid.catalog.update_policy(grid.name, **asdict(GridPolicy()))
         assert await grid.blobs.retain(expected_deleted) == expected_deleted
         assert await read_file(latest, "nodes.parquet") == b"desno"
 

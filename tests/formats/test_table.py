@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tdopf.formats import parquet_input, table
+from tdopf.formats import parquet_input
 from tdopf.formats.table import Column, ColumnKind, parse_table
 from tdopf.model.errors import InputError
 from tests.support.fuzzing import fuzz_settings, mutate_bytes
@@ -93,7 +93,7 @@ def test_unambiguous_number_formats_are_read(cell):
 def test_nan_in_parquet_is_an_empty_cell(tmp_path):
     columns = {"feeder": ["007", "NA"], "bus": [1, 20], "source_ratio": [1.025, np.nan], "hold": [1, np.nan]}
     pq.write_table(pa.table(columns), tmp_path / "table.parquet")
-    assert table.read_table(tmp_path / "table.parquet", COLUMNS).to_records() == RECORDS
+    assert parse_table((tmp_path / "table.parquet").read_bytes(), "table.parquet", COLUMNS).to_records() == RECORDS
 
 
 def test_row_limit_is_checked_before_decoding(monkeypatch):

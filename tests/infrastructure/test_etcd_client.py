@@ -27,8 +27,8 @@ async def test_range_reads(context):
     assert item.mod_revision >= revisions[1] > revisions[0]
     assert await etcd.get("range/") is None
     assert [item.key for item in (await etcd.get_prefix("range/")).items] == ["range/a", "range/b", "range/é"]
-    last = await etcd.get_prefix("range/", limit=1, descending=True, keys_only=True)
-    assert [(item.key, item.value) for item in last.items] == [("range/é", b"")]
+    first = await etcd.get_range(Get("range/", get_prefix_end("range/"), limit=1))
+    assert [(item.key, item.value) for item in first.items] == [("range/a", b"range/a")]
     await etcd.transact([], [Delete("range/", get_prefix_end("range/"))])
     assert [item.key for item in (await etcd.get_prefix("range")).items] == ["range0"]
 

@@ -79,11 +79,6 @@ def read_file(path: Path) -> bytes:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def read_table(path: Path, columns: Sequence[Column]) -> Table:
-    """Read the CSV or Parquet file at ``path``."""
-    return parse_table(read_file(path), str(path), columns)
-
-
 def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
     """Parse CSV or Parquet ``data``; ``source`` names it in error messages."""
     problems = ProblemList(source)

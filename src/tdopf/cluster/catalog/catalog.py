@@ -69,7 +69,7 @@ class Catalog(ManifestReader):
             async with asyncio.timeout(timeout_seconds), self._changed:
                 await self._changed.wait_for(lambda: self.get_change_count(grid) != since)
 
-    async def register_model(self, manifest: ModelManifest, policy: GridPolicy | None = None) -> GridRecord:
+    async def register_model(self, manifest: ModelManifest) -> GridRecord:
         """Create the grid, or switch it to a new model version. The blobs that ``manifest`` lists must be stored."""
         model = ModelVersion(
             number=1,
@@ -80,14 +80,19 @@ class Catalog(ManifestReader):
             node_count=sum(feeder.node_count for feeder in manifest.feeders),
             created_at=time.time(),
         )
-        first = await self.store.record_metadata_loss(GridRecord(manifest.grid, model, policy or GridPolicy()))
+        first = await self.store.record_metadata_loss(GridRecord(manifest.grid, model, GridPolicy()))
         if await self.store.commit_change(0, Change(first, has_new_model=True)):
             return first
-        change = await self.store.update_grid(manifest.grid, lambda grid: transitions.set_model(grid, model, policy))
+        change = await self.store.update_grid(manifest.grid, lambda grid: transitions.set_model(grid, model))
         return change.grid
 
-    async def set_policy(self, grid: str, policy: GridPolicy) -> GridRecord:
-        return (await self.store.update_grid(grid, lambda record: Change(replace(record, policy=policy)))).grid
+    async def update_policy(self, grid: str, **fields: object) -> GridRecord:
+        """Change the given ``fields`` of the grid's ``GridPolicy``."""
+
+        def apply_fields(record: GridRecord) -> Change:
+            return Change(replace(record, policy=replace(record.policy, **fields)))
+
+        return (await self.store.update_grid(grid, apply_fields)).grid
 
     async def get_grid(self, grid: str) -> GridRecord:
         return (await self.store.read_grid(grid)).record

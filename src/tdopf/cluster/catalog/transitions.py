@@ -17,7 +17,6 @@ from tdopf.cluster.catalog.records import (
     CaseKind,
     CaseRecord,
     CaseStatus,
-    GridPolicy,
     GridRecord,
     ModelVersion,
     Publication,
@@ -38,9 +37,8 @@ class Change:
     has_new_model: bool = False
 
 
-def set_model(grid: GridRecord, model: ModelVersion, policy: GridPolicy | None) -> Change:
+def set_model(grid: GridRecord, model: ModelVersion) -> Change:
     """Make ``model`` the next version unless it equals the current one. Pending cases keep their own version."""
-    grid = replace(grid, policy=policy or grid.policy)
     if model.manifest == grid.model.manifest:
         return Change(grid)
     if model.model_digest == grid.model.model_digest:

@@ -61,16 +61,8 @@ class EtcdClient:
         result = await self.get_range(Get(key), timeout=timeout)
         return result.items[0] if result.items else None
 
-    async def get_prefix(
-        self,
-        prefix: str,
-        *,
-        limit: int = 0,
-        descending: bool = False,
-        keys_only: bool = False,
-        timeout: float = DEFAULT_TIMEOUT,
-    ) -> RangeResult:
-        return await self.get_range(Get(prefix, get_prefix_end(prefix), limit, descending, keys_only), timeout=timeout)
+    async def get_prefix(self, prefix: str, *, timeout: float = DEFAULT_TIMEOUT) -> RangeResult:
+        return await self.get_range(Get(prefix, get_prefix_end(prefix)), timeout=timeout)
 
     async def get_range(self, request: Get, *, timeout: float = DEFAULT_TIMEOUT) -> RangeResult:
         result = await self.transact([], [request], timeout=timeout)
@@ -79,9 +71,6 @@ class EtcdClient:
     async def put(self, key: str, value: bytes, *, lease: int = 0, timeout: float = DEFAULT_TIMEOUT) -> int:
         """Write ``key`` unconditionally and return the revision."""
         return (await self.transact([], [Put(key, value, lease)], timeout=timeout)).revision
-
-    async def delete(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await self.transact([], [Delete(key)], timeout=timeout)
 
     async def transact(
         self,

@@ -82,13 +82,9 @@ class Get:
     key: str
     end: str | None = None
     limit: int = 0
-    descending: bool = False
-    keys_only: bool = False
 
     def to_json(self) -> Json:
-        order = "DESCEND" if self.descending else "NONE"
-        options = {"limit": self.limit, "keys_only": self.keys_only, "sort_order": order}
-        return {"request_range": encode_key_range(self.key, self.end) | options}
+        return {"request_range": encode_key_range(self.key, self.end) | {"limit": self.limit}}
 
 
 @dataclass(frozen=True, slots=True)

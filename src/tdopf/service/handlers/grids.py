@@ -18,8 +18,6 @@ from tdopf.api.types import (
     PolicyUpdate,
 )
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.cluster.catalog.records import GridRecord
-from tdopf.cluster.catalog.transitions import Change
 from tdopf.service.access import Access
 from tdopf.service.errors import describe_error
 from tdopf.service.grid_upload import import_grid, receive_bundle
@@ -95,12 +93,7 @@ async def list_feeders(
 @ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN)
 async def update_policy(gateway: Gateway, grid: GridName, body: PolicyUpdate) -> GridInfo:
     """Change a grid's priority, interval or retention periods."""
-
-    def apply_update(record: GridRecord) -> Change:
-        policy = msgspec.structs.replace(record.policy, **msgspec.to_builtins(body))
-        return Change(msgspec.structs.replace(record, policy=policy))
-
-    return describe_grid((await gateway.catalog.store.update_grid(grid, apply_update)).grid)
+    return describe_grid(await gateway.catalog.update_policy(grid, **msgspec.to_builtins(body)))
 
 
 @ROUTES.add("POST", "/v1/grids/{grid}/acknowledge-loss", Access.ADMIN, status=204)
