@@ -15,6 +15,7 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
+_PREFETCH_POLL_SECONDS = 0.5
 # While a thread runs Python code, the event loop waits this long for the GIL after each system call (default: 5 ms).
 _GIL_SWITCH_SECONDS = 0.0002
 
@@ -52,4 +53,4 @@ async def _prefetch_models(gateway: Gateway) -> None:
             except Exception as error:
                 logger.warning("cannot prefetch a model", extra={"grid": name, "error": repr(error)})
         attempted = current
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(_PREFETCH_POLL_SECONDS)

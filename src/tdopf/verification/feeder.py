@@ -21,6 +21,7 @@ from tdopf.verification.findings import (
 from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
 
+_MIN_CHECKED_LOADING = 0.99  # A current below this fraction of its limit neither violates it nor binds.
 _SMALLEST_DER_BASE_KVA = 1e-3  # Gives a DER with all limits at zero a tolerance above rounding error.
 
 
@@ -121,7 +122,7 @@ def _check_currents(
     line_max = np.repeat(lines.current_max_pu, np.diff(lines.offset))
     limit_pu = np.concatenate((line_max, line_max, elements.current_max_pu)) * conditions.ampacity_scale
     loading = np.abs(terminal_current_pu[: len(limit_pu)]) / limit_pu
-    terminal = np.flatnonzero(~(loading < 0.99))
+    terminal = np.flatnonzero(~(loading < _MIN_CHECKED_LOADING))
     if not len(terminal):
         return
     terminal = terminal[np.argsort(-loading[terminal], kind="stable")]

@@ -11,6 +11,7 @@ from tdopf.model.result import LIMITS_SCHEMA, Columns
 TOLERANCE_PU = 1e-6  # Voltages; powers on the transmission case's baseMVA; angles in radians.
 RELATIVE_TOLERANCE = 1e-5  # Line currents and DER limits.
 OBJECTIVE_TOLERANCE = 1e-6  # Relative.
+BOUNDARY_TOLERANCE_PU = 1e-12  # Between the voltage at which a feeder was checked and that of its bus.
 KKT_TOLERANCE = 1e-6
 SETTING_TOLERANCE = 1e-9  # Tap ratios and capacitor step counts.
 

@@ -12,7 +12,15 @@ from tdopf.model.result import Columns, Tables, build_transmission_solution
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.verification.feeder import FeederCheck
-from tdopf.verification.findings import KKT_TOLERANCE, OBJECTIVE_TOLERANCE, TOLERANCE_PU, Elements, Findings, Violation
+from tdopf.verification.findings import (
+    BOUNDARY_TOLERANCE_PU,
+    KKT_TOLERANCE,
+    OBJECTIVE_TOLERANCE,
+    TOLERANCE_PU,
+    Elements,
+    Findings,
+    Violation,
+)
 from tdopf.verification.transmission import check_transmission, compute_generator_costs
 
 
@@ -104,7 +112,7 @@ def _check_boundaries(
     largest_pu = 0.0
     # The feeder's check has already used the voltage tolerance, so it must have run at the published bus voltage.
     for limit, value, low, high, base, tolerance, unit in (
-        ("boundary_voltage", solution.voltage_pu[feeder_bus], own[0], own[0], 1.0, 1e-12, "pu"),
+        ("boundary_voltage", solution.voltage_pu[feeder_bus], own[0], own[0], 1.0, BOUNDARY_TOLERANCE_PU, "pu"),
         ("boundary_p", solution.boundary_p_mw, own[1], own[2], base_mva, TOLERANCE_PU, "MW"),
         ("boundary_q", solution.boundary_q_mvar, own[3], own[4], base_mva, TOLERANCE_PU, "Mvar"),
     ):

@@ -13,6 +13,9 @@ _NO_WORKER = -1
 _PRIMARY_IMBALANCE_TRIGGER = 0.15
 _PRIMARY_IMBALANCE_TARGET = 0.05
 _STANDBY_IMBALANCE_TARGET = 0.5
+# Weights of the load that a standby would inherit from a lost worker or domain, relative to its total standby load.
+_WORKER_LOSS_WEIGHT, _DOMAIN_LOSS_WEIGHT = 4, 2
+_MAX_COST_PER_GAP = 0.75  # A feeder moves only if its cost is below this fraction of the two workers' load difference.
 _NEWEST_COST_WEIGHT = 0.3
 
 
@@ -106,7 +109,8 @@ def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArr
     np.add.at(inherited_from_domain, (domain[primary[is_placed]], standby[is_placed]), cost[is_placed])
     for feeder in _sort_unplaced_feeders(cost, standby):
         loads = (inherited_from_worker[primary[feeder]], inherited_from_domain[domain[primary[feeder]]], load)
-        standby[feeder] = np.where(is_allowed[feeder], 4 * loads[0] + 2 * loads[1] + loads[2], np.inf).argmin()
+        score = _WORKER_LOSS_WEIGHT * loads[0] + _DOMAIN_LOSS_WEIGHT * loads[1] + loads[2]
+        standby[feeder] = np.where(is_allowed[feeder], score, np.inf).argmin()
         for row in loads:
             row[standby[feeder]] += cost[feeder]
     _balance_load(cost, standby, is_allowed, _STANDBY_IMBALANCE_TARGET)
@@ -120,7 +124,9 @@ def _balance_load(cost: FloatArray, worker: IntegerArray, is_allowed: BoolArray,
         target = int(load.argmin())
         gap = load[worker] - load[target]
         # Each such move lowers the sum of squared loads, so the loop ends.
-        movable = np.flatnonzero(is_allowed[:, target] & (gap > tolerance) & (cost > 0) & (cost < 0.75 * gap))
+        movable = np.flatnonzero(
+            is_allowed[:, target] & (gap > tolerance) & (cost > 0) & (cost < _MAX_COST_PER_GAP * gap)
+        )
         if not len(movable):
             return
         movable = movable[gap[movable] == gap[movable].max()]

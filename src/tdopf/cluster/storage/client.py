@@ -33,6 +33,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_QUERY_TIMEOUT_SECONDS = 3.0  # For requests that a node answers from memory.
+_MINORITY_TIMEOUT_SECONDS = 1.0  # For the remaining replies, once a majority has answered.
+_SWEEP_TIMEOUT_SECONDS = 60.0
 _CONCURRENT_TRANSFERS = 32
 
 
@@ -75,7 +78,7 @@ class BlobClient:
         calls = self._call_all(messages.RETAIN_BLOBS, refs, REQUEST_TIMEOUT_SECONDS)
         replies = await _gather_majority(calls)
         if not all(map(all, replies)):
-            finished, _ = await asyncio.wait(calls, timeout=1.0)
+            finished, _ = await asyncio.wait(calls, timeout=_MINORITY_TIMEOUT_SECONDS)
             replies = [call.result() for call in finished if not call.exception()]
         majority = compute_majority(len(calls))
         return [ref for ref, *is_held in zip(refs, *replies, strict=True) if sum(is_held) < majority]
@@ -84,7 +87,7 @@ class BlobClient:
         """Durably raise the published high-water mark of ``grid`` to at least ``value`` on a majority."""
         await self._call_majority(messages.ADVANCE_MARKS, {grid: value}, timeout)
 
-    async def read_marks(self, *, timeout: float = 3.0) -> dict[str, int]:
+    async def read_marks(self, *, timeout: float = _QUERY_TIMEOUT_SECONDS) -> dict[str, int]:
         """Return, per grid, a mark at least as high as every acknowledged ``advance_mark``."""
         replies = await self._call_majority(messages.READ_MARKS, None, timeout)
         return messages.merge_marks(*replies)
@@ -99,7 +102,9 @@ class BlobClient:
         neither clock skew nor a pause of the caller shortens that period.
         """
         addresses = self._get_addresses()
-        calls = [self._rpc.call(address, messages.READ_CLOCK, None, timeout=3.0) for address in addresses]
+        calls = [
+            self._rpc.call(address, messages.READ_CLOCK, None, timeout=_QUERY_TIMEOUT_SECONDS) for address in addresses
+        ]
         clocks = await asyncio.gather(*calls, return_exceptions=True)
         buckets: list[set[str]] = [set() for _ in range(messages.BUCKET_COUNT)]
         for digest in await list_live_digests():
@@ -149,7 +154,7 @@ class BlobClient:
         try:
             for bucket, live_digests in enumerate(buckets):
                 request = messages.SweepRequest(bucket, live_digests, cutoff)
-                deleted += await self._rpc.call(address, messages.SWEEP_BUCKET, request, timeout=60.0)
+                deleted += await self._rpc.call(address, messages.SWEEP_BUCKET, request, timeout=_SWEEP_TIMEOUT_SECONDS)
         except RpcError as error:
             logger.warning("garbage collection of a replica was interrupted", extra={"error": str(error)})
         return deleted
