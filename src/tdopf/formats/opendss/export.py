@@ -103,7 +103,7 @@ def _format_initial_solve(circuit: Circuit, conditions: FeederConditions, soluti
         return []
     delivered_kva = -1000 * compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu)
     before, after = ["! Hold the loads near a jump of their model at their solved power for one solve."], []
-    for index in indices:
+    for index in indices.tolist():
         name, ports = loads.name[index].decode(), slice(loads.offset[index], loads.offset[index + 1])
         generators = _format_generators(name, loads.port[ports], delivered_kva[ports], circuit.nodes, voltage_pu)
         before += [_format_power(name, 0, 0), *generators.values()]

@@ -1,0 +1,52 @@
+"""Numba freezes globals into a cached kernel, and checks only the kernel's own file before it reuses the code."""
+
+import ast
+from pathlib import Path
+
+import tdopf
+
+PACKAGE_DIRECTORY = Path(tdopf.__file__).parent
+# Both are -1 because they index an array's last entry, so neither can change.
+INVARIANT_CONSTANTS = {"GROUND", "NOT_FOUND"}
+
+
+def list_untracked_globals(source, is_solver):
+    """Return the names that kernels in ``source`` take from a module whose changes do not invalidate their cache."""
+    statements = ast.parse(source).body
+    untracked = {
+        alias.asname or alias.name
+        for statement in statements
+        if isinstance(statement, ast.ImportFrom) and statement.module.startswith("tdopf")
+        if not (is_solver and is_solver_module(statement.module))
+        for alias in statement.names
+    }
+    kernels = [
+        statement
+        for statement in statements
+        if isinstance(statement, ast.FunctionDef)
+        if f"compile_by_size_type({statement.name})" in source
+        or any(word in ast.unparse(item) for item in statement.decorator_list for word in ("jit", "compile", "inline"))
+    ]
+    used = {node.id for kernel in kernels for item in kernel.body for node in ast.walk(item) if type(node) is ast.Name}
+    return sorted((used & untracked) - INVARIANT_CONSTANTS)
+
+
+def is_solver_module(name):
+    """``solver/compilation.py`` tracks names imported from a solver module, but not modules imported from a package."""
+    return name.startswith("tdopf.solver.") and not PACKAGE_DIRECTORY.joinpath(*name.split(".")[1:]).is_dir()
+
+
+def test_no_kernel_uses_code_that_its_cache_does_not_track():
+    untracked = {
+        path: names
+        for path in PACKAGE_DIRECTORY.rglob("*.py")
+        if (names := list_untracked_globals(path.read_text(), path.is_relative_to(PACKAGE_DIRECTORY / "solver")))
+    }
+    assert untracked == {}
+
+
+def test_untracked_imports_are_detected():
+    kernel = "\n@compile_kernel\ndef run(): return imported"
+    assert list_untracked_globals("from tdopf.solver.blocks import imported" + kernel, True) == []
+    assert list_untracked_globals("from tdopf.solver.feeder import imported" + kernel, True) == ["imported"]
+    assert list_untracked_globals("from tdopf.model.name_hashing import imported" + kernel, False) == ["imported"]
