@@ -126,6 +126,7 @@ def solve_barrier_problem(
         length, decrease = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step, overshoot)
         if not (
             is_closing
+            or length < 0.5
             or decrease > _LARGEST_DECREASE
             or max(residuals.primal, residuals.violation) > _LEVEL_TOLERANCE * barrier
         ):

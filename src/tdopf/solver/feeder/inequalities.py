@@ -247,7 +247,9 @@ def recover_inequalities(
         decrease = select_larger(decrease, -min(slack_step[index] * z, dual_step[index] * s) / (s * z))
         room = (0.99 + overshoot) * min(s, 1.0) + overshoot * _CONTROL_MARGIN
         if index >= hard_count:
-            room = (0.99 + overshoot * _LIMIT_OVERSHOOT) * min(s, 1.0) + overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
+            room = (0.99 + overshoot * _LIMIT_OVERSHOOT) * max(s, value[index]) + overshoot * _LIMIT_MARGIN * np.sqrt(
+                barrier
+            )
             room += softness * (dual[index] + max(dual_step[index], 0.0)) - min(value[index], 0.0)
         inverse_length = select_larger(inverse_length, -change[index] / room)
     return 1 / inverse_length, decrease
