@@ -2,61 +2,76 @@
 
 import asyncio
 import multiprocessing
+import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
-from multiprocessing.connection import Connection
+from threading import Event
+from typing import NamedTuple
 
 import aiohttp
 
 from benchmarks.cluster_job import GridJob, summarize_values
 
-_READ_INTERVAL_SECONDS = 1.0
+_START_TIMEOUT_SECONDS = 60.0
 _READ_TIMEOUT_SECONDS = 5.0
 
 
+class Read(NamedTuple):
+    start_time: float  # On the monotonic clock.
+    milliseconds: float | None  # None if the read failed.
+
+
+def summarize_reads(reads: list[Read]) -> dict[str, float]:
+    milliseconds = [read.milliseconds for read in reads if read.milliseconds is not None]
+    return summarize_values(milliseconds) | {"errors": len(reads) - len(milliseconds)}
+
+
 @contextmanager
-def run_readers(job: GridJob, reader_count: int) -> Iterator[dict[str, float]]:
-    """Yield a dictionary that holds, after the block, the read latency in milliseconds and the error count."""
+def run_readers(job: GridJob, reader_count: int, reads_per_second: float = 1.0) -> Iterator[list[Read]]:
+    """Yield a list that holds every read after the block. Each reader has its own connection to one gateway."""
     context = multiprocessing.get_context("spawn")
-    stop_receiver, stop_sender = context.Pipe(duplex=False)
-    urls = [f"{url}/v1/grids/{job.name}/latest" for url in job.cluster.urls]
-    summary: dict[str, float] = {}
-    with ProcessPoolExecutor(1, context) as executor:
-        reading = executor.submit(_read_until_stopped, urls, job.cluster.tokens.read, reader_count, stop_receiver)
+    gateway_urls = [f"{url}/v1/grids/{job.name}/latest" for url in job.cluster.urls]
+    urls = [gateway_urls[index % len(gateway_urls)] for index in range(reader_count)]
+    reads: list[Read] = []
+    with context.Manager() as manager, ProcessPoolExecutor(1, context) as executor:
+        started, stop = manager.Event(), manager.Event()
+        reading = executor.submit(_read_until_stopped, urls, job.cluster.tokens.read, reads_per_second, started, stop)
         try:
-            yield summary
+            assert started.wait(_START_TIMEOUT_SECONDS)
+            yield reads
         finally:
-            stop_sender.send_bytes(b"stop")
-        summary |= reading.result()
+            stop.set()
+        reads += reading.result()
 
 
-def _read_until_stopped(urls: list[str], token: str, reader_count: int, stop_receiver: Connection) -> dict[str, float]:
-    milliseconds, errors = [], []
-    newest_time = ""
+def _read_until_stopped(
+    urls: list[str], token: str, reads_per_second: float, started: Event, stop: Event
+) -> list[Read]:
+    reads, newest_time = [], ""
+    headers, timeout = {"Authorization": f"Bearer {token}"}, aiohttp.ClientTimeout(_READ_TIMEOUT_SECONDS)
 
-    async def read_repeatedly(session: aiohttp.ClientSession, reader_index: int) -> None:
+    async def read_repeatedly(url: str, stopped: asyncio.Future) -> None:
         nonlocal newest_time
-        await asyncio.sleep(_READ_INTERVAL_SECONDS * reader_index / reader_count)
-        while not stop_receiver.poll():
-            started, seen_time = time.perf_counter(), newest_time
-            try:
-                async with session.get(urls[reader_index % len(urls)], raise_for_status=True) as response:
-                    forecast_time = (await response.json())["forecast_time"]
-            except (aiohttp.ClientError, TimeoutError) as error:
-                errors.append(error)
-            else:
-                if forecast_time < seen_time:
-                    raise AssertionError(f"latest moved back from {seen_time} to {forecast_time}")
+        async with aiohttp.ClientSession(headers=headers, timeout=timeout, raise_for_status=True) as session:
+            while not stopped.done():
+                await asyncio.sleep(random.uniform(0, 2 / reads_per_second))
+                start_time, seen_time = time.monotonic(), newest_time
+                try:
+                    async with session.get(url) as response:
+                        forecast_time = (await response.json())["forecast_time"]
+                except (aiohttp.ClientError, TimeoutError):
+                    reads.append(Read(start_time, None))
+                    continue
+                reads.append(Read(start_time, 1e3 * (time.monotonic() - start_time)))
+                assert forecast_time >= seen_time, f"latest moved back from {seen_time} to {forecast_time}"
                 newest_time = max(newest_time, forecast_time)
-                milliseconds.append(1e3 * (time.perf_counter() - started))
-            await asyncio.sleep(_READ_INTERVAL_SECONDS)
 
     async def run_all_readers() -> None:
-        headers, timeout = {"Authorization": f"Bearer {token}"}, aiohttp.ClientTimeout(_READ_TIMEOUT_SECONDS)
-        async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
-            await asyncio.gather(*(read_repeatedly(session, index) for index in range(reader_count)))
+        stopped = asyncio.create_task(asyncio.to_thread(stop.wait))
+        await asyncio.gather(*(read_repeatedly(url, stopped) for url in urls))
 
+    started.set()
     asyncio.run(run_all_readers())
-    return summarize_values(milliseconds) | {"errors": len(errors)}
+    return reads

@@ -21,7 +21,7 @@ import numpy as np
 import psutil
 
 from benchmarks import cluster_job
-from benchmarks.background_readers import run_readers
+from benchmarks.background_readers import run_readers, summarize_reads
 from benchmarks.cluster_job import GridJob, Sample, summarize_values
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
@@ -143,7 +143,7 @@ def main() -> None:
         job.add_grid()
         wait_until_replicated(cluster, job.name)
         job.measure_forecast()
-        read_latency = stack.enter_context(run_readers(job, options.readers))
+        reads = stack.enter_context(run_readers(job, options.readers))
         for variant in variants.split(",") * options.repeats:
             with update_settings(cluster, **{setting: variant}):
                 for fault in (NO_FAULT, *faults):
@@ -155,7 +155,7 @@ def main() -> None:
         report[f"{prefix} fault-free, s"] = summarize_values(sample.latency_seconds for _, sample in fault_free)
         report[f"{prefix} fault-free, core-s"] = summarize_values(sample.core_seconds for _, sample in fault_free)
         report |= {f"{prefix} {fault}, added s": summarize_fault(pairs) for fault, pairs in by_fault.items()}
-    report["reads of latest, ms"] = read_latency
+    report["reads of latest, ms"] = summarize_reads(reads)
     cluster_job.print_report(report, samples, options.json)
     sys.exit(not all(row.get("objective_error", 0.0) <= OBJECTIVE_TOLERANCE for row in report.values()))
 

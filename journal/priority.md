@@ -7,7 +7,8 @@ coordinators, so a case without priority also pauses for up to a second per iter
 pending. Stopping it altogether was rejected, because forecasts in quick succession would starve it. For the same reason
 it stops pausing once half of its deadline has passed.
 
-    python -m benchmarks.study_load --workers 8 --repeats 2
+The figures are from `python -m benchmarks.study_load --workers 8 --repeats 2` at e807be4. That script has since been
+merged into `benchmarks.many_users`.
 
 Three grids of 200 feeders, 200 readers, on a machine shared with other jobs:
 
