@@ -20,7 +20,7 @@ cost is that a machine replies as one, so a slow worker gets its whole machine h
 
 | Symptom | Cause | Change |
 |---|---|---|
-| Leases expired while models loaded | etcd and the coordinator each had the CPU weight of one worker in a thousand | Workers raise their niceness until together they weigh one process per core |
+| Leases expired while models loaded | etcd and the coordinator each had the CPU weight of one worker in a thousand | Workers raise their niceness until together they weigh no more than one process per core |
 | Storage reads timed out for over 15 s | First blamed on the same starvation, wrongly: 4,800 model reads arrived at once, each hedged to all three replicas | At most 64 workers load at a time |
 | The leader lost its lease in the release round of most cases; latency 25-49 s | Withdrawing overlapping requests was quadratic in the worker count | An index by feeder. Alone, this did not cure it |
 | The same | The round takes 4 s for everyone, so a fixed 1 s timeout hedged 400-700 requests | The timeout grows with each reply; the release uses the relays; the lease is 4 s. Applied together: no lease lost in 7 cases, and no hedge in a fault-free warm one |

@@ -46,11 +46,32 @@ a second per reader. `benchmarks.many_users` on 8-feeder grids with two workers 
 solves, and a priority grid 26% slower (0.34 s to 0.43 s, three pairs); there the study grids publish four times a second,
 so etcd also writes without pause. **The 20 ms target is not met**, and it has not been measured at full scale.
 
+### The workers' scheduling priority
+
+200 readers at one request a second each, during warm solves of 200 feeders. The whole cluster, with five workers, was
+pinned to five cores and had precedence there over other jobs. The settings alternated in one running cluster, with three
+solves and about 2,000 reads each.
+
+| Workers | p50, ms | p99, ms |
+|---|---|---|
+| Niceness 0 | 13.7 | 66 |
+| Niceness 5 | 12.7 | 72 |
+| Niceness 5, and a 0.3 ms scheduler slice for etcd and the gateways | 13.0 | 44 |
+| Niceness 10 (**chosen**) | 9.5 | 35 |
+| `SCHED_IDLE` | 8.0 | 25 |
+
+The solve times varied too much to show an effect. `SCHED_IDLE` was rejected because it leaves a worker 0.3% of a core
+beside one busy process, against 10%, which risks missed heartbeats. Niceness applies within a scheduling group: all nodes
+of a machine share the supervisor's session and so its autogroup, but in a container the workers also yield to every other
+process. The import process went from niceness 10 to 19, to stay below the workers.
+
+A second run, at niceness 10 and with etcd's backend batch interval at 5 s (transport.md), gave p99 41, 33 and 33 ms with
+an etcd timer slack of 0.05, 10 (chosen) and 25 ms. The target is still not met.
+
 Not tried, in order of effort:
 
-1. Lower the workers' scheduling priority, so that etcd and the gateways preempt a solve.
-2. Read over gRPC, which avoids the JSON gateway.
-3. Have each writer durably mark, on a majority of storage nodes, the revision that it is about to replace. A reader could
+1. Read over gRPC, which avoids the JSON gateway.
+2. Have each writer durably mark, on a majority of storage nodes, the revision that it is about to replace. A reader could
    then validate a cached record with the 0.4 ms majority read. It adds an fsync to every commit and changes the protocol
    that the promises rest on.
 

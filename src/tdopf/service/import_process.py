@@ -32,7 +32,7 @@ from tdopf.service.errors import describe_error
 _CONCURRENT_WRITES = 32
 _MAX_WARNING_COUNT = 100
 # An import uses every core of the gateway's machine, and must not delay a solve that runs there.
-_NICENESS = 10
+_NICENESS = 19  # A lower priority than the workers', so that an import does not delay a solve.
 
 StoredFeeder = tuple[FeederEntry, FeederIndex]
 

@@ -31,6 +31,7 @@ from tdopf.cpu import count_cores
 from tdopf.local.release import load_release_kernels
 from tdopf.solver.warmup import load_kernels
 
+_BASE_NICENESS = 10
 _WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # In the Linux scheduler.
 
 
@@ -115,11 +116,11 @@ def preload() -> None:
 
 
 def _lower_cpu_priority(context: NodeContext) -> None:
-    """Keep this machine's workers from delaying its other nodes. See journal/fan-out.md."""
+    """Keep this machine's workers from delaying its other nodes. See journal/fan-out.md and gateway.md."""
     worker_count = sum(node.host == context.node.host for node in context.config.get_nodes(Role.WORKER))
     workers_per_core = max(worker_count / count_cores(), 1.0)
-    # However many workers there are, together they weigh as much as one ordinary process per core.
-    os.nice(round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))
+    # However many workers there are, together they have the weight of one process at _BASE_NICENESS per core.
+    os.nice(_BASE_NICENESS + round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))
     # A batch process preempts no other on waking, so a coordinator can finish sending its round.
     with suppress(OSError):  # Some container runtimes support only the default policy.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
