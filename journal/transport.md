@@ -55,10 +55,26 @@ core-seconds and three storage nodes 1.3, but three idle etcd members used 27, a
 | 1, and a timer slack of 1, 3, 10 ms | 18.2, 15.8, 14.3 | 6.3, 6.2, 7.2 | 6.4, 5.6, 5.8 |
 | 1, slack of 3 ms, backend batch interval of 1 s | 16.5 | 6.3 | 5.6 |
 
-Timer slack was left out as too small a gain for one noisy run. Since each request per second costs 2 core-seconds per
+Since each request per second costs 2 core-seconds per
 interval, a watch probes its member only when the process has had no other reply from it for 2.5 s. The JSON gateway is
 over half of a request's cost (2.8 ms of CPU for a local read, 0.4 ms for `/version`, 4.4 ms for a linearizable read, back
 to back), so speaking gRPC directly is the next lever.
+
+An idle service with one grid sends about four requests a second: two lease renewals, and a catalog refresh every 2 s from
+each gateway and coordinator. They bound the failover time and the effect of clock skew, so they are unchanged. By thread,
+30% of etcd's CPU time went to one that woke 200 times a second in each member, as the Go runtime's monitor thread does.
+Five clusters with four workers each, side by side, one 10 s sample:
+
+| Change | etcd's core-seconds per 5 minutes |
+|---|---|
+| None | 27.1 |
+| Timer slack of 10 ms (chosen) | 20.0 |
+| Backend batch interval of 5 s (chosen) | 21.7 |
+| Slack of 25 ms and that interval (rejected: a quarter of the heartbeat interval) | 16.2 |
+| Heartbeat interval of 200 ms, election timeout of 1 s (rejected: slower failover) | 21.8 |
+
+In two later pairs, both chosen changes together took etcd from 22.0 and 19.2 to 15.0 and 15.5, and the whole cluster from
+33 and 29 to 25.
 
 ## Forked workers
 

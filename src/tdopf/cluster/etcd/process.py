@@ -13,7 +13,10 @@ import msgspec
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Address, NodeConfig
 from tdopf.cluster.etcd.membership import get_peer_url
-from tdopf.cluster.runtime.process import exit_with_parent
+from tdopf.cluster.runtime.process import exit_with_parent, set_timer_slack
+
+# After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See journal/transport.md.
+_TIMER_SLACK_SECONDS = 0.01
 
 
 class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -61,6 +64,8 @@ def build_arguments(
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": settings.history_retention,
         "snapshot-count": settings.snapshot_count,
+        # Writes are durable through the WAL. A backend commit (default: every 100 ms) blocks reads during its fsyncs.
+        "backend-batch-interval": "5s",
         "quota-backend-bytes": 8 << 30,
         "max-request-bytes": 8 << 20,
         "max-txn-ops": 4096,
@@ -68,6 +73,11 @@ def build_arguments(
         "log-level": "warn",
     }
     return [f"--{name}={value}" for name, value in options.items()]
+
+
+def _configure_child_process(parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    set_timer_slack(_TIMER_SLACK_SECONDS)
 
 
 @asynccontextmanager
@@ -87,7 +97,7 @@ async def run_etcd(
             stderr=log_file,
             env={"GOMAXPROCS": "1"},  # A third less idle CPU than with 2, at the same request latency.
             process_group=0,
-            preexec_fn=partial(exit_with_parent, os.getpid()),
+            preexec_fn=partial(_configure_child_process, os.getpid()),
         )
     try:
         yield process

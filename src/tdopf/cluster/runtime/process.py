@@ -15,6 +15,7 @@ logger = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
+_PR_SET_TIMERSLACK = 29
 _LIBC = ctypes.CDLL(None)
 _MIN_RESTART_DELAY_SECONDS = 0.1
 _MAX_RESTART_DELAY_SECONDS = 5.0
@@ -79,6 +80,11 @@ def exit_with_parent(parent_pid: int) -> None:
 def set_process_name(name: str) -> None:
     """Set the name that ``top`` and ``ps -o comm`` show; forked nodes all have the same command line."""
     _LIBC.prctl(_PR_SET_NAME, name.encode())
+
+
+def set_timer_slack(seconds: float) -> None:
+    """Let the kernel delay each timer of this process by up to ``seconds``. The setting is preserved across exec."""
+    _LIBC.prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(round(seconds * 1e9)))
 
 
 async def run_until_terminated(coroutine: Coroutine[Any, Any, None]) -> None:
