@@ -22,6 +22,7 @@ class FeederSolver:
 
     _subproblem: Subproblem  # Exists from START to end_case.
     _reply: list[float]
+    _checkpoint: FloatArray = np.empty(0)  # The state before a trial step, while a RETRY can follow.
 
     def __init__(self, feeder: Feeder) -> None:
         self._formulation = Formulation(feeder)
@@ -34,6 +35,7 @@ class FeederSolver:
     def end_case(self) -> None:
         """Free the iterate."""
         vars(self).pop("_subproblem", None)
+        self._checkpoint = np.empty(0)
 
     def execute_command(self, command: FeederCommand, row: FloatArray) -> FloatArray:
         """Return the reply row: the columns of ``Reply``, or for PROBE the largest step length."""
@@ -64,13 +66,21 @@ class FeederSolver:
 
     def export_state(self) -> FloatArray:
         """Return a checkpoint from which ``import_state`` continues the solve."""
+        return np.concatenate([[len(self._checkpoint)], self._checkpoint, self._export_present_state()])
+
+    def import_state(self, state: FloatArray) -> None:
+        checkpoint, present = np.split(state[1:], [int(state[0])])
+        self._import_present_state(present)
+        self._checkpoint = checkpoint.copy()
+
+    def _export_present_state(self) -> FloatArray:
         subproblem = self._subproblem
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
         return np.concatenate(
             [[self._price_scale], self._reply, ratios["lower"], ratios["upper"], export_iterate(subproblem)]
         )
 
-    def import_state(self, state: FloatArray) -> None:
+    def _import_present_state(self, state: FloatArray) -> None:
         subproblem = self._create_subproblem(float(state[0]))
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
         reply, ratios["lower"], ratios["upper"], iterate = np.split(state[1:], len(Reply) + len(ratios) * np.arange(3))
@@ -117,9 +127,9 @@ class FeederSolver:
         """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""
         action, master_length, closing_weight, overshoot, step_limit, stiffness = parameters
         if action == Action.TRIAL_STEP:
-            self._checkpoint = self.export_state()
+            self._checkpoint = self._export_present_state()
         elif action == Action.RETRY:
-            self.import_state(self._checkpoint)
+            self._import_present_state(self._checkpoint)
         subproblem = self._subproblem
         if action == Action.ROUND:
             round_devices(subproblem, self._formulation.compiled.devices)

@@ -23,6 +23,7 @@ _JUMP_LIFT_BARRIER = 2e-5
 _DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
 _CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 _VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
+_LARGEST_CURRENT_ERROR = 1e-5  # That bound is pessimistic, and matters only to the stopping test.
 _CURRENT_ERROR_SHARE = 0.02  # At the primal tolerance, a current is then right to half the release tolerance.
 _LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
@@ -66,7 +67,7 @@ class Subproblem:
         self.sensitivities = self.system.sensitivities
         # Converts a balance residual to the error it can cause in a voltage, or in the most limited current.
         current_weight = _CURRENT_ERROR_SHARE * formulation.largest_loading_gain / problem.ampacity_scale
-        self._balance_weight = max(_VOLTAGE_DROP_PU / self.size_mva, current_weight)
+        self._balance_weights = (_VOLTAGE_DROP_PU / self.size_mva, current_weight)
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.response = [[0.0]]  # See assembly.close_source.
@@ -115,7 +116,8 @@ class Subproblem:
             arrays, self.barrier, self.softness, factors, regularization, self.edge_width, bool(self.lifts_jumps)
         )
         is_convex, balance_error, network_error = self.system.eliminate_clusters(regularization)
-        primal = max(balance_error * self._balance_weight, jump_distance / 100)
+        voltage_error, current_error = (balance_error * weight for weight in self._balance_weights)
+        primal = max(voltage_error, min(current_error, _LARGEST_CURRENT_ERROR), jump_distance / 100)
         price = max(
             PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
         )
