@@ -1,6 +1,5 @@
 """The commands that solve and verify on one machine."""
 
-import hashlib
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -61,7 +60,7 @@ def solve_locally(
     import msgspec
 
     from tdopf.api.types import Summary
-    from tdopf.formats.forecast import read_forecast
+    from tdopf.formats.forecast import compute_forecast_digest, read_forecast
     from tdopf.formats.model_blobs import compute_grid_digest
     from tdopf.formats.result import SUMMARY_FILE, write_result_directory
     from tdopf.local.solve import solve_grid
@@ -76,7 +75,7 @@ def solve_locally(
                 grid,
                 read_forecast(forecast_path, grid) if forecast_path else None,
                 model_digest=compute_grid_digest(grid),
-                forecast_digest=hashlib.sha256(forecast_path.read_bytes() if forecast_path else b"").hexdigest(),
+                forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
                 forecast_time=forecast_time,
                 coupling=Coupling(coupling),
                 process_count=process_count,

@@ -1,5 +1,6 @@
 """Reader of forecast tables: from CSV or Parquet bytes to validated overrides per feeder."""
 
+import hashlib
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -49,6 +50,11 @@ _FEEDER_SECTIONS = {
 def read_forecast(path: Path, grid: Grid) -> Forecast:
     """Read the forecast at ``path`` for a grid that is in memory."""
     return parse_forecast(read_file(path), index_grid(grid), str(path))
+
+
+def compute_forecast_digest(data: bytes) -> str:
+    """Return a result's ``forecast_digest``. A case without a forecast has empty ``data``."""
+    return hashlib.sha256(data).hexdigest()
 
 
 def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:

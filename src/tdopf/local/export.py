@@ -8,8 +8,7 @@ import numpy as np
 from tdopf.formats.matpower_writer import format_matpower
 from tdopf.formats.result_decoding import decode_transmission_solution
 from tdopf.model.grid import GridHeader
-from tdopf.model.result import find_bus_indices
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.verification.transmission import compute_branch_flows
 
 

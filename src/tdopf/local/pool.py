@@ -1,13 +1,13 @@
 """Feeders spread over forked processes of one machine."""
 
 import multiprocessing
-import os
 from collections.abc import Sequence
 from multiprocessing.connection import Connection
 from typing import Any, Self, get_type_hints
 
 import numpy as np
 
+from tdopf.cpu import count_cores
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.local.shard import FeederShard
 from tdopf.model.arrays import FloatArray
@@ -43,7 +43,7 @@ class LocalPool:
 
     def __init__(self, grid: Grid, process_count: int | None = None) -> None:
         sizes = np.array([len(feeder.circuit.nodes.name) for feeder in grid.feeders], np.int64)
-        default_count = min(len(os.sched_getaffinity(0)), 1 + int(sizes.sum()) // _NODES_PER_PROCESS)
+        default_count = min(count_cores(), 1 + int(sizes.sum()) // _NODES_PER_PROCESS)
         totals = np.zeros(min(process_count or default_count, len(sizes)))
         self._feeder_count = len(sizes)
         self._shards: list[list[int]] = [[] for _ in totals]

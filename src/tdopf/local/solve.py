@@ -4,13 +4,11 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
-
 from tdopf.local.pool import LocalPool
 from tdopf.local.release import assemble_result, load_release_kernels
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
-from tdopf.solver.boundary import Attachment
+from tdopf.model.transmission import find_bus_indices
 from tdopf.solver.interface import Coupling, IterationReport
 from tdopf.solver.two_stage import solve_two_stage
 from tdopf.solver.warmup import load_kernels
@@ -52,7 +50,7 @@ class LocalSolver(LocalPool):
             observe_iteration=observe_iteration,
         )
         solve_seconds = time.perf_counter() - start_time
-        bus_index = Attachment(network, np.array(header.feeder_bus_numbers, np.int64)).bus_index
+        bus_index = find_bus_indices(network.buses, header.feeder_bus_numbers)
         released = self.call_shards("release_solutions", master.solution.voltage_pu[bus_index], network.base_mva)
         result = assemble_result(
             header,

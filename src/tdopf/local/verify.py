@@ -1,13 +1,12 @@
 """The release check of stored result files, as `tdopf verify` runs it."""
 
-import hashlib
 from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
-from tdopf.formats.forecast import read_forecast
+from tdopf.formats.forecast import compute_forecast_digest, read_forecast
 from tdopf.formats.initial_state import apply_initial_state
 from tdopf.formats.model_blobs import compute_grid_digest
 from tdopf.formats.result import INITIAL_STATE_FILE, LIMITS_FILE, read_result_directory
@@ -75,7 +74,7 @@ def verify_result_directory(
     summary, warnings = decode_summary(files), []
     if summary.get("model_digest") != compute_grid_digest(grid):
         warnings.append("the result's model_digest is not this grid's: it was solved for another model version")
-    forecast_digest = hashlib.sha256(forecast_path.read_bytes() if forecast_path else b"").hexdigest()
+    forecast_digest = compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b"")
     if summary.get("forecast_digest") != forecast_digest and (forecast_path or summary.get("forecast_digest")):
         warnings.append(f"the result's forecast_digest is not that of {forecast_path or 'a case without a forecast'}")
     return replace(report, warnings=tuple(warnings))

@@ -4,11 +4,13 @@ A feeder's P and Q appear only in its own cost and in its bus's balance, so the 
 each feeder's draw and voltage gradient as linear functions of its bus's voltage and balance multipliers.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from scipy import sparse
 
-from tdopf.model.arrays import FloatArray, IntegerArray
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.arrays import FloatArray
+from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.solver.messages import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 
@@ -16,12 +18,11 @@ from tdopf.solver.transmission.iterate import MasterIterate
 class Attachment:
     """Which bus each feeder is attached to."""
 
-    def __init__(self, network: TransmissionNetwork, bus_numbers: IntegerArray) -> None:
-        order = np.argsort(network.buses.number)
-        self.bus_index = order[np.searchsorted(network.buses.number, bus_numbers, sorter=order)]
+    def __init__(self, network: TransmissionNetwork, bus_numbers: Sequence[int]) -> None:
+        self.bus_index = find_bus_indices(network.buses, bus_numbers)
         count = len(bus_numbers)
         entries = (np.full(count, 1 / network.base_mva), (self.bus_index, np.arange(count)))
-        self._incidence = sparse.csc_array(entries, shape=(len(order), count))
+        self._incidence = sparse.csc_array(entries, shape=(len(network.buses.number), count))
 
     def sum_by_bus(self, values: FloatArray) -> FloatArray:
         """Sum in feeder order, and convert from the feeders' units to per unit."""

@@ -45,7 +45,7 @@ def solve_two_stage(
     """Return the optimum, or raise ``InfeasibleError`` or ``ConvergenceError``."""
     problem = MasterProblem(network)
     warm = _decode_warm_start(problem, warm_start) if warm_start else None
-    iterate = CoupledIterate(problem, Attachment(network, np.array(feeder_bus_numbers, np.int64)), pool)
+    iterate = CoupledIterate(problem, Attachment(network, feeder_bus_numbers), pool)
     strategies, is_warm = list_strategies(coupling, len(feeder_names)), None
     while is_warm is None:
         with suppress(FeederStateLostError):

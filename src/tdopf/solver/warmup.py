@@ -1,7 +1,6 @@
 """Compilation of all the solver's kernels ahead of the first solve."""
 
 import multiprocessing
-import os
 from collections.abc import Callable
 from functools import cache, partial
 from typing import Any
@@ -9,6 +8,7 @@ from typing import Any
 import numpy as np
 from numba import typeof
 
+from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
@@ -70,7 +70,7 @@ def load_kernels() -> None:
     """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
     tasks = _list_tasks()
     if not is_cached(recursion.eliminate_clusters) and not multiprocessing.current_process().daemon:
-        with multiprocessing.get_context("fork").Pool(min(len(tasks), len(os.sched_getaffinity(0)))) as pool:
+        with multiprocessing.get_context("fork").Pool(min(len(tasks), count_cores())) as pool:
             pool.map(_run_task, range(len(tasks)), chunksize=1)
     for task in tasks:
         task()

@@ -1,7 +1,6 @@
 """Loads and caches what a case is solved from: the model's header, the forecast and the master's warm start."""
 
 import asyncio
-import hashlib
 import logging
 from dataclasses import dataclass
 
@@ -15,7 +14,7 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast import parse_forecast
+from tdopf.formats.forecast import compute_forecast_digest, parse_forecast
 from tdopf.formats.initial_state import encode_initial_state, needs_initial_state
 from tdopf.formats.model_blobs import decode_header
 from tdopf.model.arrays import IntegerArray
@@ -90,9 +89,9 @@ class CaseInputs:
     async def _read_forecast(self, version: ModelVersion, ref: BlobRef) -> LoadedForecast:
         model, data = await asyncio.gather(self.load_model(version), self._blobs.get(ref))
         forecast, digest = await asyncio.gather(
-            asyncio.to_thread(parse_forecast, data, model.index), asyncio.to_thread(hashlib.sha256, data)
+            asyncio.to_thread(parse_forecast, data, model.index), asyncio.to_thread(compute_forecast_digest, data)
         )
-        return LoadedForecast(forecast, digest.hexdigest())
+        return LoadedForecast(forecast, digest)
 
     async def _read_warm_state(self, latest: Publication | None) -> WarmState:
         try:
