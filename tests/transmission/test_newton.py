@@ -4,13 +4,23 @@ import numpy as np
 import pytest
 
 from tdopf.solver.interface import ConvergenceError
-from tdopf.solver.transmission.iterate import compute_step_lengths, take_step
+from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterProblem, Softness
 from tdopf.solver.transmission.start import build_cold_start
 from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
 
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
+
+
+def take_step(iterate, direction, primal_length, dual_length):
+    """Return a new iterate with x, y and s moved by ``primal_length`` and z by ``dual_length``."""
+    return MasterIterate(
+        primal_length * direction.x + iterate.x,
+        primal_length * direction.y + iterate.y,
+        primal_length * direction.s + iterate.s,
+        dual_length * direction.z + iterate.z,
+    )
 
 
 def create_random_iterate(problem, rng):
@@ -73,15 +83,6 @@ def point():
 def test_negative_voltage_curvature_is_regularized(point):
     system = NewtonSystem(point, curvature=np.full(BUS_COUNT, -1e5))
     assert 1e4 < system.regularization <= 1e7
-
-
-def test_concave_count_restores_the_inertia_test(point):
-    # A concave feeder that the network's curvature outweighs needs no regularization. A more concave one does.
-    compliance = np.zeros((BUS_COUNT, 2, 2))
-    compliance[4, 0, 0] = -1e3
-    assert NewtonSystem(point, compliance=compliance, concave_count=1).regularization == 0
-    compliance[4, 0, 0] = -1e-3
-    assert NewtonSystem(point, compliance=compliance, concave_count=1).regularization > 0
 
 
 def test_non_finite_matrix_raises_convergence_error(point):

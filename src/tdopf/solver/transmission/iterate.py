@@ -1,4 +1,4 @@
-"""The master's primal-dual iterate, and steps along a direction."""
+"""The master's primal-dual iterate, and step lengths along a direction."""
 
 from dataclasses import dataclass
 
@@ -37,18 +37,6 @@ def compute_step_lengths(iterate: MasterIterate, direction: MasterIterate, fract
     return (
         _compute_step_length(iterate.s, direction.s, float(fraction)),
         _compute_step_length(iterate.z, direction.z, float(fraction)),
-    )
-
-
-def take_step(
-    iterate: MasterIterate, direction: MasterIterate, primal_length: float, dual_length: float
-) -> MasterIterate:
-    """Return a new iterate with x, y and s moved by ``primal_length`` and z by ``dual_length``."""
-    return MasterIterate(
-        primal_length * direction.x + iterate.x,
-        primal_length * direction.y + iterate.y,
-        primal_length * direction.s + iterate.s,
-        dual_length * direction.z + iterate.z,
     )
 
 

@@ -24,7 +24,6 @@ class NewtonSystem:
     """The factored system. It is valid until the next one is built for the same problem.
 
     The feeders add ``curvature[bus]`` at (V, V), ``slope[bus, 2]`` at (y, V) and ``-compliance[bus, 2, 2]`` at (y, y).
-    ``concave_count`` is the number of negative eigenvalues among the Hessians whose inverses form ``compliance``.
     """
 
     def __init__(
@@ -33,7 +32,6 @@ class NewtonSystem:
         curvature: FloatArray | None = None,
         slope: FloatArray | None = None,
         compliance: FloatArray | None = None,
-        concave_count: int = 0,
         previous_regularization: float = 0.0,
         proximal_weight: float = 0.0,
     ) -> None:
@@ -66,9 +64,8 @@ class NewtonSystem:
 
         self._curvature += proximal_weight
         self.regularization = 0.0
-        self.factorization_count = 0
         # Negative curvature can only add negative eigenvalues; a deficit is rounding, which regularization cannot fix.
-        while not self._factor_matrix(negative_count_max=2 * bus_count - concave_count):
+        while not self._factor_matrix(negative_count_max=2 * bus_count):
             self.regularization = _increase_regularization(self.regularization, previous_regularization)
 
     def compute_direction(
@@ -128,7 +125,6 @@ class NewtonSystem:
             self._generator_compliance,
             solver.diagonal,
         )
-        self.factorization_count += 1
         negative_count = solver.factor_matrix()
         if negative_count is None:
             return False
