@@ -1,6 +1,6 @@
 # The independent audit
 
-The auditor wrote none of the system. The promises below come from the brief, the interface and the manual. The checker
+The promises below come from the requirements, the interface and the manual, not from the implementation. The checker
 (`tests/support/history/`, run by `python -m benchmarks.history`) was written from them, the API's reply types and the
 audit log's format. The coordinator's, catalog's and storage client's logic was read only afterwards, to plant bugs.
 
