@@ -103,7 +103,7 @@ def test_added_host_may_not_bootstrap_etcd(directory):
         ('"worker-1"', '"../worker"', r"nodes\[11\].name"),
         ("7403", "7401", "address a.example:7401 is used 2 times"),
         ('host = "d"', 'host = "z"', "host 'z' is not listed"),
-        ("revision = 1", "revision = ", "line 2"),
+        ("revision = 1", "revision = ", "line 3"),
     ],
 )
 def test_invalid_file_is_refused_by_element_and_running_nodes_keep_the_previous_one(directory, old, new, message):

@@ -14,6 +14,9 @@ from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
 
+# Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
+DIRECTORY_FORMAT_VERSION = 1
+
 
 class Tokens(msgspec.Struct, frozen=True):
     """Bearer tokens of the HTTP API. Each one also grants the permissions of those before it."""
@@ -72,7 +75,7 @@ class ClusterDirectory:
             version = (status.st_ino, status.st_mtime_ns)
             if self._config is not None and version == self._config_version:
                 return self._config
-            config = msgspec.toml.decode(self.config_path.read_bytes(), type=ClusterConfig)
+            config = self._decode_config(self.config_path.read_bytes())
         except OSError as error:
             raise InputError(f"{self.config_path}: {error.strerror}") from error
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -95,7 +98,8 @@ class ClusterDirectory:
 
     def write_config(self, config: ClusterConfig) -> None:
         self._validate_config(config)
-        write_durably(self.config_path, msgspec.toml.encode(config))
+        fields = {"format_version": DIRECTORY_FORMAT_VERSION} | msgspec.to_builtins(config)
+        write_durably(self.config_path, msgspec.toml.encode(fields))
         self._config = None
 
     def create_tls_context(self, *, server_side: bool) -> ssl.SSLContext:
@@ -113,6 +117,16 @@ class ClusterDirectory:
             context.minimum_version = ssl.TLSVersion.TLSv1_3
             context.num_tickets = 0
         return context
+
+    def _decode_config(self, data: bytes) -> ClusterConfig:
+        """Check ``format_version`` before the schema, which another version does not have to match."""
+        fields = msgspec.toml.decode(data)
+        if (version := fields.pop("format_version", 1)) != DIRECTORY_FORMAT_VERSION:
+            raise InputError(
+                f"{self.config_path}: format_version is {version!r}; expected {DIRECTORY_FORMAT_VERSION}: "
+                "open this directory with the tdopf release that wrote it, or a later one"
+            )
+        return msgspec.convert(fields, ClusterConfig)
 
     def _validate_config(self, config: ClusterConfig) -> None:
         if problems := config.find_problems():

@@ -1,0 +1,41 @@
+"""Compatibility with the data directories of other format versions."""
+
+import json
+
+import pytest
+
+from tdopf.client import Client
+from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
+from tests.support.service import format_interval, publish_forecast, run_tdopf, wait_for_result
+from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
+
+
+@pytest.mark.parametrize("version", range(1, DIRECTORY_FORMAT_VERSION + 1))
+def test_stored_directory_serves_its_results_and_solves_new_cases(version, tmp_path):
+    with (
+        start_archived_cluster(ARCHIVE_DIRECTORY / f"version-{version}.tar.xz", tmp_path) as cluster,
+        Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
+    ):
+        expected = json.loads((tmp_path / "expected.json").read_text())
+        assert [case["status"] for case in expected["cases"]] == ["published", "failed", "published", "published"]
+        assert read_contents(client) == expected
+
+        first_case, latest_case = (client.get_case(GRID_NAME, format_interval(index)) for index in (0, 2))
+        result = publish_forecast(client, GRID_NAME, 3, client.read_forecast(GRID_NAME, first_case.case_id))
+        assert result.summary.objective == pytest.approx(first_case.objective, rel=1e-6)
+        assert client.get_latest(GRID_NAME).digest == result.summary.digest
+
+        replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
+        assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)
+
+
+@pytest.mark.parametrize("command", ["cluster up", "cluster status", "node"])
+def test_newer_directory_is_refused(command, tmp_path):
+    newer_version = DIRECTORY_FORMAT_VERSION + 1
+    config_text = f"format_version = {newer_version}\nunknown_field = true\n"
+    (tmp_path / "cluster.toml").write_text(config_text)
+    (tmp_path / "host-name").write_text("local\n")
+    output = run_tdopf(*command.split(), "--data-dir", tmp_path, expected_status=2)
+    assert f"format_version is {newer_version}; expected {DIRECTORY_FORMAT_VERSION}" in output
+    assert (tmp_path / "cluster.toml").read_text() == config_text
+    assert not (tmp_path / "nodes").exists()
