@@ -18,6 +18,9 @@ The demo's solves took 7 s; the first run is over its target of two minutes beca
 `pip install .` with no virtual environment, which distribution Pythons refuse. It also omitted `python3-venv`, where
 a first grid comes from, why tests are skipped, and one page of the manual.
 
+`scripts/test --numprocesses 6` in that clone took 282 s: 1,276 passed, 26 were skipped for lack of public data, and
+one failed, on a checkpoint during a line search, which f440be7 fixes.
+
 ## Structure
 
 Three searches were used: repeated runs of lines, `vulture`, and reading. Repeated lines found almost nothing, because
@@ -45,7 +48,7 @@ one; both are -1 and cannot change. The solver's own cache tracks `from MODULE i
 - `api.types` imports five types from `cluster.catalog.records`, so a stored record and its public form change together.
 - `formats.opendss` imports the verifier, the one exception to the layers: each import checks itself with it.
 - The gateway reuses `cluster.coordinator.case_inputs`.
-- The master and the feeders each have a complex dot product and a real-by-complex product. They generate different
-  instructions, so merging them could change rounding.
+- The master and the feeders each have a one-line complex dot product and a real-by-complex product. The two
+  forms of the latter generate different instructions, so merging them could change rounding.
 - The solver's barrier rules and diagnosis still have literal factors.
 - Benchmarks use both argparse and Click, and import their cluster control from `tests/support`.
