@@ -62,6 +62,18 @@ the largest entry by 1e-2 and the objective by under 1e-8, and a full grid has 1
 first-order gain in the objective, which is what the target of 1e-6 concerns. `benchmarks/optimality.py` checks the
 result against Ipopt. All primal tolerances remain largest entries.
 
+With the master's mean at 1e-6 and a final gap of 5e-7, case9241_pegase and case13659_pegase ended 1.5e-6 and 1.9e-6
+above Ipopt. With 5e-8 and a gap of 5e-9 they end 9.5e-7 and 4.4e-7 above. A gap of 2e-8 did not converge at full
+scale, so the gap grows with the feeder count.
+
+## Two cycles
+
+- A feeder whose slack lagged its limit's value took short steps for tens of iterations. Measuring the room from the
+  larger of the two took a warm solve of case9241_pegase from 68 iterations to 16.
+- A voltage limit held a load 5e-7 pu above its `vmax`, inside the hysteresis of its model. Its subgradient crossed the
+  kink in 20 iterations and was then reset, indefinitely (1 of 128 small grids). The subgradient now has no hysteresis.
+  A smallest edge width of 1e-6 to 1e-9 instead of 1e-5 cost 0.6 iterations on average.
+
 ## Open
 
 - Where all prices are near zero (case10000_goc) the objective has no curvature and solves take about 80 iterations or

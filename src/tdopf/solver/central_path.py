@@ -14,7 +14,8 @@ Observer = Callable[[IterationReport], None]
 
 DUAL_TOLERANCE = 1e-6
 # The final barrier raises the objective by about this fraction, within the range that double precision supports.
-_RELATIVE_GAP = 5e-7
+# Iterations are cheap on a small grid, where the part of the cost that the DERs can change may also be tiny.
+_RELATIVE_GAP_PER_FEEDER, _RELATIVE_GAP_RANGE = 1e-8, (5e-9, 3e-7)
 _FINAL_BARRIER_RANGE = (1e-9, 3e-6)
 _CLOSING_WEIGHT_RANGE = (0.1, 10.0)
 _ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-3, 3e-3  # Discrete devices are rounded at the first, returning to the second.
@@ -25,13 +26,11 @@ _RECOVERABLE_PRIMAL_ERROR = 3e-2
 
 def _compute_final_barrier(iterate: CoupledIterate) -> float:
     """Each active inequality adds the barrier times its weight; about one is active per free variable."""
-    problem = iterate.problem
+    problem, gap = iterate.problem, np.clip(_RELATIVE_GAP_PER_FEEDER * len(iterate.power), *_RELATIVE_GAP_RANGE)
     weight = (
         1 + 2 * problem.network.generators.in_service.sum() + 4 * abs(iterate.power).sum() / problem.network.base_mva
     )
-    return float(
-        np.clip(_RELATIVE_GAP * problem.cost_scale * abs(iterate.compute_objective()) / weight, *_FINAL_BARRIER_RANGE)
-    )
+    return float(np.clip(gap * problem.cost_scale * abs(iterate.compute_objective()) / weight, *_FINAL_BARRIER_RANGE))
 
 
 def report_iteration(iterate: CoupledIterate, observe: Observer | None) -> None:

@@ -28,6 +28,7 @@ _PROXIMAL_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the ba
 _NONLINEAR_ERROR_PER_BARRIER = 100.0
 _CLOSING_FACTOR = 3.0  # The master's closing weight over the feeders'.
 _SETTLED_MISMATCH = 1e-5  # Below this, a closing solve keeps its windows, whose jitter would delay it.
+_STATIONARITY_WEIGHT = 20.0  # The master has about this many variables per unit of scaled cost.
 _BACKTRACK_LIMIT = 8
 
 
@@ -206,7 +207,7 @@ class CoupledIterate:
         draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
         self.point = point = self.problem.evaluate_point(master, draw, gradient, softness)
         # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
-        stationarity = point.stationarity / PRICE_SCALE
+        stationarity = point.stationarity * (_STATIONARITY_WEIGHT / PRICE_SCALE)
         stationarity[1 : master.y.size : 2] /= 1 + abs(self.attachment.sum_by_bus(replies[:, Reply.CURVATURE])) / (
             10 * PRICE_SCALE
         )

@@ -139,7 +139,8 @@ def assemble_loads(
         if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
             side = below + (distance > 0) if u > vlow else BELOW_VLOW
         power, slope, curvature = _evaluate_power(shapes, shape, side, load.power, u)
-        blend, width = float(side), 0.0
+        # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
+        blend, width = float(below + (distance > 0)), 0.0
         if abs(distance) < _EDGE_RANGE_PU and u > vlow:
             fraction = edges[PREVIOUS, index, BLEND] - below + distance / (edges[PREVIOUS, index, WIDTH] or step_size)
             is_lifted = lifts_jumps and side == below
