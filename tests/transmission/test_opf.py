@@ -27,13 +27,13 @@ def test_optimum_matches_ipopt(variant):
     result = solve_transmission(network)
 
     assert result.statistics.master_iterations <= 25
-    assert result.statistics.objective == pytest.approx(expected.objective, rel=1e-6)
+    assert result.statistics.objective == pytest.approx(expected.objective, rel=1e-7)
     solution = result.solution
-    np.testing.assert_allclose(solution.generator_p_mw, expected.transmission.generator_p_mw, atol=1e-2)
+    np.testing.assert_allclose(solution.generator_p_mw, expected.transmission.generator_p_mw, atol=1e-3)
     has_load = network.buses.load_mw > 0  # An isolated bus has no unique voltage or price.
     for name in ("voltage_pu", "angle_deg", "price_per_mwh"):
         values, expected_values = getattr(solution, name), getattr(expected.transmission, name)
-        np.testing.assert_allclose(values[has_load], expected_values[has_load], atol=1e-3, err_msg=name)
+        np.testing.assert_allclose(values[has_load], expected_values[has_load], atol=1e-4, err_msg=name)
 
 
 def test_single_bus_is_served_by_the_cheapest_generator():
@@ -50,7 +50,7 @@ def test_stored_iterate_starts_a_changed_network(variant, is_reversed):
 
     statistics = solve_transmission(after, solve_transmission(before).warm_start).statistics
 
-    assert statistics.objective == pytest.approx(solve_transmission(after).statistics.objective, rel=1e-6)
+    assert statistics.objective == pytest.approx(solve_transmission(after).statistics.objective, rel=1e-8)
 
 
 def test_stored_iterate_is_restored_exactly_on_the_same_network_only():
