@@ -206,8 +206,9 @@ class CoupledIterate:
         )
         draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
         self.point = point = self.problem.evaluate_point(master, draw, gradient, softness)
+        # The weight relates the residual to the cost, which a solve with soft limits does not minimize.
+        stationarity = point.stationarity * ((1.0 if self._softness else _STATIONARITY_WEIGHT) / PRICE_SCALE)
         # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
-        stationarity = point.stationarity * (_STATIONARITY_WEIGHT / PRICE_SCALE)
         stationarity[1 : master.y.size : 2] /= 1 + abs(self.attachment.sum_by_bus(replies[:, Reply.CURVATURE])) / (
             10 * PRICE_SCALE
         )
