@@ -18,7 +18,7 @@ audit log's format. The coordinator's, catalog's and storage client's logic was 
 | 8 | A result is visible whole or not at all, and never mixes two solves | `durability`, `summaries`, `verification` |
 | 9 | A final status never changes, so a case that ended unpublished is never published | `final_status` |
 | 10 | `latest` is stale after a newer case fails or expires, and not while one is solving in time | `stale_flag` |
-| 11 | The deadline runs from arrival, and clock skew moves it by at most about 2 s | `deadlines` |
+| 11 | The deadline runs from arrival, and clock skew moves it by at most about 2 s in a process that was in contact with etcd at acceptance | `deadlines` |
 | 12 | The same bytes give the same case; other bytes, or an older time, are refused | `acceptance` |
 | 13 | Without a majority nothing is accepted or published, and nothing acknowledged is lost | `majority`, `durability` |
 | 14 | A replica with an old or empty disk catches up before it votes or answers | all of the above, with such disks |
@@ -28,8 +28,10 @@ audit log's format. The coordinator's, catalog's and storage client's logic was 
 
 This record does not check that studies and failed cases leave warm starts unchanged, that results are bit-identical
 under faults, that no feeder starts cold, retention, access control, the two-interval staleness rule (no run is that
-long), a full disk, or the refusal after etcd loses data. Promise 4 rests on the coordinator's own log: a worker that
-labelled an old state with a new tag would show only in checks 3 and 15.
+long), a full disk, the refusal after etcd loses data, reads with a majority of etcd members but not of storage nodes,
+or that an earlier release's data directory opens. Promise 4 rests on the coordinator's own log: a worker that labelled
+an old state with a new tag would show only in checks 3 and 15. So would setpoints released from a state other than the
+one that the master converged with.
 
 ## The workload
 
@@ -53,22 +55,34 @@ They are power loss (unsynced writes dropped), SIGKILL, pauses, one-way and two-
 duplication and reordering, a disk of 20 IOPS, clocks 40 s ahead and behind, an empty disk, an old disk, no majority for
 10 s, and power lost everywhere for 8 s. The audit logs are kept on a disk that the power loss leaves intact.
 
-| Commit, seed | 3280ed6, 1 | 2670c7f, 2 | e88d13c, 3 |
-|---|---|---|---|
-| **Violations** | **0** | **0** | **0** |
-| Requests | 31,714 | 31,524 | 27,966 |
-| Published and verified, of which 12 before the faults | 326 | 361 | 313 |
-| Superseded; missed deadline; failed, all as infeasible | 149; 48; 6 | 130; 42; 8 | 124; 48; 8 |
-| Reads of `latest`; stale ones | 8,691; 1,605 | 8,855; 1,541 | 7,070; 1,506 |
-| Rounds; stale replies discarded | 10,078; 222 | over 7,269; at least 78 | 7,146; 116 |
-| Leader epochs | 8 | 8 | 7 |
-| Largest relative objective error | 2.7e-8 | 1.2e-7 | 1.0e-7 |
-| Longest time without a publication: a minority failed | 5.4 s | 7.6 s | 5.8 s |
-| No majority for 10 s | 14.9 s | 14.1 s | 15.0 s |
-| Power lost everywhere for 8 s | 20.1 s | 19.0 s | 21.3 s |
+| Commit, seed | 3280ed6, 1 | 2670c7f, 2 | e88d13c, 3 | ebe267e, 4 |
+|---|---|---|---|---|
+| **Violations** | **0** | **0** | **0** | **0** |
+| Requests | 31,714 | 31,524 | 27,966 | 32,443 |
+| Published and verified, of which 12 before the faults | 326 | 361 | 313 | 370 |
+| Superseded; missed deadline; failed, all as infeasible | 149; 48; 6 | 130; 42; 8 | 124; 48; 8 | 140; 47; 9 |
+| Reads of `latest`; stale ones | 8,691; 1,605 | 8,855; 1,541 | 7,070; 1,506 | 8,810; 1,691 |
+| Rounds; stale replies discarded | 10,078; 222 | over 7,269; at least 78 | 7,146; 116 | 8,710; 103 |
+| Leader epochs | 8 | 8 | 7 | 9 |
+| Largest relative objective error | 2.7e-8 | 1.2e-7 | 1.0e-7 | 3.9e-8 |
+| Longest time without a publication: a minority failed | 5.4 s | 7.6 s | 5.8 s | 7.4 s |
+| No majority for 10 s | 14.9 s | 14.1 s | 15.0 s | 14.4 s |
+| Power lost everywhere for 8 s | 20.1 s | 19.0 s | 21.3 s | 21.4 s |
 
 The first check of the second run reported 39 results with no rounds in the audit log. The fault was in the procedure:
 the logs had been copied about 20 s before the load ended. With the complete logs, the same history passes unchanged.
+
+The fourth run follows the fixes below, the review of the structure and the tighter stopping test. Its results' counters
+were also read, separately from the checker:
+
+- Four of the 370 results had cold feeders. All 24 were cold in the first solve, and in the first after power was lost
+  everywhere. One was cold during each of the two partitions that cut off two machines at once, which can remove both
+  copies of a feeder. None was cold during a fault of a single machine.
+- One solve restarted with `no replica is left of 2 feeders` while the only fault was 5% packet loss, with duplication
+  and reordering, on one machine. It was published 1.2 s after arrival, with no cold feeder. The probable cause, not
+  confirmed, is the documented interval after a publication in which a warm start has one copy.
+- No request received 503, and 6,280 received no reply. For promises 7 and 13, the run therefore shows that a gateway
+  without a majority gives no wrong reply, but not that it answers 503.
 
 ## Findings
 
@@ -80,7 +94,7 @@ All are from the [full-scale runs](several-machines.md); none is a wrong answer 
    timeouts and then finished. Scaling from 4 to 988 workers (2670c7f) was worse: after 107 s only 130 of 2,400 feeders
    had a standby, one storage node did not answer its status probe, and the leader had lost its lease. Nothing
    bounded the concurrent loads, and each slow read was hedged to every replica. d4cfe92 allows 64 assignments at once
-   (`tests/coordinator/test_replicator.py`). Neither this run nor a campaign on separate machines has been repeated since.
+   (`tests/coordinator/test_replicator.py`). This run has not been repeated since; the fourth campaign has 10 workers.
 3. **A leader lost its lease with no fault,** once, with 976 workers at 2670c7f, which cost that case 10 s. The probable
    cause is a quadratic loop in a hedged release round: 0.58 s of the event loop in isolation, 0.014 s since b91b022. It
    did not recur in 11 solves afterwards.
