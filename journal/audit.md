@@ -82,7 +82,8 @@ were also read, separately from the checker:
   and reordering, on one machine. It was published 1.2 s after arrival, with no cold feeder. The probable cause, not
   confirmed, is the documented interval after a publication in which a warm start has one copy.
 - No request received 503, and 6,280 received no reply. For promises 7 and 13, the run therefore shows that a gateway
-  without a majority gives no wrong reply, but not that it answers 503.
+  without a majority gives no wrong reply, but not that it answers 503. The recorder's timeout, 3 s, is shorter than
+  the etcd client's default of 5 s.
 
 ## Findings
 
