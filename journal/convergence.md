@@ -66,6 +66,11 @@ With the master's mean at 1e-6 and a final gap of 5e-7, case9241_pegase and case
 above Ipopt. With 5e-8 and a gap of 5e-9 they end 9.5e-7 and 4.4e-7 above. A gap of 2e-8 did not converge at full
 scale, so the gap grows with the feeder count.
 
+Applied everywhere, 5e-8 did harm. It changed the barrier schedule, so that case4020_goc__api did not converge and one
+diagnosis omitted a branch rating. At full scale (seed 201, 05:35), a cycle of 1.4e-7 in the objective held the residual
+just above it, so the closing term never started: 143 iterations against 22. It now applies only near the final barrier,
+below 400 feeders; larger grids keep 1e-6.
+
 ## Two cycles
 
 - A feeder whose slack lagged its limit's value took short steps for tens of iterations. Measuring the room from the

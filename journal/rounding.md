@@ -1,8 +1,12 @@
 # Rounding taps and capacitors
 
 Whole positions must be published within twice the latency of a solve with fixed devices. Branch and bound over thousands
-of devices cannot do that, so each feeder rounds its own devices once, at a barrier of 1e-3, one at a time from the source
+of devices cannot do that, so each feeder rounds its own devices once, at a barrier of 1e-4, one at a time from the source
 outward, and the same solve continues. No other rounding rule has been measured.
+
+Rounding at 1e-3, 5e-4 or 2e-4 made three regulators of the test feeder alternate by one position under a constant
+forecast (at 1e-3, between costs 3e-5 apart). At 1e-4 they settle. Nothing rules that out in general, because the rounded
+point is not compared with the present positions. The figures below were measured at 1e-3.
 
 ## Against enumeration
 

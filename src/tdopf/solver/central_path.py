@@ -18,7 +18,7 @@ DUAL_TOLERANCE = 1e-6
 _RELATIVE_GAP_PER_FEEDER, _RELATIVE_GAP_RANGE = 1e-8, (5e-9, 3e-7)
 _FINAL_BARRIER_RANGE = (1e-9, 3e-6)
 _CLOSING_WEIGHT_RANGE = (0.1, 10.0)
-_ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-3, 3e-3  # Discrete devices are rounded at the first, returning to the second.
+_ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-4, 3e-3  # Discrete devices are rounded at the first, returning to the second.
 _RECOVERY_BARRIER_FACTOR = 30.0
 # A stall with a larger primal residual suggests infeasibility or a lost iterate; a new attempt is then faster.
 _RECOVERABLE_PRIMAL_ERROR = 3e-2

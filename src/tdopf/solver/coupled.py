@@ -9,7 +9,7 @@ from tdopf.solver.boundary import Attachment, FeederModels
 from tdopf.solver.complementarity import center_pairs, step_pairs
 from tdopf.solver.interface import ConvergenceError, FeederCommand, FeederPool, Operation
 from tdopf.solver.messages import PRICE_SCALE, Action, AdvanceParameters, Reply, Request, StartParameters
-from tdopf.solver.strategy import Strategy
+from tdopf.solver.strategy import SMALL_GRID_FEEDER_COUNT, Strategy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, Softness, compute_max_norm
@@ -29,6 +29,7 @@ _NONLINEAR_ERROR_PER_BARRIER = 100.0
 _CLOSING_FACTOR = 3.0  # The master's closing weight over the feeders'.
 _SETTLED_MISMATCH = 1e-5  # Below this, a closing solve keeps its windows, whose jitter would delay it.
 _STATIONARITY_WEIGHT = 20.0  # The master has about this many variables per unit of scaled cost.
+_WEIGHTED_BARRIER = 5e-6  # Above every final barrier.
 _BACKTRACK_LIMIT = 8
 
 
@@ -206,8 +207,12 @@ class CoupledIterate:
         )
         draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
         self.point = point = self.problem.evaluate_point(master, draw, gradient, softness)
-        # The weight relates the residual to the cost, which a solve with soft limits does not minimize.
-        stationarity = point.stationarity * ((1.0 if self._softness else _STATIONARITY_WEIGHT) / PRICE_SCALE)
+        # The weight serves the stopping test on the cost; it would only delay the barrier's earlier reductions.
+        # Among many feeders, a small cycle can hold the weighted residual above the tolerance.
+        is_weighted = (
+            self.barrier <= _WEIGHTED_BARRIER and not self._softness and len(replies) < SMALL_GRID_FEEDER_COUNT
+        )
+        stationarity = point.stationarity * (_STATIONARITY_WEIGHT if is_weighted else 1.0) / PRICE_SCALE
         # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
         stationarity[1 : master.y.size : 2] /= 1 + abs(self.attachment.sum_by_bus(replies[:, Reply.CURVATURE])) / (
             10 * PRICE_SCALE

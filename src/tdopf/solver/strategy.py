@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from tdopf.solver.interface import Coupling
 
 # Among fewer feeders than this, each moves its bus more, and asking for their step lengths costs little.
-_SMALL_GRID_FEEDER_COUNT = 400
+SMALL_GRID_FEEDER_COUNT = 400
 _SMALL_GRID_QUANTILE = 0.1
 
 
@@ -51,7 +51,7 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
         )
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
-    default = Strategy(length_quantile=_SMALL_GRID_QUANTILE if feeder_count < _SMALL_GRID_FEEDER_COUNT else None)
+    default = Strategy(length_quantile=_SMALL_GRID_QUANTILE if feeder_count < SMALL_GRID_FEEDER_COUNT else None)
     if not feeder_count:
         default = Strategy(stall_limit=16, cold_barrier=10.0)
     cautious = replace(
