@@ -63,3 +63,10 @@ One run of `python -m benchmarks.grid_import` on a generated grid of 2,400 feede
 The first three phases took 68 s, which misses the 60 s target; the run had about 7 of the 32 cores on average. The import took
 181 ms per feeder against a goal of 150 ms. One process at a load average of 15 took 119 ms per 1,700 nodes, before the
 power-flow check was added. No run on an idle machine has been made.
+
+## The engine's rounding error
+
+The import first allowed for the stiffest line alone, and refused a generated feeder with 29 switches of 1e-6 ohm (seed
+203, `f1319`): it differed from the engine by 1.6e-6 pu against a limit of 1.06e-6. The engine's own voltages varied by
+4e-7 pu between solves, and with switches of 1e-4 ohm the difference was 3e-10 pu, so the error is the engine's. The
+allowance now sums over all lines, which widens it for such feeders. The release check is unchanged.

@@ -50,9 +50,9 @@ def solve_no_load(engine: Engine) -> ComplexArray:
 
 
 def _estimate_engine_rounding(lines: Lines) -> float:
-    """Bound the voltage error of the engine's nodal solution, which grows with the largest line admittance."""
+    """Bound the voltage error of the engine's nodal solution, which grows with the sum of the line admittances."""
     self_impedance = np.abs(lines.impedance[compute_offsets(np.diff(lines.offset) ** 2)[:-1]])
-    return min(_ROUNDING_PER_ADMITTANCE / self_impedance.min(initial=np.inf), _MAX_ROUNDING_PU)
+    return min(float((_ROUNDING_PER_ADMITTANCE / self_impedance).sum()), _MAX_ROUNDING_PU)
 
 
 def find_power_flow_problem(
