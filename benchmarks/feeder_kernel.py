@@ -59,9 +59,7 @@ def instrument_kernels(seconds):
         def call_kernel(*arguments):
             start_time = time.thread_time()
             result = kernel(*arguments)
-            elapsed = time.thread_time() - start_time
-            has_static_size = type(arguments[0]) is tuple and arguments[0][0] is False
-            seconds[f"{name}[{len(arguments[0])}]" if has_static_size else name] += elapsed
+            seconds[name] += time.thread_time() - start_time
             return result
 
         return call_kernel

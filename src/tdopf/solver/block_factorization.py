@@ -3,14 +3,16 @@
 from typing import Any
 
 from numba import types
-from numba.extending import intrinsic, register_jitable
+from numba.extending import intrinsic
 
-from tdopf.solver.blocks import define_kernel_function
+from tdopf.solver.blocks import define_kernel_function, is_static
+from tdopf.solver.compilation import compile_subroutine, keep_loop_rolled
 from tdopf.solver.dynamic_blocks import (
     DynamicBlock,
+    allocate_block,
+    copy_block,
     make_dynamic_diagonal,
-    make_zero_block,
-    scale_dynamic,
+    scale_dynamic_rows,
     subtract_row,
     swap_and_scale_rows,
 )
@@ -18,23 +20,18 @@ from tdopf.solver.static_blocks import (
     FUSED,
     Block,
     BlockType,
+    blend_lanes,
     combine_rows,
     get_lane,
     pack_lanes,
     pack_rows,
     scale_by_lane,
-    shuffle_lanes,
     unpack_rows,
 )
 
 # These keep the pivots of a singular semidefinite matrix above its rounding errors.
 _RELATIVE_SHIFT = 1e-14
 _ABSOLUTE_SHIFT = 1e-40
-
-
-def _blend_lanes(builder: Any, row: Any, replacement: Any, replaced: range) -> Any:
-    count = row.type.count
-    return shuffle_lanes(builder, row, replacement, [k + count * (k in replaced) for k in range(count)])
 
 
 def _make_unit_row(row_type: Any, lane: int, value: float = 1.0) -> Any:
@@ -53,41 +50,42 @@ def _invert_static(_: Any, matrix: Any) -> Any:
             determinant = builder.fsub(builder.fmul(a, d), builder.fmul(b, c))
             adjugate = pack_lanes(builder, [d, builder.fneg(b), builder.fneg(c), a])
             inverse = builder.fdiv(adjugate, pack_lanes(builder, [determinant] * 4))
-            augmented = [_blend_lanes(builder, rows[row], _make_unit_row(row_type, row), pair) for row in pair]
+            augmented = [blend_lanes(builder, rows[row], _make_unit_row(row_type, row), pair) for row in pair]
             rows[k : k + 2] = pivots = [combine_rows(builder, augmented, inverse, lane) for lane in (0, 2)]
             for index, row in enumerate(rows):
                 if index not in pair:
-                    cleared = _blend_lanes(builder, row, row_type(None), pair)
+                    cleared = blend_lanes(builder, row, row_type(None), pair)
                     rows[index] = builder.fsub(cleared, combine_rows(builder, pivots, row, k), flags=FUSED)
         return pack_rows(builder, rows)
 
     return matrix(matrix), generate
 
 
-@register_jitable(error_model="numpy")
+@compile_subroutine
 def _invert_dynamic(matrix: DynamicBlock) -> DynamicBlock:
-    count, result = matrix.row_count, make_dynamic_diagonal(matrix, 1.0)
-    reduced, inverse = scale_dynamic(1.0, matrix).entries, result.entries
+    count, reduced, inverse = matrix.row_count, copy_block(matrix), make_dynamic_diagonal(matrix, 1.0)
+    entries, stride = reduced.entries, reduced.stride
     for k in range(count):
-        pivot = k
+        pivot, largest = k, 0.0
         for row in range(k, count):
-            if abs(reduced[row, k]) > abs(reduced[pivot, k]):
-                pivot = row
-        scale = 1 / reduced[pivot, k]
+            keep_loop_rolled()
+            if abs(entries[row * stride + k]) > largest:
+                pivot, largest = row, abs(entries[row * stride + k])
+        scale = 1 / entries[pivot * stride + k]
         swap_and_scale_rows(reduced, k, scale, pivot)
         swap_and_scale_rows(inverse, k, scale, pivot)
         for row in range(count):
-            factor = reduced[row, k] * (row != k)
-            if factor:  # The carried copies have no impedance, so most factors are zero.
+            factor = entries[row * stride + k]
+            if factor and row != k:  # The carried copies have no impedance, so most factors are zero.
                 subtract_row(reduced, row, factor, k)
                 subtract_row(inverse, row, factor, k)
-    return result
+    return inverse
 
 
 @define_kernel_function
 def invert_block(matrix: Block) -> Any:
     """Invert a block. A static one has even size and needs no pivoting beyond its 2x2 diagonal blocks."""
-    invert = _invert_static if isinstance(matrix, BlockType) else _invert_dynamic
+    invert = _invert_static if is_static(matrix) else _invert_dynamic
     return lambda matrix: invert(matrix)
 
 
@@ -100,7 +98,7 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
         row_type = rows[0].type
         for k, row in enumerate(rows):
             if isinstance(shift, BlockType):
-                added = _blend_lanes(builder, row_type(None), builder.extract_value(arguments[1], 0), range(k, k + 1))
+                added = blend_lanes(builder, row_type(None), builder.extract_value(arguments[1], 0), range(k, k + 1))
             else:
                 relative = builder.fmul(row, _make_unit_row(row_type, k, _RELATIVE_SHIFT), flags=FUSED)
                 added = builder.fadd(relative, _make_unit_row(row_type, k, _ABSOLUTE_SHIFT), flags=FUSED)
@@ -112,13 +110,13 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
             reciprocals.append(builder.fdiv(pivot.type(1.0), pivot))
             reciprocal = pack_lanes(builder, reciprocals[-1:])
             multipliers = scale_by_lane(builder, rows[k], reciprocal, 0)
-            upper.append(_blend_lanes(builder, multipliers, row_type(None), range(k)))
+            upper.append(blend_lanes(builder, multipliers, row_type(None), range(k)))
             scaled.append(scale_by_lane(builder, solved[k], reciprocal, 0))
             is_negative = builder.fcmp_ordered("<", pivot, pivot.type(0.0))
             negative_count = builder.add(negative_count, builder.zext(is_negative, negative_count.type))
-            for block in (rows, solved):
+            for block, pivot_row in ((rows, multipliers), (solved, scaled[k])):
                 for row in range(k + 1, len(rows)):
-                    update = scale_by_lane(builder, block[k], multipliers, row)
+                    update = scale_by_lane(builder, pivot_row, rows[k], row)
                     block[row] = builder.fsub(block[row], update, flags=FUSED)
         blocks = [pack_rows(builder, block) for block in ([pack_lanes(builder, reciprocals)], upper, solved, scaled)]
         return context.make_tuple(builder, result, [*blocks, negative_count])
@@ -126,29 +124,25 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
     return result(matrix, shift, right), generate
 
 
-@register_jitable(error_model="numpy")
+@compile_subroutine
 def _eliminate_dynamic(matrix: Block, shift: Block, right: Block) -> tuple[Block, Block, Block, Block, int]:
     count, negative_count = matrix.row_count, 0
-    reciprocals, upper, solved = (
-        make_zero_block(matrix.arena, 1, count),
-        scale_dynamic(1.0, matrix),
-        scale_dynamic(1.0, right),
-    )
-    original, reduced, solved_rows, factors = matrix.entries, upper.entries, solved.entries, reciprocals.entries
+    reciprocals, upper, solved = allocate_block(matrix.arena, (1, count)), copy_block(matrix), copy_block(right)
+    entries, stride = upper.entries, upper.stride
     for k in range(count):
-        reduced[k, k] += original[k, k] * _RELATIVE_SHIFT + _ABSOLUTE_SHIFT if shift is None else shift.entries[0, k]
-        factors[0, k] = 1 / reduced[k, k]
-        negative_count += reduced[k, k] < 0
+        minimal_shift = matrix.entries[k * matrix.stride + k] * _RELATIVE_SHIFT + _ABSOLUTE_SHIFT
+        entries[k * stride + k] += minimal_shift if shift is None else shift.entries[k]
+        reciprocals.entries[k] = reciprocal = 1 / entries[k * stride + k]
+        negative_count += entries[k * stride + k] < 0
         for row in range(k + 1, count):
-            multiplier = reduced[k, row] * factors[0, k]
-            subtract_row(reduced, row, multiplier, k)
-            subtract_row(solved_rows, row, multiplier, k)
-        reduced[k, :k] = 0.0
-    scaled = scale_dynamic(1.0, solved)
-    for entries in (reduced, scaled.entries):
-        for k in range(count):
-            swap_and_scale_rows(entries, k, factors[0, k], k)
-    return reciprocals, upper, solved, scaled, negative_count
+            multiplier = entries[k * stride + row] * reciprocal
+            subtract_row(upper, row, multiplier, k)
+            subtract_row(solved, row, multiplier, k)
+        for column in range(k):
+            keep_loop_rolled()
+            entries[k * stride + column] = 0.0
+    scaled = scale_dynamic_rows(solved, reciprocals)
+    return reciprocals, scale_dynamic_rows(upper, reciprocals), solved, scaled, negative_count
 
 
 @define_kernel_function
@@ -158,5 +152,5 @@ def factor_symmetric(matrix: Block, shift: Block | None, right: Block) -> Any:
     ``shift`` is one row, or None for the minimal shift that makes a semidefinite matrix factorable.
     Return ``1 / diag(D)`` as one row, ``L^T``, ``L^-1 right``, ``D^-1 L^-1 right`` and the count of negative pivots.
     """
-    eliminate = _eliminate_static if isinstance(matrix, BlockType) else _eliminate_dynamic
+    eliminate = _eliminate_static if is_static(matrix) else _eliminate_dynamic
     return lambda matrix, shift, right: eliminate(matrix, shift, right)

@@ -4,7 +4,6 @@ At these sizes, BLAS spends more time packing and NumPy's operators more time in
 Heap allocation and reference counting would cost as much again, so blocks come from an arena.
 """
 
-import math
 import operator
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -12,212 +11,285 @@ from typing import Any, NamedTuple
 from numba import types
 from numba.extending import overload, overload_attribute
 
-from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.compilation import compile_inline, compile_subroutine
-from tdopf.solver.static_blocks import ONE, TWO, load_static, make_size, store_static
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.compilation import (
+    INLINE_OPTIONS,
+    compile_inline,
+    compile_subroutine,
+    keep_loop_rolled,
+    prevent_inlining,
+)
+from tdopf.solver.static_blocks import (
+    ONE,
+    TWO,
+    VECTOR,
+    VECTOR_LENGTH,
+    Pointer,
+    get_pointer,
+    load_static,
+    make_size,
+    make_static_diagonal,
+    store_static,
+    transpose_static,
+)
 
 # A product accumulates one vector per tile row, which hides the latency of the multiply-add.
-_TILE_HEIGHT, _TILE_WIDTH = 6, 8
-_TILE_ROWS, _TILE_COLUMNS = make_size(_TILE_HEIGHT), make_size(_TILE_WIDTH)
-
-
+_TILE_HEIGHT = 6
+_TILE_ROWS = make_size(_TILE_HEIGHT)
 _ARENA_BLOCK_COUNT = 96
+_USED_LENGTH, _CAPACITY = range(2)  # The header, in an arena's first vector.
 
 
 class DynamicSize(NamedTuple):
     length: int
-    arena: FloatArray  # Its first vector holds the count of allocated elements, which follow it.
+    arena: Pointer
 
 
 class DynamicBlock(NamedTuple):
-    entries: FloatArray  # Padded to whole tiles. The padding never affects the other entries.
+    entries: Pointer  # Padded to whole tiles. The padding never affects the other entries.
     row_count: int
     column_count: int
-    arena: FloatArray
+    stride: int
+    arena: Pointer
+
+
+class DynamicView(NamedTuple):
+    """The left operand of a product, which reads it in whole tiles."""
+
+    entries: Pointer
+    row_count: int
+    row_stride: int
+    column_stride: int
 
 
 @compile_inline
 def _pad_shape(row_count: int, column_count: int) -> tuple[int, int]:
-    return row_count + -row_count % _TILE_HEIGHT, column_count + -column_count % _TILE_WIDTH
+    return row_count + -row_count % _TILE_HEIGHT, (column_count + VECTOR_LENGTH - 1) & -VECTOR_LENGTH
 
 
-def compute_arena_length(largest_size: int) -> int:
-    return _TILE_WIDTH + _ARENA_BLOCK_COUNT * math.prod(_pad_shape(largest_size, largest_size))
+def compute_arena_length(row_count: int, column_count: int) -> int:
+    height, stride = _pad_shape(row_count, column_count)
+    return VECTOR_LENGTH + _ARENA_BLOCK_COUNT * height * stride
 
 
 @compile_inline
-def reset_arena(arena: FloatArray) -> None:
-    arena[0] = 0.0
+def make_dynamic_size(length: int, arena: FloatArray) -> DynamicSize:
+    """Return a size whose blocks are allocated in ``arena``. This invalidates the arena's earlier blocks."""
+    arena[_USED_LENGTH], arena[_CAPACITY] = VECTOR_LENGTH, len(arena)
+    return DynamicSize(length + 0, get_pointer(arena, 0))
 
 
 @compile_subroutine
-def _allocate_block(arena: FloatArray, row_count: int, column_count: int) -> DynamicBlock:
-    shape, start = _pad_shape(row_count, column_count), _TILE_WIDTH + int(arena[0])
-    end = start + shape[0] * shape[1]
-    if end > len(arena):
-        raise MemoryError("arena is too short for the blocks allocated since release_blocks")
-    arena[0] += end - start
-    return DynamicBlock(arena[start:end].reshape(shape), row_count, column_count, arena)
+def allocate_block(arena: Pointer, shape: tuple[int, int]) -> DynamicBlock:
+    (height, stride), start = _pad_shape(*shape), int(arena[_USED_LENGTH])
+    arena[_USED_LENGTH] = start + height * stride
+    if arena[_USED_LENGTH] > arena[_CAPACITY]:
+        raise MemoryError("arena is too short for the blocks allocated since make_dynamic_size")
+    return DynamicBlock(get_pointer(arena, start), shape[0], shape[1], stride, arena)
 
 
 @compile_subroutine
-def make_zero_block(arena: FloatArray, row_count: int, column_count: int) -> DynamicBlock:
-    block = _allocate_block(arena, row_count, column_count)
-    for index in range(block.entries.size):
-        block.entries.flat[index] = 0.0
+def store_dynamic(target: Pointer, stride: int, block: DynamicBlock) -> None:
+    prevent_inlining()
+    for row in range(block.row_count):
+        for column in range(0, block.column_count, VECTOR_LENGTH):
+            keep_loop_rolled()
+            lanes = load_static(block.entries, row * block.stride + column, 0, ONE, VECTOR)
+            store_static(target, row * stride + column, 0, lanes)
+
+
+@compile_subroutine
+def _make_zero_block(arena: Pointer, shape: tuple[int, int]) -> DynamicBlock:
+    prevent_inlining()
+    block = allocate_block(arena, shape)
+    for index in range(0, block.row_count * block.stride, VECTOR_LENGTH):
+        keep_loop_rolled()
+        store_static(block.entries, index, 0, make_static_diagonal(load_static(arena, 0, 0, ONE, VECTOR), 0.0))
     return block
 
 
-@compile_inline
-def _copy_rows(
-    target: FloatArray,
-    target_rows: tuple[int, int],
-    source: FloatArray,
-    source_rows: tuple[int, int],
-    shape: tuple[int, int],
-) -> None:
-    """Copy a matrix; ``target_rows`` and ``source_rows`` are each an offset and a stride."""
+@compile_subroutine
+def load_real(source: Pointer, stride: int, shape: tuple[int, int], columns: DynamicSize) -> DynamicBlock:
+    """Read a matrix of ``shape``, with an even column count, and extend it with zeros to ``columns``."""
+    prevent_inlining()
+    whole_count, result_shape = shape[1] & -VECTOR_LENGTH, (shape[0], columns.length)
+    is_whole = whole_count == columns.length
+    block = allocate_block(columns.arena, result_shape) if is_whole else _make_zero_block(columns.arena, result_shape)
+    store_dynamic(block.entries, block.stride, DynamicBlock(source, shape[0], whole_count, stride, block.arena))
+    for column in range(whole_count, shape[1], 2):
+        for row in range(shape[0]):
+            keep_loop_rolled()
+            pair = load_static(source, row * stride + column, 0, ONE, TWO)
+            store_static(block.entries, row * block.stride + column, 0, pair)
+    return block
+
+
+@compile_subroutine
+def load_complex(source: Pointer, stride: int, shape: tuple[int, int], columns: DynamicSize) -> DynamicBlock:
+    prevent_inlining()
+    block = _make_zero_block(columns.arena, (2 * shape[0], 2 * columns.length))
     for row in range(shape[0]):
-        at_target, at_source = target_rows[0] + row * target_rows[1], source_rows[0] + row * source_rows[1]
-        if shape[1] < _TILE_WIDTH:
-            for column in range(shape[1]):
-                target.flat[at_target + column] = source.flat[at_source + column]
-            continue
-        for start in range(0, shape[1], _TILE_WIDTH):
-            column = min(start, shape[1] - _TILE_WIDTH)  # The last vector overlaps the one before it.
-            store_static(target, at_target + column, 0, load_static(source, at_source + column, 0, ONE, _TILE_COLUMNS))
-
-
-@compile_subroutine
-def load_real(array: FloatArray, offset: int, stride: int, row_count: int, columns: DynamicSize) -> DynamicBlock:
-    column_count, arena = columns
-    block = make_zero_block(arena, row_count, column_count)
-    _copy_rows(block.entries, (0, block.entries.shape[1]), array, (offset, stride), (row_count, column_count))
+        for column in range(shape[1]):
+            keep_loop_rolled()
+            tile = load_static(source, row * stride + column, 0, ONE, ONE)
+            store_static(block.entries, 2 * (row * block.stride + column), block.stride, tile)
     return block
 
 
 @compile_subroutine
-def load_complex(array: ComplexArray, offset: int, stride: int, row_count: int, columns: DynamicSize) -> DynamicBlock:
-    column_count, arena = columns
-    block = make_zero_block(arena, 2 * row_count, 2 * column_count)
-    entries = block.entries
-    for row in range(row_count):
-        for column in range(column_count):
-            value = array.flat[offset + row * stride + column]
-            entries[2 * row, 2 * column] = entries[2 * row + 1, 2 * column + 1] = value.real
-            entries[2 * row, 2 * column + 1], entries[2 * row + 1, 2 * column] = -value.imag, value.imag
-    return block
+def copy_block(block: DynamicBlock) -> DynamicBlock:
+    prevent_inlining()
+    result = allocate_block(block.arena, (block.row_count, block.column_count))
+    store_dynamic(result.entries, result.stride, block)
+    return result
 
 
 @compile_subroutine
-def store_dynamic(array: FloatArray, offset: int, stride: int, block: DynamicBlock) -> None:
-    entries, row_count, column_count, _ = block
-    _copy_rows(array, (offset, stride), entries, (0, entries.shape[1]), (row_count, column_count))
+def resize_dynamic(block: DynamicBlock, column_count: int) -> DynamicBlock:
+    prevent_inlining()
+    entries, row_count, old_count, stride, arena = block
+    if column_count <= old_count:
+        return DynamicBlock(entries, row_count, column_count, stride, arena)
+    return load_real(entries, stride, (row_count, old_count), DynamicSize(column_count, arena))
 
 
 @compile_subroutine
 def make_dynamic_diagonal(template: DynamicBlock, diagonal: float) -> DynamicBlock:
-    block = make_zero_block(template.arena, template.row_count, template.column_count)
-    for index in range(min(block.row_count, block.column_count)):
-        block.entries[index, index] = diagonal
+    prevent_inlining()
+    block = _make_zero_block(template.arena, (template.row_count, template.column_count))
+    for index in range(block.row_count):
+        keep_loop_rolled()
+        block.entries[index * (block.stride + 1)] = diagonal
     return block
 
 
 @compile_subroutine
-def scale_dynamic(factor: float, block: DynamicBlock) -> DynamicBlock:
-    result = _allocate_block(block.arena, block.row_count, block.column_count)
-    source, target = block.entries, result.entries
-    for index in range(0, source.size, _TILE_WIDTH):
-        store_static(target, index, 0, factor * load_static(source, index, 0, ONE, _TILE_COLUMNS))
+def scale_dynamic_rows(block: DynamicBlock, factors: DynamicBlock) -> DynamicBlock:
+    prevent_inlining()
+    result = allocate_block(block.arena, (block.row_count, block.column_count))
+    for column in range(0, block.column_count, VECTOR_LENGTH):
+        for row in range(block.row_count):
+            keep_loop_rolled()
+            lanes = load_static(block.entries, row * block.stride + column, 0, ONE, VECTOR)
+            store_static(result.entries, row * result.stride + column, 0, factors.entries[row] * lanes)
+    return result
+
+
+@compile_subroutine
+def add_dynamic_right_side(block: DynamicBlock, addend: DynamicBlock) -> DynamicBlock:
+    prevent_inlining()
+    result = copy_block(block)
+    for row in range(block.row_count):
+        keep_loop_rolled()
+        result.entries[row * result.stride + block.row_count] += addend.entries[row]
     return result
 
 
 @compile_subroutine
 def _add_scaled(block: DynamicBlock, factor: float, addend: DynamicBlock) -> DynamicBlock:
-    result = _allocate_block(block.arena, block.row_count, block.column_count)
-    first, second, total = block.entries, addend.entries, result.entries
-    for index in range(0, first.size, _TILE_WIDTH):
-        lanes = load_static(first, index, 0, ONE, _TILE_COLUMNS)
-        if index < second.size:
-            lanes = lanes + factor * load_static(second, index, 0, ONE, _TILE_COLUMNS)
-        store_static(total, index, 0, lanes)
+    prevent_inlining()
+    result = allocate_block(block.arena, (block.row_count, block.column_count))
+    for row in range(0, block.row_count, _TILE_HEIGHT):
+        for column in range(0, block.column_count, VECTOR_LENGTH):
+            keep_loop_rolled()
+            first = load_static(block.entries, row * block.stride + column, block.stride, _TILE_ROWS, VECTOR)
+            second = load_static(addend.entries, row * addend.stride + column, addend.stride, _TILE_ROWS, VECTOR)
+            store_static(result.entries, row * result.stride + column, result.stride, first + factor * second)
     return result
 
 
-@compile_inline
-def add_to_first_dynamic(block: DynamicBlock, addend: DynamicBlock) -> DynamicBlock:
-    return _add_scaled(block, 1.0, addend)
-
-
-def _subtract_blocks(left: DynamicBlock, right: DynamicBlock) -> DynamicBlock:
-    return _add_scaled(left, -1.0, right)
-
-
-def _multiply_blocks(left: DynamicBlock, right: DynamicBlock) -> DynamicBlock:
-    factors, rows = left.entries, right.entries
-    left_stride, stride = factors.shape[1], rows.shape[1]
-    result = _allocate_block(left.arena, left.row_count, right.column_count)
-    for row in range(0, len(factors), _TILE_HEIGHT):
-        for column in range(0, stride, _TILE_WIDTH):
-            factor = load_static(factors, row * left_stride, left_stride, _TILE_ROWS, ONE)
-            tile = factor @ load_static(rows, column, 0, ONE, _TILE_COLUMNS)
-            for k in range(1, left.column_count):
-                factor = load_static(factors, row * left_stride + k, left_stride, _TILE_ROWS, ONE)
-                tile = tile + factor @ load_static(rows, k * stride + column, 0, ONE, _TILE_COLUMNS)
-            store_static(result.entries, row * stride + column, stride, tile)
+@compile_subroutine
+def _multiply_view(left: DynamicView, right: DynamicBlock) -> DynamicBlock:
+    prevent_inlining()
+    factors, row_count, row_stride, column_stride = left
+    result = allocate_block(right.arena, (row_count, right.column_count))
+    for row in range(0, row_count, _TILE_HEIGHT):
+        for column in range(0, right.column_count, VECTOR_LENGTH):
+            factor = load_static(factors, row * row_stride, row_stride, _TILE_ROWS, ONE)
+            tile = factor @ load_static(right.entries, column, 0, ONE, VECTOR)
+            for k in range(1, right.row_count):
+                keep_loop_rolled()
+                factor = load_static(factors, row * row_stride + k * column_stride, row_stride, _TILE_ROWS, ONE)
+                tile = tile + factor @ load_static(right.entries, k * right.stride + column, 0, ONE, VECTOR)
+            store_static(result.entries, row * result.stride + column, result.stride, tile)
     return result
 
 
-def _transpose_block(block: DynamicBlock) -> DynamicBlock:
-    result = make_zero_block(block.arena, block.column_count, block.row_count)
-    source, target = block.entries, result.entries
+@compile_subroutine
+def _mix_with_transpose(block: DynamicBlock, weight: float) -> DynamicBlock:
+    """Replace the leading square ``M``, of even size, by ``(1 - weight) * M + weight * M.T``."""
+    prevent_inlining()
+    result = copy_block(block)
     for row in range(0, block.row_count, 2):
-        for column in range(0, block.column_count, 2):
-            tile = load_static(source, row * source.shape[1] + column, source.shape[1], TWO, TWO)
-            store_static(target, column * target.shape[1] + row, target.shape[1], tile.T)
+        for column in range(0, block.row_count, 2):
+            keep_loop_rolled()
+            tile = load_static(block.entries, row * block.stride + column, block.stride, TWO, TWO)
+            mirrored = transpose_static(load_static(block.entries, column * block.stride + row, block.stride, TWO, TWO))
+            tile = (1 - weight) * tile + weight * mirrored
+            store_static(result.entries, row * result.stride + column, result.stride, tile)
     return result
 
 
 @compile_inline
-def subtract_row(entries: FloatArray, target: int, factor: float, source: int) -> None:
-    """Subtract ``factor`` times row ``source`` from row ``target`` of a block's ``entries``."""
-    stride = entries.shape[1]
-    for column in range(0, stride, _TILE_WIDTH):
-        lanes = load_static(entries, target * stride + column, 0, ONE, _TILE_COLUMNS)
-        lanes = lanes - factor * load_static(entries, source * stride + column, 0, ONE, _TILE_COLUMNS)
-        store_static(entries, target * stride + column, 0, lanes)
+def transpose_dynamic(block: DynamicBlock) -> DynamicBlock:
+    return _mix_with_transpose(block, 1.0)
 
 
 @compile_inline
-def swap_and_scale_rows(entries: FloatArray, target: int, factor: float, source: int) -> None:
-    """Swap two rows of a block's ``entries``, which may be the same row, then multiply row ``target`` by ``factor``."""
-    stride = entries.shape[1]
-    for column in range(0, stride, _TILE_WIDTH):
-        at_target, at_source = target * stride + column, source * stride + column
-        lanes = factor * load_static(entries, at_source, 0, ONE, _TILE_COLUMNS)
-        store_static(entries, at_source, 0, load_static(entries, at_target, 0, ONE, _TILE_COLUMNS))
-        store_static(entries, at_target, 0, lanes)
+def symmetrize_dynamic(block: DynamicBlock) -> DynamicBlock:
+    return _mix_with_transpose(block, 0.5)
 
 
-def _add_sizes(left: DynamicSize, right: DynamicSize) -> DynamicSize:
-    return DynamicSize(left.length + right.length, left.arena)
+@compile_inline
+def subtract_row(block: DynamicBlock, target: int, factor: float, source: int) -> None:
+    """Subtract ``factor`` times row ``source`` from row ``target``, in place."""
+    for column in range(0, block.column_count, VECTOR_LENGTH):
+        keep_loop_rolled()
+        lanes = load_static(block.entries, target * block.stride + column, 0, ONE, VECTOR)
+        lanes = lanes - factor * load_static(block.entries, source * block.stride + column, 0, ONE, VECTOR)
+        store_static(block.entries, target * block.stride + column, 0, lanes)
+
+
+@compile_inline
+def swap_and_scale_rows(block: DynamicBlock, target: int, factor: float, source: int) -> None:
+    """Swap two rows in place, which may be the same row, then multiply row ``target`` by ``factor``."""
+    for column in range(0, block.column_count, VECTOR_LENGTH):
+        keep_loop_rolled()
+        at_target, at_source = target * block.stride + column, source * block.stride + column
+        lanes = factor * load_static(block.entries, at_source, 0, ONE, VECTOR)
+        store_static(block.entries, at_source, 0, load_static(block.entries, at_target, 0, ONE, VECTOR))
+        store_static(block.entries, at_target, 0, lanes)
 
 
 def _has_class(operand: Any, expected: type) -> bool:
     return isinstance(operand, types.NamedTuple) and operand.instance_class is expected
 
 
-def _define_operator(symbol: Callable[..., Any], right_class: type, implementation: Callable[..., Any]) -> None:
-    overload(symbol, strict=False)(lambda _, right: implementation if _has_class(right, right_class) else None)
+def _define_operator(symbol: Callable[..., Any], left_class: type, implementation: Callable[..., Any]) -> None:
+    overload(symbol, strict=False, jit_options=INLINE_OPTIONS)(
+        lambda left, _: implementation if _has_class(left, left_class) else None
+    )
 
 
-_define_operator(operator.add, DynamicSize, _add_sizes)
-_define_operator(operator.add, DynamicBlock, add_to_first_dynamic)
-_define_operator(operator.sub, DynamicBlock, _subtract_blocks)
-_define_operator(operator.mul, DynamicBlock, scale_dynamic)
+def _multiply_blocks(left: DynamicBlock, right: DynamicBlock) -> DynamicBlock:
+    return _multiply_view(DynamicView(left.entries, left.row_count, left.stride, 1), right)
+
+
+def _view_transpose(matrix: DynamicBlock) -> DynamicView:
+    return DynamicView(matrix.entries, matrix.column_count, 1, matrix.stride)
+
+
+def _transpose_square_view(matrix: DynamicView) -> DynamicView:
+    return DynamicView(matrix.entries, matrix.row_count, matrix.column_stride, matrix.row_stride)
+
+
+_define_operator(operator.add, DynamicSize, lambda left, right: DynamicSize(left.length + right.length, left.arena))
+_define_operator(operator.add, DynamicBlock, lambda left, right: _add_scaled(left, 1.0, right))
+_define_operator(operator.sub, DynamicBlock, lambda left, right: _add_scaled(left, -1.0, right))
 _define_operator(operator.matmul, DynamicBlock, _multiply_blocks)
+_define_operator(operator.matmul, DynamicView, lambda left, right: _multiply_view(left, right))
 
 
-@overload_attribute(types.NamedTuple, "T", strict=False)
-def _select_transpose(block: Any) -> Any:
-    return _transpose_block if _has_class(block, DynamicBlock) else None
+@overload_attribute(types.NamedTuple, "T", strict=False, jit_options=INLINE_OPTIONS)
+def _select_transpose(matrix: Any) -> Any:
+    return {DynamicBlock: _view_transpose, DynamicView: _transpose_square_view}.get(matrix.instance_class)

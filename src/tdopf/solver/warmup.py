@@ -12,14 +12,11 @@ from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.dynamic_blocks import DynamicSize
-from tdopf.solver.feeder import assembly, newton, recursion, transfers
-from tdopf.solver.feeder.formulation import Formulation
-from tdopf.solver.feeder.network import STATIC_CONDUCTOR_COUNTS
+from tdopf.solver.feeder import kkt, newton, steps
+from tdopf.solver.feeder.layout import COLUMN_COUNT
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.feeder.sweeps import SWEEP_KERNELS
 from tdopf.solver.serial_pool import SerialPool
-from tdopf.solver.static_blocks import make_size
 from tdopf.solver.two_stage import solve_two_stage
 
 
@@ -30,30 +27,20 @@ def _solve_minimal_grid() -> None:
 
 def _list_specializations() -> list[Callable[[], None]]:
     """Return a function that compiles each kernel specialization that a feeder may need, slowest first."""
-    feeder = build_minimal_feeder()
-    formulation = Formulation(feeder)
-    subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0))
-    tree, work, point, sensitivities = (
-        subproblem.system.tree,
-        subproblem.work,
-        subproblem.iterate.point,
-        subproblem.sensitivities,
-    )
-    arrays, weights = subproblem.pack_arrays(), (0.0, 0.0, 0.0, 0.0)
+    arrays, addresses, weights = np.empty(0, np.int64), np.empty((0, 0), np.intp), (0.0,) * COLUMN_COUNT
     calls: list[tuple[Any, ...]] = [
-        (newton.assemble_terms, arrays, 0.0, 0.0, (0.0, 0.0), 0.0, 0.0, False),
+        (kkt.factor_system, arrays, addresses, 0.0),
+        (newton.evaluate_terms, arrays, 0.0, 0.0, (0.0, 0.0), 0.0, False),
+        (kkt.solve_sensitivities, arrays, addresses, 0.0, 0j),
         (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
         (newton.take_step, arrays, weights, 0.0, 0.0),
+        (steps.set_boundary, arrays, 0.0, 0j),
+        (newton.evaluate_limits, arrays),
+        (newton.project_controls, arrays),
+        (center_pairs, np.empty(0), np.empty(0), 1.0, 1.0),
     ]
-    for size in (DynamicSize(0, work.arena), *map(make_size, reversed(STATIC_CONDUCTOR_COUNTS))):
-        calls.append((recursion.eliminate_clusters, size, 0, 0, *tree, point, work.is_monitored, work.reduced_hessian))
-        calls.append((recursion.substitute_clusters, size, 0, 0, *tree, sensitivities.point))
-        calls.append((assembly.assemble_network, size, 0, 0, *tree, point))
-    calls.append((transfers.condense_ratio, 0, *tree[:2], subproblem.problem.controls, np.empty(0), point, 0.0, work))
-    calls.append((transfers.recover_ratio, 0, *tree[:2], 0, point, work, sensitivities))
-    calls.append((newton.project_controls, arrays))
-    calls.append((center_pairs, subproblem.iterate.slack, subproblem.iterate.dual, 1.0, 1.0))
-    return [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
+    sweeps = [partial(kernel.compile, signature) for kernel, signature in SWEEP_KERNELS]
+    return sweeps + [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
 
 
 def _run_task(index: int) -> None:
@@ -62,14 +49,17 @@ def _run_task(index: int) -> None:
 
 @cache
 def _list_tasks() -> list[Callable[[], None]]:
-    return [_solve_minimal_grid, *_list_specializations()]
+    return [*_list_specializations(), _solve_minimal_grid]
 
 
 @cache
 def load_kernels() -> None:
     """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
     tasks = _list_tasks()
-    if not is_cached(recursion.eliminate_clusters) and not multiprocessing.current_process().daemon:
+    if (
+        not all(map(is_cached, (kkt.factor_system, newton.evaluate_terms)))
+        and not multiprocessing.current_process().daemon
+    ):
         with multiprocessing.get_context("fork").Pool(min(len(tasks), count_cores())) as pool:
             pool.map(_run_task, range(len(tasks)), chunksize=1)
     for task in tasks:

@@ -1,174 +1,162 @@
-"""The passive network's and the current limits' terms of the KKT system, and the ideal source's."""
+"""The current limits' terms of the KKT system, and the ideal source's."""
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.solver.blocks import get_count, load_block, make_diagonal, release_blocks, store_block
-from tdopf.solver.compilation import compile_in_place, compile_subroutine
-from tdopf.solver.feeder.inequalities import compute_limited_current
+from tdopf.solver.compilation import compile_subroutine, keep_loop_rolled
+from tdopf.solver.feeder.inequalities import CURRENT_LIMIT_SCALE, compute_limited_current
 from tdopf.solver.feeder.layout import (
-    BALANCE_ROWS,
     BLOCK_A,
-    BLOCK_C,
-    BLOCK_COUNT,
     BLOCK_D,
     BLOCK_P,
-    BLOCK_W,
-    BY_BARRIER,
+    BLOCK_RESIDUALS,
     BY_MARGINAL_P,
     BY_MARGINAL_Q,
     BY_VOLTAGE,
     COLUMN_COUNT,
-    CURRENT,
-    CURRENT_ROWS,
     CURVATURE,
-    MULTIPLIER,
+    INEQUALITIES_PER_CONTROL,
+    LIMIT_C,
+    LIMIT_P,
+    LIMIT_RESIDUALS,
     NEWTON,
     RESIDUAL,
-    VOLTAGE,
-    VOLTAGE_ROWS,
-    RecordArray,
+    SCRATCH_BLOCK,
+    TERM_COUNT,
+    compute_limit_block_length,
+    compute_stride,
+    unpack_arrays,
 )
-from tdopf.solver.feeder.prefetch import FORWARD, prefetch_sweep
-from tdopf.solver.feeder.primitives import add_complex, get_complex, prefetch_element, scale_complex
-from tdopf.solver.feeder.transfers import get_coefficient
-from tdopf.solver.static_blocks import ONE, Size
-
-_MATRIX_PREFETCH_DISTANCE = 128
-
-
-@compile_in_place
-def assemble_network(
-    conductors: Size,
-    start: int,
-    end: int,
-    clusters: RecordArray,
-    transfers: RecordArray,
-    matrices: ComplexArray,
-    ratio_changes: FloatArray,
-    blocks: FloatArray,
-    vectors: FloatArray,
-    point: FloatArray,
-) -> None:
-    """Overwrite the blocks P, A and D and the vectors of a run of clusters with the terms of the passive network."""
-    size, count, stride = conductors + conductors, 2 * get_count(conductors), point.shape[1]
-    area = count * count
-    for index in range(start, end):
-        cluster = clusters[index]
-        slot, upstream_slot = cluster.slot, MULTIPLIER * stride + clusters[cluster.parent].slot
-        release_blocks(size)
-        prefetch_sweep(FORWARD, count, blocks, cluster.block, vectors, len(vectors), slot)
-        for offset in range(0, area // 2, 4):
-            prefetch_element(matrices, cluster.matrix + _MATRIX_PREFETCH_DISTANCE + offset)
-        y = load_block(matrices, cluster.matrix + area // 4, count // 2, conductors, conductors)
-        store_block(blocks, cluster.block + BLOCK_P * area, count, make_diagonal(y, 0.0))
-        store_block(blocks, cluster.block + BLOCK_A * area, count, y)
-        store_block(blocks, cluster.block + BLOCK_D * area, count, make_diagonal(y, 0.0))
-        voltage = load_block(point, VOLTAGE * stride + slot, stride, ONE, size)
-        current = load_block(point, CURRENT * stride + slot, stride, ONE, size)
-        multiplier = load_block(point, MULTIPLIER * stride + slot, stride, ONE, size)
-        zero = make_diagonal(voltage, 0.0)
-        upstream = load_block(point, upstream_slot, stride, ONE, size) if cluster.is_identity else zero
-        for group in (VOLTAGE_ROWS, BALANCE_ROWS, CURRENT_ROWS):
-            store_block(vectors, (group + NEWTON) * stride + slot, stride, zero)
-            store_block(vectors, (group + BY_BARRIER) * stride + slot, stride, zero)
-        store_block(vectors, (VOLTAGE_ROWS + RESIDUAL) * stride + slot, stride, multiplier @ y)
-        store_block(vectors, (BALANCE_ROWS + RESIDUAL) * stride + slot, stride, voltage @ y.T - current)
-        store_block(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot, stride, upstream - multiplier)
-        if not cluster.is_identity:
-            for entry in range(cluster.transfer_start, cluster.transfer_end):
-                transfer = transfers[entry]
-                value = get_complex(point, upstream_slot + transfer.upstream)
-                value *= get_coefficient(cluster, transfer, ratio_changes).conjugate()
-                add_complex(vectors, (CURRENT_ROWS + RESIDUAL) * stride + slot + transfer.own, value)
+from tdopf.solver.feeder.packing import PackedArrays
+from tdopf.solver.feeder.primitives import add_complex, clear_range, get_complex, scale_complex
+from tdopf.solver.static_blocks import (
+    ONE,
+    TWO,
+    VECTOR,
+    VECTOR_LENGTH,
+    load_static,
+    make_static_diagonal,
+    resize_static,
+    store_static,
+)
 
 
 @compile_subroutine
-def assemble_current_limits(
-    clusters: RecordArray,
-    matrices: ComplexArray,
-    monitored: IndexArray,
-    position: int,
-    scale: float,
-    point: FloatArray,
-    terms: FloatArray,
-    blocks: FloatArray,
-    vectors: FloatArray,
-) -> None:
-    """Add the limits ``(constant - scale * |current|**2) / 2``, whose inequalities start at ``position``."""
-    for index in monitored:
-        cluster = clusters[index]
+def assemble_current_limits(arrays: PackedArrays) -> None:
+    """Write the monitored clusters' limit blocks, for the limits ``(constant - scale * |current|**2) / 2``."""
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    matrices, point, terms, blocks = network.limit_matrices, iterate.point, work.terms, work.limit_blocks
+    position = INEQUALITIES_PER_CONTROL * len(problem.controls) + 2 * len(network.voltage_ports)
+    scale, block = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, 0
+    for index in iterate.monitored:
+        cluster, work.limit_offsets[index] = network.clusters[index], block
         count, size = cluster.conductor_count, 2 * cluster.conductor_count
-        for offset in range(BLOCK_C * size * size, BLOCK_COUNT * size * size):
-            blocks.flat[cluster.block + offset] = 0.0
+        stride = compute_stride(size)
+        clear_range(blocks, block, compute_limit_block_length(size))
         for limit in range(cluster.limit_count):
             gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
-            isotropic, radial = -scale * terms[RESIDUAL, position], terms[CURVATURE, position]
-            start = cluster.limit_matrix + size * limit
+            multiplier, radial = terms[position, RESIDUAL], terms[position, CURVATURE]
+            right_sides, start = get_complex(terms, TERM_COUNT * position + NEWTON), cluster.limit_matrix + size * limit
             # The first `count` coefficients multiply voltages, and the others currents.
             for row in range(size):
                 left = matrices.flat[start + row].conjugate()
                 if left == 0:
                     continue
-                group, own = (VOLTAGE_ROWS, 2 * row) if row < count else (CURRENT_ROWS, 2 * (row - count))
-                by_row = left * gradient
-                for vector in range(RESIDUAL + 1):
-                    target = (group + vector) * vectors.shape[1] + cluster.slot + own
-                    add_complex(vectors, target, scale_complex(terms[vector, position], by_row))
-                for column in range(0 if row < count else count, size):
-                    block = BLOCK_P if column < count else BLOCK_C if row < count else BLOCK_W
-                    entry = cluster.block + (block * size + own) * size + 2 * column - size * (column >= count)
+                by_row, at_row = left * gradient, block + (LIMIT_P * size + 2 * row) * stride
+                at_residual = block + LIMIT_RESIDUALS * size * stride + 2 * row + (stride - size) * (row >= count)
+                add_complex(blocks, at_residual, scale_complex(multiplier, by_row))
+                add_complex(blocks, at_row + size, scale_complex(by_row.real, right_sides))
+                add_complex(blocks, at_row + size + stride, scale_complex(by_row.imag, right_sides))
+                for column in range(size):
+                    keep_loop_rolled()
                     right = matrices.flat[start + column]
-                    product, outer = (
-                        scale_complex(isotropic, left * right),
-                        scale_complex(radial, right.conjugate() * gradient),
-                    )
+                    if right == 0:
+                        continue
+                    entry = at_row + 2 * column + ((LIMIT_C - LIMIT_P) * stride - 1) * size * (column >= count)
+                    product = scale_complex(-scale * multiplier, left * right)
+                    outer = scale_complex(radial, right.conjugate() * gradient)
                     add_complex(blocks, entry, product.conjugate() + scale_complex(by_row.real, outer))
-                    add_complex(
-                        blocks, entry + size, complex(product.imag, product.real) + scale_complex(by_row.imag, outer)
-                    )
+                    second_row = complex(product.imag, product.real) + scale_complex(by_row.imag, outer)
+                    add_complex(blocks, entry + stride, second_row)
+            position += 1
+        block += compute_limit_block_length(size)
+
+
+@compile_subroutine
+def recover_current_limits(arrays: PackedArrays) -> None:
+    """Compute the sensitivity columns of the monitored current limits."""
+    network, problem, iterate, linearization, work = unpack_arrays(arrays)
+    matrices, point, blocks = network.limit_matrices, iterate.point, work.limit_blocks
+    scale, position = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, len(network.voltage_ports)
+    for index in iterate.monitored:
+        cluster, block = network.clusters[index], work.limit_offsets[index]
+        size = 2 * cluster.conductor_count
+        for limit in range(cluster.limit_count):
+            gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
+            total = make_static_diagonal(load_static(blocks, block, 0, ONE, VECTOR), 0.0)
+            for row in range(size):
+                keep_loop_rolled()
+                by_row = matrices.flat[cluster.limit_matrix + size * limit + row].conjugate() * gradient
+                real = load_static(blocks, block + 2 * row * VECTOR_LENGTH, 0, ONE, VECTOR)
+                imaginary = load_static(blocks, block + (2 * row + 1) * VECTOR_LENGTH, 0, ONE, VECTOR)
+                total = total + (by_row.real * real + by_row.imag * imaginary)
+            store_static(linearization.limits, COLUMN_COUNT * position, 0, total)
             position += 1
 
 
-@compile_in_place
-def close_source(
-    phasor: ComplexArray,
-    voltage: float,
-    marginal: complex,
-    blocks: FloatArray,
-    vectors: FloatArray,
-    columns: FloatArray,
-    response: FloatArray,
-) -> None:
-    """Write the source's entries of the sensitivity columns, and the feeder's response at its boundary.
+@compile_subroutine
+def close_source(arrays: PackedArrays, voltage: float, marginal: complex) -> None:
+    """Write the source's sensitivity columns, and the feeder's response at its boundary.
 
     The source has voltages ``voltage * phasor`` and multipliers ``conj(marginal)`` times those. The response's rows
     are the Lagrangian's derivative by ``voltage``, and the drawn P and Q. Its columns are their changes along each
     sensitivity column, and last their values.
     """
-    size, slot_count = 2 * len(phasor), columns.shape[2]
-    columns[:, :, :size] = 0.0
+    network, problem, _, linearization, work = unpack_arrays(arrays)
+    blocks, response, block, size = work.blocks, work.response, network.clusters[0].block, 2 * len(problem.phasor)
+    stride, entries, area = compute_stride(size), blocks.flat, size * compute_stride(size)
+    p, a, d = block + BLOCK_P * area, block + BLOCK_A * area, block + BLOCK_D * area
+    residuals, voltages, multipliers = (
+        block + BLOCK_RESIDUALS * area,
+        SCRATCH_BLOCK,
+        SCRATCH_BLOCK + size * VECTOR_LENGTH,
+    )
+    clear_range(blocks, SCRATCH_BLOCK, 2 * size * VECTOR_LENGTH)
     power = 0j  # Per unit of voltage.
-    for conductor, unit in enumerate(phasor):
-        start = MULTIPLIER * COLUMN_COUNT * slot_count + 2 * conductor
-        add_complex(columns, (VOLTAGE * COLUMN_COUNT + BY_VOLTAGE) * slot_count + 2 * conductor, unit)
-        add_complex(columns, start + BY_VOLTAGE * slot_count, marginal.conjugate() * unit)
-        add_complex(columns, start + BY_MARGINAL_P * slot_count, voltage * unit)
-        add_complex(columns, start + BY_MARGINAL_Q * slot_count, -1j * voltage * unit)
-        power += unit * get_complex(vectors, (BALANCE_ROWS + RESIDUAL) * slot_count + 2 * conductor).conjugate()
-    response[:] = 0.0
+    for conductor, unit in enumerate(problem.phasor):
+        keep_loop_rolled()
+        for start, value in (
+            (voltages + BY_VOLTAGE, unit),
+            (multipliers + BY_VOLTAGE, marginal.conjugate() * unit),
+            (multipliers + BY_MARGINAL_P, voltage * unit),
+            (multipliers + BY_MARGINAL_Q, -1j * voltage * unit),
+        ):
+            entries[start + 2 * conductor * VECTOR_LENGTH] = value.real
+            entries[start + (2 * conductor + 1) * VECTOR_LENGTH] = value.imag
+        power += unit * get_complex(blocks, residuals + stride + 2 * conductor).conjugate()
+    clear_range(response, 0, response.size)
     response[0, BY_MARGINAL_P] = response[1, BY_VOLTAGE] = power.real
     response[0, BY_MARGINAL_Q] = response[2, BY_VOLTAGE] = power.imag
-    for output in range(3):
-        for row in range(size):
-            v, m = columns[VOLTAGE, BY_VOLTAGE + output, row], columns[MULTIPLIER, BY_VOLTAGE + output, row]
-            for vector in range(RESIDUAL + 1):
-                value = v * vectors[VOLTAGE_ROWS + vector, row] + m * vectors[BALANCE_ROWS + vector, row]
-                response[output, COLUMN_COUNT if vector == RESIDUAL else vector] += value
-            for other in range(size):
-                entry = row * size + other
-                by_voltage = v * blocks[BLOCK_P * size**2 + entry] + m * blocks[BLOCK_A * size**2 + entry]
-                by_multiplier = (
-                    v * blocks[BLOCK_A * size**2 + other * size + row] - m * blocks[BLOCK_D * size**2 + entry]
-                )
-                for column in range(BY_VOLTAGE, COLUMN_COUNT):
-                    response[output, column] += by_voltage * columns[VOLTAGE, column, other]
-                    response[output, column] += by_multiplier * columns[MULTIPLIER, column, other]
+    for row in range(size):
+        by_voltage = resize_static(load_static(blocks, p + row * stride + size, 0, ONE, TWO), VECTOR)
+        by_multiplier = resize_static(load_static(blocks, a + row * stride + size, 0, ONE, TWO), VECTOR)
+        for other in range(size):
+            keep_loop_rolled()
+            v = load_static(blocks, voltages + other * VECTOR_LENGTH, 0, ONE, VECTOR)
+            m = load_static(blocks, multipliers + other * VECTOR_LENGTH, 0, ONE, VECTOR)
+            entry = row * stride + other
+            by_voltage = by_voltage + (entries[p + entry] * v + entries[a + other * stride + row] * m)
+            by_multiplier = by_multiplier + (entries[a + entry] * v - entries[d + entry] * m)
+        store_static(work.rows, 0, 0, by_voltage)
+        store_static(work.rows, VECTOR_LENGTH, 0, by_multiplier)
+        lanes = work.rows.flat
+        lanes[COLUMN_COUNT] = entries[residuals + row]
+        lanes[VECTOR_LENGTH + COLUMN_COUNT] = entries[residuals + stride + row]
+        for output in range(3):
+            entry = row * VECTOR_LENGTH + BY_VOLTAGE + output
+            first, second = entries[voltages + entry], entries[multipliers + entry]
+            for column in range(COLUMN_COUNT + 1):
+                response[output, column] += first * lanes[column] + second * lanes[VECTOR_LENGTH + column]
+    for row in range(2 * size):
+        keep_loop_rolled()
+        columns = load_static(blocks, SCRATCH_BLOCK + row * VECTOR_LENGTH, 0, ONE, VECTOR)
+        store_static(blocks, block + row * VECTOR_LENGTH, 0, columns)
+        if row >= size:
+            store_static(linearization.multipliers, (row - size) * COLUMN_COUNT, 0, columns)

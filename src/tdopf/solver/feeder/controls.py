@@ -1,14 +1,12 @@
 """Condensation of the controls into their clusters, and recovery of their steps."""
 
-from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.feeder.layout import (
-    BALANCE_ROWS,
     BLOCK_A,
     BLOCK_D,
     BLOCK_P,
     BY_BARRIER,
-    COLUMN_COUNT,
     CURVATURE,
     INEQUALITIES_PER_CONTROL,
     INVERSE_PIVOT,
@@ -16,158 +14,148 @@ from tdopf.solver.feeder.layout import (
     NEWTON,
     P_MULTIPLIER,
     RESIDUAL,
+    TERM_COUNT,
     VOLTAGE,
-    VOLTAGE_ROWS,
-    Record,
     RecordArray,
+    Workspace,
     compute_dot,
+    compute_stride,
+    unpack_arrays,
 )
-from tdopf.solver.feeder.ports import add_port_current, get_port_value
-from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
+from tdopf.solver.feeder.packing import PackedArrays
+from tdopf.solver.feeder.ports import add_port_current, get_port_value, read_port
+from tdopf.solver.feeder.primitives import add_complex, clear_range, scale_complex, set_complex
+from tdopf.solver.static_blocks import (
+    FOUR,
+    ONE,
+    TWO,
+    VECTOR,
+    VECTOR_LENGTH,
+    Block,
+    load_static,
+    resize_static,
+    store_static,
+)
+
+_INDEX_MASK = 0x7FFFFFFF  # Proves to LLVM that an index is not negative, so that it omits the wraparound.
 
 
 @compile_inline
-def get_bound_gradient(controls: RecordArray, terms: FloatArray, row: int, index: int) -> float:
-    first = INEQUALITIES_PER_CONTROL * index
-    return (terms[row, first] - terms[row, first + 1]) / controls[index].scale
+def get_bound_gradient(controls: RecordArray, terms: FloatArray, term: int, index: int) -> float:
+    lower = TERM_COUNT * INEQUALITIES_PER_CONTROL * index + term
+    return (terms.flat[lower] - terms.flat[lower + TERM_COUNT]) / controls[index].scale
 
 
 @compile_inline
 def get_control_curvature(controls: RecordArray, terms: FloatArray, index: int, regularization: float) -> float:
-    control, first = controls[index], INEQUALITIES_PER_CONTROL * index
-    barrier_curvature = terms[CURVATURE, first] + terms[CURVATURE, first + 1] + regularization * control.weight
+    control, lower = controls[index], TERM_COUNT * INEQUALITIES_PER_CONTROL * index + CURVATURE
+    barrier_curvature = terms.flat[lower] + terms.flat[lower + TERM_COUNT] + regularization * control.weight
     return 2 * control.quadratic_cost + barrier_curvature / control.scale**2
 
 
 @compile_inline
-def condense_control(
-    index: int,
-    location: tuple[int, int, int],
-    couplings: FloatArray,
-    pivots: FloatArray,
-    blocks: FloatArray,
-    vectors: FloatArray,
-) -> None:
-    """Eliminate a control from the cluster whose slot, block offset and size are ``location``."""
-    slot, block, size = location
+def _subtract_lanes(array: FloatArray, offset: int, lanes: Block) -> None:
+    store_static(array, offset, 0, load_static(array, offset, 0, ONE, FOUR) - lanes)
+
+
+@compile_inline
+def condense_control(work: Workspace, index: int, block: int, size: int) -> None:
+    """Eliminate a control from a cluster. Its couplings to the voltages are augmented by its right-hand sides."""
+    blocks, couplings, pivots, stride = work.blocks, work.couplings, work.pivots, compute_stride(size)
     at_voltage, at_multiplier = 2 * index * couplings.shape[2], (2 * index + 1) * couplings.shape[2]
-    inverse, area = pivots[index, INVERSE_PIVOT], size * size
-    for side in (NEWTON, BY_BARRIER):
-        step = -inverse * pivots[index, side]
-        for row in range(0, size, 2):
-            for group, start in ((VOLTAGE_ROWS, at_voltage), (BALANCE_ROWS, at_multiplier)):
-                change = scale_complex(step, get_complex(couplings, start + row))
-                add_complex(vectors, (group + side) * vectors.shape[1] + slot + row, change)
-    for column in range(0, size, 2):
-        by_voltage, by_multiplier = (
-            get_complex(couplings, at_voltage + column),
-            get_complex(couplings, at_multiplier + column),
-        )
+    inverse, area = pivots[index, INVERSE_PIVOT], size * stride
+    set_complex(couplings, at_voltage + size, complex(pivots[index, NEWTON], pivots[index, BY_BARRIER]))
+    for column in range(0, size + 2, len(FOUR)):
+        by_voltage = inverse * load_static(couplings, at_voltage + column, 0, ONE, FOUR)
+        by_multiplier = -inverse * load_static(couplings, at_multiplier + column, 0, ONE, FOUR)
         for row in range(size):
-            entry, factor = block + row * size + column, inverse * couplings.flat[at_multiplier + row]
-            add_complex(
-                blocks, entry + BLOCK_P * area, scale_complex(-inverse * couplings.flat[at_voltage + row], by_voltage)
-            )
-            add_complex(blocks, entry + BLOCK_A * area, scale_complex(-factor, by_voltage))
-            add_complex(blocks, entry + BLOCK_D * area, scale_complex(factor, by_multiplier))
+            keep_loop_rolled()
+            entry, factor = block + row * stride + column, couplings.flat[at_multiplier + row]
+            _subtract_lanes(blocks, entry + BLOCK_P * area, couplings.flat[at_voltage + row] * by_voltage)
+            _subtract_lanes(blocks, entry + BLOCK_A * area, factor * by_voltage)
+            _subtract_lanes(blocks, entry + BLOCK_D * area, factor * by_multiplier)
 
 
 @compile_inline
-def recover_control(
-    index: int, column: int, slot: int, size: int, couplings: FloatArray, pivots: FloatArray, columns: FloatArray
-) -> float:
-    """Return the step of a condensed control in one sensitivity column."""
-    total = pivots[index, column] if column <= BY_BARRIER else 0.0
-    for offset in range(0, size, 2):
-        for side, row in enumerate((VOLTAGE, MULTIPLIER)):
-            coupling = get_complex(couplings, (2 * index + side) * couplings.shape[2] + offset)
-            step = get_complex(columns, (row * COLUMN_COUNT + column) * columns.shape[2] + slot + offset)
-            total += compute_dot(coupling, step)
-    return -total * pivots[index, INVERSE_PIVOT]
-
-
-@compile_inline
-def _locate_cluster(port: Record) -> tuple[int, int, int]:
-    return port.slot - port.row, port.block - port.row * (port.stride + 1), port.stride + 0
+def recover_control(work: Workspace, index: int, block: int, size: int) -> Block:
+    """Return the sensitivity columns of a condensed control, as one vector."""
+    blocks, couplings = work.blocks, work.couplings
+    total = resize_static(load_static(couplings, 2 * index * couplings.shape[2] + size, 0, ONE, TWO), VECTOR)
+    for row in range(0, size, 2):
+        keep_loop_rolled()
+        for side in range(2):
+            columns = load_static(blocks, block + (side * size + row) * VECTOR_LENGTH, VECTOR_LENGTH, TWO, VECTOR)
+            total = total + load_static(couplings, (2 * index + side) * couplings.shape[2] + row, 0, ONE, TWO) @ columns
+    return -work.pivots[index, INVERSE_PIVOT] * total
 
 
 @compile_subroutine
-def assemble_ders(
-    ports: RecordArray,
-    offset: IndexArray,
-    controls: RecordArray,
-    point: FloatArray,
-    control: FloatArray,
-    regularization: float,
-    terms: FloatArray,
-    couplings: FloatArray,
-    pivots: FloatArray,
-    blocks: FloatArray,
-    vectors: FloatArray,
-) -> tuple[float, float]:
-    """Add and condense the DERs; return their cost and their stationarity residuals, weighted by range and summed."""
-    cost, dual_error = 0.0, 0.0
-    couplings[:] = 0.0
-    for der in range(len(offset) - 1):
-        p, q = 2 * der, 2 * der + 1
+def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: float) -> tuple[float, float]:
+    """Add and condense a chunk's DERs; return their cost and their stationarity residuals, weighted by range."""
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    ports, offset, controls = network.der_ports, network.der_offset, problem.controls
+    point, control = iterate.point, iterate.control
+    terms, couplings, pivots, blocks = work.terms, work.couplings, work.pivots, work.blocks
+    cost, dual_error, length = 0.0, 0.0, couplings.shape[2]
+    for position in range(start, end):
+        der = network.der_order[position] & _INDEX_MASK
+        p, q, first_port = 2 * der, 2 * der + 1, read_port(ports, offset[der])
         share = 1 / (offset[der + 1] - offset[der])
         circle, circle_scale = INEQUALITIES_PER_CONTROL * p + 2, controls[p].inverse_rating_squared
-        for index in (p, q):
-            for row in (NEWTON, BY_BARRIER, RESIDUAL):
-                pivots[index, row] = get_bound_gradient(controls, terms, row, index)
-                pivots[index, row] -= terms[row, circle] * circle_scale * control[index]
+        clear_range(couplings, 2 * p * length, 4 * length)
+        for index in range(p, p + 2):
+            for term in range(RESIDUAL + 1):
+                by_circle = terms[circle, term] * circle_scale * control[index]
+                pivots[index, term] = get_bound_gradient(controls, terms, term, index) - by_circle
             cost += (controls[index].linear_cost + controls[index].quadratic_cost * control[index]) * control[index]
             pivots[index, RESIDUAL] += controls[index].linear_cost + 2 * controls[index].quadratic_cost * control[index]
         for port_index in range(offset[der], offset[der + 1]):
-            port = ports[port_index]
+            keep_loop_rolled()
+            port = read_port(ports, port_index)
             voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
             # The floor applies only to a first power-flow iterate in which the port has no voltage yet.
             inverse = 1 / max(compute_dot(voltage, voltage), 1e-2)
             y = scale_complex(share * inverse, complex(-control[p], control[q]))
             admittance = (y, scale_complex(-2 * inverse, y), scale_complex(8 * inverse**2, y))
-            add_port_current(blocks, vectors, port, voltage, multiplier, admittance)
+            add_port_current(blocks, port, voltage, multiplier, admittance)
             for index, unit in ((p, complex(-share * inverse, 0.0)), (q, complex(0.0, share * inverse))):
                 gradient = compute_dot(multiplier, unit * voltage)
                 pivots[index, RESIDUAL] += gradient
                 by_voltage = unit.conjugate() * multiplier - scale_complex(2 * inverse * gradient, voltage)
                 for side, value in ((0, by_voltage), (1, unit * voltage)):
-                    entry = (2 * index + side) * couplings.shape[2] + port.row
+                    entry = (2 * index + side) * length + port.row
                     add_complex(couplings, entry, value)
                     if port.distance:
                         add_complex(couplings, entry + port.distance, -value)
         # Eliminate Q, then P. The circle adds isotropic and radial curvature.
-        isotropic, radial = -terms[RESIDUAL, circle] * circle_scale, terms[CURVATURE, circle] * circle_scale**2
+        isotropic, radial = -terms[circle, RESIDUAL] * circle_scale, terms[circle, CURVATURE] * circle_scale**2
         for index in (q, p):
             diagonal = get_control_curvature(controls, terms, index, regularization) + isotropic
             is_free = controls[index].lower < controls[index].upper
             dual_error += is_free * abs(pivots[index, RESIDUAL]) * controls[index].scale
             pivots[index, NEWTON] += pivots[index, RESIDUAL]
             pivots[index, INVERSE_PIVOT] = inverse = 1 / (diagonal + radial * control[index] ** 2) if is_free else 0.0
-            condense_control(index, _locate_cluster(ports[offset[der]]), couplings, pivots, blocks, vectors)
+            condense_control(work, index, first_port.block, first_port.size)
             pivots[index, P_MULTIPLIER] = factor = radial * control[p] * control[q] * inverse
             if index == q and is_free:
                 radial *= diagonal * inverse
                 for side in range(2):
                     pivots[p, side] -= factor * pivots[q, side]
-                    for row in range(couplings.shape[2]):
-                        couplings[p, side, row] -= factor * couplings[q, side, row]
+                    for column in range(0, first_port.size, len(FOUR)):
+                        keep_loop_rolled()
+                        lanes = load_static(couplings, (2 * q + side) * length + column, 0, ONE, FOUR)
+                        _subtract_lanes(couplings, (2 * p + side) * length + column, factor * lanes)
     return cost, dual_error
 
 
-@compile_in_place
-def recover_ders(
-    ports: RecordArray,
-    offset: IndexArray,
-    couplings: FloatArray,
-    pivots: FloatArray,
-    columns: FloatArray,
-    control_columns: FloatArray,
-) -> None:
-    """Compute the DERs' entries of each sensitivity column."""
-    for der in range(len(offset) - 1):
-        slot, _, size = _locate_cluster(ports[offset[der]])
-        p, q = 2 * der, 2 * der + 1
-        for column in range(COLUMN_COUNT):
-            for index in (p, q):
-                control_columns[column, index] = recover_control(index, column, slot, size, couplings, pivots, columns)
-            control_columns[column, q] -= pivots[q, P_MULTIPLIER] * control_columns[column, p]
+@compile_subroutine
+def recover_ders(arrays: PackedArrays, start: int, end: int) -> None:
+    """Compute the sensitivity columns of a chunk's DERs."""
+    network, _, _, linearization, work = unpack_arrays(arrays)
+    for position in range(start, end):
+        der = network.der_order[position]
+        p, q, port = 2 * der, 2 * der + 1, read_port(network.der_ports, network.der_offset[der])
+        p_columns = recover_control(work, p, port.block, port.size)
+        q_columns = recover_control(work, q, port.block, port.size) - work.pivots[q, P_MULTIPLIER] * p_columns
+        store_static(linearization.controls, p * VECTOR_LENGTH, 0, p_columns)
+        store_static(linearization.controls, q * VECTOR_LENGTH, 0, q_columns)

@@ -133,6 +133,7 @@ class Formulation:
             loads=load_rows,
             load_shapes=self._load_shapes,
             controls=controls,
+            phasor=self.phasor,
             voltage_scale=self._voltage_scale,
             voltage_min=float(conditions.voltage_min_pu),
             voltage_max=float(conditions.voltage_max_pu),

@@ -16,10 +16,11 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.compilation import compile_inline, compile_subroutine
-from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot
-from tdopf.solver.feeder.ports import add_port_current, get_port_value, prefetch_port
-from tdopf.solver.feeder.primitives import prefetch_element, scale_complex
+from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled
+from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, compute_dot, unpack_arrays
+from tdopf.solver.feeder.packing import PackedArrays
+from tdopf.solver.feeder.ports import add_port_current, get_port_value, read_port
+from tdopf.solver.feeder.primitives import get_complex, prefetch_element, scale_complex, set_complex
 
 PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
 BLEND, SIDE, WIDTH = range(3)
@@ -103,18 +104,8 @@ def _evaluate_power(
 
 
 @compile_subroutine
-def assemble_loads(
-    ports: RecordArray,
-    loads: RecordArray,
-    shapes: FloatArray,
-    point: FloatArray,
-    edges: FloatArray,
-    step_size: float,
-    lifts_jumps: bool,
-    blocks: FloatArray,
-    vectors: FloatArray,
-) -> tuple[float, float]:
-    """Add the loads' derivatives and update ``edges``.
+def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) -> tuple[float, float]:
+    """Write ``Workspace.admittances`` and update ``Iterate.load_edges``.
 
     Return the largest distance from a jump of a port that is between its sides, and the cost that blended ports
     could change by moving onto their edges.
@@ -122,13 +113,15 @@ def assemble_loads(
     Where power jumps down at an edge, the power flow can have a solution on each side. ``lifts_jumps`` evaluates the
     ports just below such an edge as if they were above it, which leads to the solution with the highest voltages.
     """
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    ports, loads, shapes = network.load_ports, problem.loads, problem.load_shapes
+    point, edges, admittances = iterate.point, iterate.load_edges, work.admittances
     jump_distance, kink_error = 0.0, 0.0
     for index in range(len(ports)):
         ahead = min(index + _PREFETCH_DISTANCE, len(ports) - 1)
-        prefetch_port(blocks, ports[ahead])
         for row in (IN_BAND, _EDGES):
             prefetch_element(shapes, (loads[ahead]["shape"] * shapes.shape[1] + row) * shapes.shape[2])
-        port, load = ports[index], loads[index]
+        port, load = read_port(ports, index), loads[index]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
         magnitude = np.sqrt(compute_dot(voltage, voltage) + 1e-30)
         u = magnitude * load.inverse_rated_voltage
@@ -171,5 +164,25 @@ def assemble_loads(
             scale_complex(inverse**2, slope - scale_complex(2.0, power)),
             scale_complex(inverse**3, curvature - scale_complex(5.0, slope) + scale_complex(8.0, power)),
         )
-        add_port_current(blocks, vectors, port, voltage, multiplier, admittance)
+        for order in range(3):
+            set_complex(admittances, 6 * index + 2 * order, admittance[order])
     return jump_distance, kink_error
+
+
+@compile_subroutine
+def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
+    """Add the derivatives of a chunk's loads."""
+    network, _, iterate, _, work = unpack_arrays(arrays)
+    ports, order, point, values, blocks = (
+        network.load_ports,
+        network.load_order,
+        iterate.point,
+        work.admittances,
+        work.blocks,
+    )
+    for position in range(start, end):
+        keep_loop_rolled()
+        port, first = read_port(ports, order.flat[position]), 6 * order.flat[position]
+        voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
+        admittance = get_complex(values, first), get_complex(values, first + 2), get_complex(values, first + 4)
+        add_port_current(blocks, port, voltage, multiplier, admittance)

@@ -5,7 +5,6 @@ parent to child by a branch of zero impedance, so a meshed feeder is a tree too,
 A slot is the index of a conductor's real part in a vector of interleaved real and imaginary parts.
 """
 
-import itertools
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -16,11 +15,10 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.solver.compilation import compile_kernel
 from tdopf.solver.feeder.branches import BranchForm, build_branch_form
-from tdopf.solver.feeder.layout import BLOCK_COUNT, CLUSTER, PORT, TRANSFER, Network, RecordArray
+from tdopf.solver.feeder.layout import CHUNK, CLUSTER, PORT, TRANSFER, Network, compute_stride
+from tdopf.solver.feeder.schedule import schedule_clusters
 from tdopf.solver.feeder.wiring import Wiring
-from tdopf.solver.static_blocks import Size, make_size
 
-STATIC_CONDUCTOR_COUNTS = (1, 2, 3, 6)
 # No feeder voltage exceeds this, so it bounds the charging current of a line.
 _VOLTAGE_BOUND_PU = 2.0
 
@@ -35,18 +33,8 @@ class Device:
     is_reversed: bool  # The tree enters the stage from its secondary side.
 
 
-class Run(NamedTuple):
-    """Consecutive clusters of one size. The source and each ratio stage are runs of their own."""
-
-    conductors: Size
-    start: int
-    end: int
-    is_stage: bool
-
-
 class CompiledNetwork(NamedTuple):
     network: Network
-    runs: tuple[Run, ...]
     node_slot: IndexArray
     limit_element: IndexArray  # Per current limit, in cluster order.
     devices: tuple[Device, ...]
@@ -87,19 +75,6 @@ def _compute_offsets(sizes: Any) -> IndexArray:
     return np.cumsum(sizes) - sizes
 
 
-def _select_size(conductor_count: int) -> Size:
-    return make_size(conductor_count) if conductor_count in STATIC_CONDUCTOR_COUNTS else conductor_count
-
-
-def _list_runs(clusters: RecordArray) -> tuple[Run, ...]:
-    runs, start = [Run(_select_size(int(clusters["conductor_count"][0])), 0, 1, False)], 1
-    for (count, device), group in itertools.groupby(clusters[["conductor_count", "device"]][1:].tolist()):
-        end = start + len(list(group))
-        runs.append(Run(_select_size(count), start, end, device >= 0))
-        start = end
-    return tuple(runs)
-
-
 def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) -> CompiledNetwork:
     form = build_branch_form(wiring)
     node_bus, node_count = form.node_bus, len(form.node_bus)
@@ -123,7 +98,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         """Return the index of each node within the cluster of ``bus``."""
         return member_conductor[by_key[np.searchsorted(keys[by_key], np.int64(node_count) * bus + node)]]
 
-    # Four or five conductors are padded to six, the next size with a static kernel.
+    # Four or five conductors are padded to six, which fills whole tiles. Stored iterates depend on the sizes and order.
     conductor_count = np.where((member_count > 3) & (member_count < 6), 6, member_count).astype(np.int32)
     port_counts = np.diff(circuit.ders.offset)
     control_mva = np.zeros(len(bus_parent))
@@ -141,12 +116,12 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     count = clusters["conductor_count"] = conductor_count[cluster_bus]
     clusters["parent"] = bus_cluster[bus_parent[cluster_bus]]
     clusters["slot"] = _compute_offsets(2 * count)
-    clusters["block"] = _compute_offsets(BLOCK_COUNT * 4 * count**2)
     clusters["matrix"] = _compute_offsets(2 * count**2)
     clusters["has_control"] = control_mva[cluster_bus] > 0
     clusters["device"] = bus_device[cluster_bus]
     clusters["limit_count"] = np.bincount(bus_cluster[form.limit_bus], minlength=len(clusters))
     clusters["limit_matrix"] = _compute_offsets(2 * count * clusters["limit_count"])
+    chunk_starts = schedule_clusters(clusters)
     of_bus = clusters[bus_cluster]
 
     matrices = np.zeros(2 * (count**2).sum(), np.complex128)
@@ -193,34 +168,51 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     transfers["coefficient"], transfers["projector"] = coefficient, projector
     cluster = bus_cluster[bus]
     transfer_count = np.bincount(cluster, minlength=len(clusters))
-    clusters["transfer_start"], clusters["transfer_end"] = _compute_offsets(transfer_count), np.cumsum(transfer_count)
     unit_count = np.bincount(cluster, (coefficient == 1) & (transfers["own"] == transfers["upstream"]), len(clusters))
     clusters["is_identity"] = (unit_count == count) & (transfer_count == count) & (count == count[clusters["parent"]])
+    transfer_count[clusters["is_identity"]] = 0
+    clusters["transfer_start"], clusters["transfer_end"] = _compute_offsets(transfer_count), np.cumsum(transfer_count)
+    transfer_order = np.argsort(cluster, kind="stable")
+    transfers = transfers[transfer_order[~clusters["is_identity"][cluster[transfer_order]]]]
 
+    strides = np.array([compute_stride(size) for size in range(2 * count.max() + 1)])
     node_slot = (of_bus["slot"][node_bus] + 2 * member_conductor[:node_count]).astype(np.int32)
 
     def build_ports(nodes: IndexArray) -> Any:
         ports, first, second = np.zeros(len(nodes), PORT), nodes[:, 0], nodes[:, 1]
         ports["slot"] = node_slot[first]
         ports["distance"] = np.where(second == GROUND, 0, node_slot[second] - node_slot[first])
-        ports["stride"] = 2 * conductor_count[node_bus[first]]
-        ports["row"] = row = 2 * member_conductor[first]
-        ports["block"] = of_bus["block"][node_bus[first]] + row * (ports["stride"] + 1)
+        ports["block"], ports["row"] = of_bus["block"][node_bus[first]], 2 * member_conductor[first]
+        ports["size"] = 2 * conductor_count[node_bus[first]]
+        ports["stride"] = strides[ports["size"]]
         return ports
+
+    chunks = np.zeros(len(chunk_starts), CHUNK)
+    chunks["cluster"] = chunk_starts
+    node_chunk = np.searchsorted(chunk_starts, bus_cluster[node_bus], "right") - 1
+
+    def sort_by_chunk(field: str, nodes: IndexArray) -> IndexArray:
+        """Set the chunks' ``field``. Within a chunk, ports to ground come first, which makes branches predictable."""
+        order = np.lexsort((nodes[:, 1] != GROUND, node_chunk[nodes[:, 0]]))
+        chunks[field] = np.searchsorted(node_chunk[nodes[order, 0]], np.arange(len(chunks)))
+        return order.astype(np.int32)
 
     network = Network(
         clusters=clusters,
-        transfers=transfers[np.argsort(cluster, kind="stable")],
+        chunks=chunks,
+        transfers=transfers,
         matrices=matrices,
         limit_matrices=limit_matrices,
         load_ports=build_ports(circuit.loads.port),
         der_ports=build_ports(circuit.ders.port),
         der_offset=circuit.ders.offset.astype(np.int32),
         voltage_ports=build_ports(circuit.voltage_limits.port),
+        voltage_order=sort_by_chunk("voltage", circuit.voltage_limits.port),
+        load_order=sort_by_chunk("load", circuit.loads.port),
+        der_order=sort_by_chunk("der", circuit.ders.port[circuit.ders.offset[:-1]]),
     )
     return CompiledNetwork(
         network,
-        _list_runs(clusters),
         node_slot[: len(circuit.nodes.name)],
         form.limit_element[limit_order],
         tuple(devices),

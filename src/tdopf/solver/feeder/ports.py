@@ -1,68 +1,77 @@
 """Accumulation of a port's derivatives into its cluster. A real 2x2 matrix is a pair of complex rows."""
 
+from typing import NamedTuple
+
+import numpy as np
+
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_inline
-from tdopf.solver.feeder.layout import (
-    BALANCE_ROWS,
-    BLOCK_A,
-    BLOCK_P,
-    RESIDUAL,
-    VOLTAGE_ROWS,
-    Record,
-    compute_dot,
-)
-from tdopf.solver.feeder.primitives import add_complex, get_complex, prefetch_element, scale_complex
+from tdopf.solver.feeder.layout import BLOCK_A, BLOCK_P, BLOCK_RESIDUALS, RecordArray, compute_dot
+from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
+
+
+class Port(NamedTuple):
+    """A copy of a PORT record. LLVM would read the record's own fields again after every store to a block."""
+
+    slot: int
+    block: int
+    distance: int
+    row: int
+    size: int
+    stride: int
 
 
 @compile_inline
-def get_port_value(rows: FloatArray, row: int, port: Record) -> complex:
+def read_port(ports: RecordArray, index: int) -> Port:
+    port = ports[np.uintp(index)]
+    # Adding zero promotes each field to intp.
+    return Port(port.slot + 0, port.block + 0, port.distance + 0, port.row + 0, port["size"] + 0, port.stride + 0)
+
+
+@compile_inline
+def get_port_value(rows: FloatArray, row: int, port: Port) -> complex:
     index = row * rows.shape[1] + port.slot
     value = get_complex(rows, index)
     return value - get_complex(rows, index + port.distance) if port.distance else value
 
 
 @compile_inline
-def prefetch_port(blocks: FloatArray, port: Record) -> None:
-    """Prefetch the matrix rows that ``add_port_current`` will update."""
-    for block in (BLOCK_P, BLOCK_A):
-        for row in range(2):
-            prefetch_element(blocks, port.block + (block * port.stride + row) * port.stride)
-
-
-@compile_inline
-def add_port_value(rows: FloatArray, row: int, port: Record, value: complex) -> None:
-    index = row * rows.shape[1] + port.slot
-    add_complex(rows, index, value)
+def add_port_residual(blocks: FloatArray, matrix: int, port: Port, value: complex) -> None:
+    """Add to the residuals of the rows of ``matrix``, which is BLOCK_P or BLOCK_A."""
+    index = port.block + (BLOCK_RESIDUALS * port.size + matrix) * port.stride + port.row
+    add_complex(blocks, index, value)
     if port.distance:
-        add_complex(rows, index + port.distance, -value)
+        add_complex(blocks, index + port.distance, -value)
 
 
 @compile_inline
-def add_port_matrix(blocks: FloatArray, block: int, port: Record, first_row: complex, second_row: complex) -> None:
-    start = port.block + block * port.stride * port.stride
-    for index, row in ((start, first_row), (start + port.stride, second_row)):
-        add_complex(blocks, index, row)
-        if port.distance:
-            add_complex(blocks, index + port.distance, -row)
-            add_complex(blocks, index + port.distance * port.stride, -row)
-            add_complex(blocks, index + port.distance * (port.stride + 1), row)
+def add_port_rows(blocks: FloatArray, matrix: int, port: Port, column: int, first: complex, second: complex) -> None:
+    """Add a 2x2 matrix to the port's rows, starting at ``column``."""
+    index = port.block + (matrix * port.size + port.row) * port.stride + column
+    add_complex(blocks, index, first)
+    add_complex(blocks, index + port.stride, second)
+    if port.distance:
+        add_complex(blocks, index + port.distance * port.stride, -first)
+        add_complex(blocks, index + (port.distance + 1) * port.stride, -second)
+
+
+@compile_inline
+def add_port_matrix(blocks: FloatArray, matrix: int, port: Port, first_row: complex, second_row: complex) -> None:
+    add_port_rows(blocks, matrix, port, port.row, first_row, second_row)
+    if port.distance:
+        add_port_rows(blocks, matrix, port, port.row + port.distance, -first_row, -second_row)
 
 
 @compile_inline
 def add_port_current(
-    blocks: FloatArray,
-    vectors: FloatArray,
-    port: Record,
-    voltage: complex,
-    multiplier: complex,
-    admittance: tuple[complex, complex, complex],
+    blocks: FloatArray, port: Port, voltage: complex, multiplier: complex, admittance: tuple[complex, complex, complex]
 ) -> None:
     """Add the current ``y * voltage``; ``admittance`` is ``y`` and its two derivatives by ``|voltage|**2 / 2``."""
     y, slope, curvature = admittance
     current_slope, gradient_slope = slope * voltage, slope.conjugate() * multiplier
     radial = compute_dot(gradient_slope, voltage)
-    add_port_value(vectors, BALANCE_ROWS + RESIDUAL, port, y * voltage)
-    add_port_value(vectors, VOLTAGE_ROWS + RESIDUAL, port, y.conjugate() * multiplier + scale_complex(radial, voltage))
+    add_port_residual(blocks, BLOCK_A, port, y * voltage)
+    add_port_residual(blocks, BLOCK_P, port, y.conjugate() * multiplier + scale_complex(radial, voltage))
     add_port_matrix(
         blocks,
         BLOCK_A,

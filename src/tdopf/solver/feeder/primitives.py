@@ -7,16 +7,16 @@ from typing import Any
 
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
-from tdopf.solver.static_blocks import FUSED, get_lane, pack_lanes, scale_by_lane, shuffle_lanes
+from tdopf.solver.static_blocks import FUSED, emit_pointer, get_lane, pack_lanes, scale_by_lane, shuffle_lanes
 
 _PAIR = ir.VectorType(ir.DoubleType(), 2)
 
 
 def _get_pair_pointer(context: Any, builder: Any, array_type: Any, arguments: Any) -> Any:
-    data = context.make_array(array_type)(context, builder, arguments[0]).data
-    return builder.bitcast(builder.gep(data, [arguments[1]]), _PAIR.as_pointer())
+    return builder.bitcast(emit_pointer(context, builder, array_type, arguments), _PAIR.as_pointer())
 
 
 def _convert_to_pair(builder: Any, value: Any) -> Any:
@@ -54,6 +54,17 @@ def _define_store(*, accumulates: bool) -> Any:
 
 
 set_complex, add_complex = _define_store(accumulates=False), _define_store(accumulates=True)
+
+
+@intrinsic
+def clear_range(_: Any, array: Any, start: Any, count: Any) -> Any:
+    """Set ``count`` elements of a real array to zero."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        byte_count = builder.mul(arguments[2], arguments[2].type(array.dtype.bitwidth // 8))
+        cgutils.memset(builder, emit_pointer(context, builder, array, arguments), byte_count, 0)
+
+    return types.none(array, types.intp, types.intp), generate
 
 
 @intrinsic

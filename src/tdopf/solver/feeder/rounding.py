@@ -70,7 +70,7 @@ def round_devices(subproblem: Subproblem, devices: Sequence[Device]) -> None:
         for value in values:
             import_iterate(subproblem, state)
             _fix_control(subproblem, index, value)
-            subproblem.set_boundary(subproblem.voltage, subproblem.marginal, propagate=True)
+            subproblem.set_boundary(subproblem.voltage, subproblem.marginal)
             if abs(value - relaxed) < 0.02 * np.ptp(values):
                 break
             subproblem.linearize()

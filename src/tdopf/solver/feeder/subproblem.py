@@ -7,18 +7,28 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import inequalities, loads, newton, steps
+from tdopf.solver.feeder import inequalities, kkt, loads, newton, steps
 from tdopf.solver.feeder.formulation import Formulation
-from tdopf.solver.feeder.kkt import KktSystem
-from tdopf.solver.feeder.layout import INEQUALITIES_PER_CONTROL, VALUE, Iterate, PackedArrays, Problem
+from tdopf.solver.feeder.layout import (
+    COLUMN_COUNT,
+    INEQUALITIES_PER_CONTROL,
+    PACKED_LENGTH,
+    Iterate,
+    Linearization,
+    Problem,
+    store_arrays,
+)
+from tdopf.solver.feeder.packing import PackedArrays
+from tdopf.solver.feeder.sweeps import load_sweep_addresses
 from tdopf.solver.feeder.workspace import create_workspace
 from tdopf.solver.messages import PRICE_SCALE
+from tdopf.solver.static_blocks import VECTOR_LENGTH
 
 # A cluster's current limits become inequalities once this fraction of the DERs' range could load it this heavily.
 _MONITORED_LOADING = 0.9
 _MONITORED_RANGE_FRACTION = 0.25
 _SMALLEST_NEW_SLACK = 1e-2
-# By this barrier the voltages have settled, and several iterations remain. See loads.assemble_loads.
+# By this barrier the voltages have settled, and several iterations remain. See loads.evaluate_loads.
 _JUMP_LIFT_BARRIER = 2e-5
 _DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
 _CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
@@ -29,6 +39,7 @@ _LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
 _EDGE_WIDTH_RANGE_PU = (1e-5, 3e-3)
+_PADDING_ROW_COUNT = 1  # The sweep down stores a whole vector for each row of sensitivity columns.
 
 
 class Residuals(NamedTuple):
@@ -44,14 +55,15 @@ class Subproblem:
     """After ``linearize``, ``response`` and ``residuals`` describe the iterate, and steps can be computed."""
 
     residuals: Residuals
+    _packed_iterate: Iterate | None = None
 
     def __init__(self, formulation: Formulation, problem: Problem) -> None:
         self.network, self.problem = formulation.compiled.network, problem
-        self.phasor, self.size_mva = formulation.phasor, formulation.size_mva
+        self.size_mva = formulation.size_mva
         self.first_ratio = 2 * (len(self.network.der_offset) - 1)
         control_count = len(problem.controls)
         self.work = create_workspace(formulation.workspace_layout)
-        slot_count = self.work.vectors.shape[1]
+        slot_count = len(self.work.multiplier_step)
         self.hard_count = INEQUALITIES_PER_CONTROL * control_count
         self.permanent_count = self.hard_count + 2 * len(self.network.voltage_ports)
         self.iterate = Iterate(
@@ -63,8 +75,7 @@ class Subproblem:
             monitored=np.zeros(0, np.int32),
         )
         self.iterate.load_edges[:, :, loads.WIDTH] = 0.0
-        self.system = KktSystem(formulation, problem, self.iterate, self.work)
-        self.sensitivities = self.system.sensitivities
+        self._arrays = np.empty(PACKED_LENGTH, np.int64)
         # Converts a balance residual to the error it can cause in a voltage, or in the most limited current.
         current_weight = _CURRENT_ERROR_SHARE * formulation.largest_loading_gain / problem.ampacity_scale
         self._balance_weights = (_VOLTAGE_DROP_PU / self.size_mva, current_weight)
@@ -79,26 +90,37 @@ class Subproblem:
         self.factorization_count = 0
         self.lifts_jumps = False
 
-    def set_boundary(self, voltage: float, marginal: complex, *, propagate: bool) -> None:
+    def set_boundary(self, voltage: float, marginal: complex) -> None:
+        """Also make the iterate satisfy the branch equations, which the KKT system eliminates."""
         self.voltage, self.marginal = voltage, marginal
-        steps.set_source(self.phasor, voltage, marginal, self.iterate.point)
-        if propagate:
-            self.system.propagate_voltages()
+        steps.set_boundary(self.pack_arrays(), voltage, marginal)
 
     def pack_arrays(self) -> PackedArrays:
-        return self.network[:], self.problem[:], self.iterate[:], self.sensitivities[:], self.work[:]
+        """Return the kernels' argument. Replacing ``iterate`` discards the linearization."""
+        if self._packed_iterate is not self.iterate:
+            self._packed_iterate = iterate = self.iterate
+            limit_count = len(iterate.slack) - self.hard_count - len(self.network.voltage_ports)
+            self._linearization = Linearization(
+                np.empty(len(iterate.slack)),
+                np.empty((limit_count + _PADDING_ROW_COUNT, COLUMN_COUNT)),
+                np.empty((len(iterate.control), VECTOR_LENGTH)),
+                *np.empty((2, iterate.point.shape[1] + _PADDING_ROW_COUNT, COLUMN_COUNT), np.float32),
+            )
+            tuples = (self.network[:], self.problem[:], iterate[:], self._linearization[:], self.work[:])
+            store_arrays(self._arrays, tuples)
+        return self._arrays
 
     def evaluate_limits(self) -> FloatArray:
-        """Return the inequalities' values, as a view of the workspace."""
+        """Return the inequalities' values, in an array that the next evaluation overwrites."""
         newton.evaluate_limits(self.pack_arrays())
-        return self.work.terms[VALUE, : len(self.iterate.slack)]
+        return self._linearization.values
 
     def monitor_currents(self) -> None:
         """Add the current limits that could bind. The others provably hold at the iterate."""
         iterate, clusters = self.iterate, self.network.clusters
         loading = _MONITORED_LOADING * self.problem.ampacity_scale
         is_monitored = self.work.is_monitored
-        if inequalities.mark_loaded_clusters(clusters, iterate.point, is_monitored, loading, _MONITORED_RANGE_FRACTION):
+        if inequalities.mark_loaded_clusters(self.pack_arrays(), loading, _MONITORED_RANGE_FRACTION):
             is_added = is_monitored.copy()
             is_added[iterate.monitored] = False
             added = is_added.nonzero()[0].astype(np.int32)
@@ -110,18 +132,19 @@ class Subproblem:
 
     def _factor(self, regularization: float) -> bool:
         """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
-        self.system.assemble_network()
         arrays, factors = self.pack_arrays(), (_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION)
-        self.damping, violation, gap, lagrangian, jump_distance, der_cost, injection_error = newton.assemble_terms(
-            arrays, self.barrier, self.softness, factors, regularization, self.edge_width, bool(self.lifts_jumps)
+        self.damping, violation, gap, lagrangian, jump_distance, kink_error = newton.evaluate_terms(
+            arrays, self.barrier, self.softness, factors, self.edge_width, bool(self.lifts_jumps)
         )
-        is_convex, balance_error, network_error = self.system.eliminate_clusters(regularization)
+        is_convex, balance_error, dual_error, der_cost = kkt.factor_system(
+            arrays, load_sweep_addresses(), regularization
+        )
         voltage_error, current_error = (balance_error * weight for weight in self._balance_weights)
         primal = max(voltage_error, min(current_error, _LARGEST_CURRENT_ERROR), jump_distance / 100)
         price = max(
             PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
         )
-        dual = (injection_error + network_error) / (self.size_mva * price)
+        dual = (kink_error + dual_error) / (self.size_mva * price)
         self.residuals = Residuals(
             primal, dual, gap / (self.size_mva * price), violation, der_cost, der_cost + lagrangian
         )
@@ -129,7 +152,8 @@ class Subproblem:
         return is_convex
 
     def _substitute(self) -> None:
-        self.response = self.system.solve_sensitivities(self.voltage, self.marginal)
+        kkt.solve_sensitivities(self.pack_arrays(), load_sweep_addresses(), self.voltage, self.marginal)
+        self.response = self.work.response.tolist()
 
     def linearize(self) -> None:
         """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
@@ -146,17 +170,18 @@ class Subproblem:
     ) -> tuple[float, float]:
         """Compute the Newton step to a new barrier and boundary; return what ``recover_inequalities`` does."""
         self.weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
-        return newton.compute_step(self.pack_arrays(), self.weights, barrier, self.softness, self.damping, overshoot)
+        return newton.compute_step(
+            self.pack_arrays(), (1.0, *self.weights), barrier, self.softness, self.damping, overshoot
+        )
 
     def take_step(self, barrier: float, length: float) -> None:
         """Take a fraction of the step that was just computed."""
         _, voltage_step, p_step, q_step = self.weights
-        rise = newton.take_step(self.pack_arrays(), self.weights, barrier, length)
+        rise = newton.take_step(self.pack_arrays(), (1.0, *self.weights), barrier, length)
         self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
         self.lifts_jumps, self.barrier = barrier <= _JUMP_LIFT_BARRIER < self.barrier, barrier
         marginal = self.marginal + length * complex(p_step, q_step)
-        has_ratios = self.first_ratio < len(self.iterate.control)
-        self.set_boundary(self.voltage + length * voltage_step, marginal, propagate=has_ratios)
+        self.set_boundary(self.voltage + length * voltage_step, marginal)
 
     def start_cold(self, voltage: float, marginal: complex, barrier: float) -> None:
         """Solve the power flow with every control inside its bounds, and centre the inequalities there."""
@@ -167,7 +192,7 @@ class Subproblem:
             np.minimum(bounds["upper"] - bounds["scale"], -bounds["scale"] / 2),
         )
         self.iterate.control[:] = (lower + np.minimum(bounds["upper"], lower + bounds["scale"])) / 2
-        self.set_boundary(voltage, marginal, propagate=True)
+        self.set_boundary(voltage, marginal)
         for _ in range(_POWER_FLOW_ITERATION_LIMIT):
             self._factor(_FROZEN_REGULARIZATION)
             self._substitute()
@@ -184,7 +209,7 @@ class Subproblem:
         """Adapt an imported solution of another case to this one's bounds, and centre its inequalities."""
         iterate = self.iterate
         newton.project_controls(self.pack_arrays())
-        self.set_boundary(self.voltage, self.marginal, propagate=True)
+        self.set_boundary(self.voltage, self.marginal)
         np.maximum(self.evaluate_limits(), 0.0, out=iterate.slack)
         center_pairs(
             iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, _CONTROL_DUAL_PER_SLACK

@@ -4,10 +4,10 @@ A limit's barrier weight is tiny beside the force with which the transmission ne
 master cannot see the limit in the feeder's cost until it has crossed it. The window shows it in advance.
 """
 
-from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_in_place
-from tdopf.solver.feeder.inequalities import evaluate_inequalities
-from tdopf.solver.feeder.layout import CHANGE, INEQUALITIES_PER_CONTROL, VALUE, PackedArrays, unpack_arrays
+from tdopf.solver.feeder.inequalities import combine_limit_changes
+from tdopf.solver.feeder.layout import BY_VOLTAGE, CHANGE, COLUMN_COUNT, INEQUALITIES_PER_CONTROL, unpack_arrays
+from tdopf.solver.feeder.packing import PackedArrays
 from tdopf.solver.feeder.primitives import select_larger
 from tdopf.solver.feeder.subproblem import Subproblem
 
@@ -15,18 +15,19 @@ _LARGEST_DISTANCE_PU = 0.3
 _ALLOWANCE_PU = 0.05  # For controls as large as the feeder.
 _ALLOWANCE_RANGE_PU = (1e-4, 1e-2)
 _SMALLEST_RESTORING_GAIN = 0.3  # A violated limit that depends less on the boundary voltage does not move the window.
+_VOLTAGE_WEIGHTS = tuple(float(column == BY_VOLTAGE) for column in range(COLUMN_COUNT))
 
 
 @compile_in_place
-def _find_distances(arrays: PackedArrays, by_voltage: FloatArray, size_mva: float) -> tuple[float, float]:
-    network, problem, iterate, _, work = unpack_arrays(arrays)
-    evaluate_inequalities(network, problem, iterate, by_voltage, work)
+def _find_distances(arrays: PackedArrays, size_mva: float) -> tuple[float, float]:
+    _, problem, iterate, linearization, work = unpack_arrays(arrays)
+    combine_limit_changes(arrays, _VOLTAGE_WEIGHTS)
     share = 0.0
     for control in problem.controls:
         share += control.weight * (control.lower < control.upper) / size_mva
     allowance = min(max(_ALLOWANCE_PU * share, _ALLOWANCE_RANGE_PU[0]), _ALLOWANCE_RANGE_PU[1]) if share else 0.0
     first, end = INEQUALITIES_PER_CONTROL * len(problem.controls), len(iterate.slack)
-    value, gain = work.terms[VALUE, first:end], work.terms[CHANGE, first:end]
+    value, gain = linearization.values[first:end], work.steps[CHANGE, first:end]
     negated_down = negated_up = -_LARGEST_DISTANCE_PU
     for index in range(len(value)):
         room = max(value[index], 0.0) + allowance if allowance else value[index]
@@ -45,5 +46,5 @@ def estimate_voltage_window(subproblem: Subproblem) -> tuple[float, float]:
     For a feeder with controls, each limit is first widened by an allowance for them. Its window then always contains
     its present voltage strictly, so it limits the master's steps but can never bind at the solution.
     """
-    down, up = _find_distances(subproblem.pack_arrays(), subproblem.system.by_voltage, subproblem.size_mva)
+    down, up = _find_distances(subproblem.pack_arrays(), subproblem.size_mva)
     return subproblem.voltage - down, subproblem.voltage + up

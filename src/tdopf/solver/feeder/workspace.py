@@ -7,7 +7,19 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.solver.dynamic_blocks import compute_arena_length
-from tdopf.solver.feeder.layout import BLOCK_COUNT, DUAL_STEP, INEQUALITIES_PER_CONTROL, Network, Workspace
+from tdopf.solver.feeder.layout import (
+    COLUMN_COUNT,
+    DUAL_STEP,
+    INEQUALITIES_PER_CONTROL,
+    TERM_COUNT,
+    Network,
+    Workspace,
+    compute_block_length,
+    compute_limit_block_length,
+    compute_stride,
+)
+from tdopf.solver.feeder.schedule import compute_factor_lengths
+from tdopf.solver.static_blocks import VECTOR_LENGTH
 
 _MINIMUM_BUFFER_LENGTH = 1 << 21  # Pages that no feeder touches cost nothing.
 _CACHE_LINE_LENGTH = 8
@@ -24,16 +36,23 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
     sizes = 2 * network.clusters["conductor_count"]
     slot_count, largest_size = int(sizes.sum()), int(sizes.max())
     inequality_count = INEQUALITIES_PER_CONTROL * control_count + 2 * len(network.voltage_ports)
+    inequality_count += int(network.clusters["limit_count"].sum())
+    stride, all_sizes = compute_stride(largest_size), range(largest_size + 1)
+    block_ends = network.clusters["block"] + np.array([compute_block_length(size) for size in all_sizes])[sizes]
     shapes = {
-        "vectors": (9, slot_count),
-        "reduced_hessian": (largest_size**2 + 10,),
-        "couplings": (control_count + 1, 2, largest_size),
+        "blocks": (int(block_ends.max()),),
+        "rows": (4, stride),
+        "response": (3, COLUMN_COUNT + 1),
+        "couplings": (control_count, 2, stride),
         "pivots": (control_count, 4),
-        "terms": (DUAL_STEP + 1, _round_to_cache_lines(inequality_count + int(network.clusters["limit_count"].sum()))),
-        "point_step": (3, slot_count),
+        "admittances": (len(network.load_ports), 6),
+        "multiplier_step": (slot_count,),
         "control_step": (control_count,),
-        "blocks": (BLOCK_COUNT * int(sizes @ sizes),),
-        "arena": (compute_arena_length(largest_size),),
+        "factors": (int(compute_factor_lengths(network.clusters).sum()) + VECTOR_LENGTH,),
+        "terms": (inequality_count, TERM_COUNT),
+        "steps": (DUAL_STEP + 1, _round_to_cache_lines(inequality_count)),
+        "limit_blocks": (int(np.bincount(sizes) @ [compute_limit_block_length(size) for size in all_sizes]),),
+        "arena": (compute_arena_length(largest_size, stride),),
     }
     views, length = {}, 0
     for name, shape in shapes.items():
@@ -49,7 +68,11 @@ def create_workspace(layout: WorkspaceLayout) -> Workspace:
         _thread_state.buffer = memory[-memory.ctypes.data // memory.itemsize % _CACHE_LINE_LENGTH :]
     buffer = _thread_state.buffer
     views = {name: np.ndarray(shape, np.float64, buffer, offset) for name, (shape, offset) in layout.views.items()}
-    return Workspace(**views, is_monitored=np.zeros(layout.cluster_count, np.bool_))
+    return Workspace(
+        **views,
+        limit_offsets=np.empty(layout.cluster_count, np.int32),
+        is_monitored=np.zeros(layout.cluster_count, np.bool_),
+    )
 
 
 def _round_to_cache_lines(length: int) -> int:
