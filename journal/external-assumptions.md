@@ -55,16 +55,16 @@ mechanism. It still did not reproduce: 108 exits each with and without the copy,
   we do not, which the manual states.
 - **nodes.parquet**: DuckDB 2.0.1 and Polars 2.2.0 return the same rows as PyArrow from 200 stitched parts, with and
   without a filter. Tables that they write are read correctly.
-- **Loads**: total power matches the engine within 1e-7 for models 1-8, four connections, three statuses and seven voltages,
-  with the exception below.
+- **Loads**: total power matches the engine within 1e-7 for models 1-8, four connections, three statuses and seven voltages.
+  Below `vlowpu`, and only there, the engine applies `LoadMult` to the Q of models 6 and 7. At first we did not: the import
+  refused a model in that state as written, but a solve could move a load there unnoticed. No second nominal Q was needed, only
+  a factor in that region's formula, stored in a spare column of the load's parameters whose zero means no change.
 - **Sandbox**: each property of each class was given five values (paths outside the tree, `yes`, `save`), on an element
   whose name is a path. Of 5,935 scripts 1,147 were refused, and inotify saw no access outside from the rest. The engine
   crashed in six classes, whose remaining scripts did not run; the process pool reports a crash as that feeder's error.
 
 ## Left as it is
 
-- Below `vlowpu` (0.5 by default), the engine applies `LoadMult` to the Q of load models 6 and 7, and we do not. The import
-  refuses a model that is in that state as written. Matching it needs a second nominal Q in the solver.
 - `tdopf solve` and the packing step of `grid add` follow a model's references anywhere on the user's machine, so a
   stranger's model can add a local file to the bundle that goes to the user's own cluster.
 

@@ -14,9 +14,11 @@ from tests.support.grids import (
     FIXTURE_DIRECTORY,
     SMALL_GRID_DIRECTORY,
     read_itd_cases,
+    write_grid_directory,
     write_itd_grid,
     write_public_grid,
 )
+from tests.support.opendss import write_model
 from tests.support.public_data import requires_public_data
 from tests.support.replay import assert_replay_agrees
 
@@ -42,6 +44,12 @@ def test_optimized_taps_and_capacitors_replay_in_the_engine(tmp_path):
     grid, files = solve_and_replay(grid_directory)
     feeder = grid.feeders[grid.header.feeder_names.index("regulators")]
     assert decode_feeder_solution(feeder, files).device_setting != pytest.approx(feeder.conditions.device_setting)
+
+
+def test_fixed_q_loads_below_vlow_with_a_load_multiplier_replay_in_the_engine(tmp_path):
+    loads = "".join(f"New Load.m{model} bus1=a kv=30 kw=900 kvar=400 model={model}\n" for model in (6, 7))
+    row = {"feeder": "f", "bus": 2, "model": write_model(tmp_path, f"{loads}Set LoadMult=0.6")}
+    solve_and_replay(write_grid_directory(tmp_path / "grid", feeder_rows=[row]))
 
 
 @requires_public_data

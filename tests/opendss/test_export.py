@@ -59,6 +59,16 @@ def test_replay_reproduces_the_lower_of_two_power_flows(tmp_path):
     assert replay_setpoints(model_path, script).get_voltage_pu(low.circuit) == pytest.approx(low.voltage_pu, abs=1e-8)
 
 
+@pytest.mark.parametrize("model", [6, 7])
+def test_replay_reproduces_a_fixed_q_load_below_vlow_with_a_load_multiplier(tmp_path, model):
+    path = write_model(tmp_path, f"New Load.b bus1=a kv=30 kw=900 kvar=400 model={model}\nSet LoadMult=0.6")
+    imported = import_in_process(path)
+    circuit, conditions = imported.circuit, imported.conditions
+    solution = FeederSolution(imported.voltage_pu, *np.empty((3, 0)))
+    script = format_setpoint_script(Feeder("f", 1, 1.0, circuit, conditions), conditions, solution, 1.0)
+    assert replay_setpoints(path, script).get_voltage_pu(circuit) == pytest.approx(imported.voltage_pu, abs=1e-8)
+
+
 def test_exported_directory_runs_in_the_unscreened_engine(tmp_path):
     script = format_setpoint_script(*create_random_case("regulators", 1), BUS_VOLTAGE_PU)
     write_opendss_scripts(FEEDER_FIXTURES["regulators"], script, tmp_path / "export")

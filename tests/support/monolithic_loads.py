@@ -57,7 +57,8 @@ def _compute_factors(model, u, width, vlow, vmin, vmax, *c):
         factors += casadi.if_else(step > 0, change, 0)
     if model == 8:
         factors *= casadi.if_else(c[6] > 0, (1 + casadi.tanh(500 * (u - c[6]))) / 2, 1)
-    return casadi.if_else(u > vlow, factors, impedance_factors)
+    low_q_factor = 1 + c[0] if model in (6, 7) else 1
+    return casadi.if_else(u > vlow, factors, impedance_factors * casadi.vertcat(1, low_q_factor))
 
 
 def _smooth_edge(distance, width):

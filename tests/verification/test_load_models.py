@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from tdopf.formats.opendss.engine import Engine
-from tdopf.model.errors import InputError
 from tdopf.verification.loads import compute_port_powers
 from tests.support.opendss import import_in_process, write_model
 
@@ -19,11 +18,10 @@ def test_load_power_matches_the_engine(tmp_path, model, status):
     path = write_model(tmp_path, f"{loads}Set LoadMult=0.6 Tolerance=1e-12 MaxIterations=100\n")
     imported = import_in_process(path)
     circuit, conditions = imported.circuit, imported.conditions
-    below_vlow = () if model in (6, 7) and status == "variable" else (0.48, 0.3)  # See the next test.
     with Engine() as engine:
         for command in path.read_text().splitlines():
             engine.run_command(command)
-        for source_pu in (1.2, 1.06, 1.0, 0.94, 0.7, *below_vlow):
+        for source_pu in (1.2, 1.06, 1.0, 0.94, 0.7, 0.48, 0.3):
             engine.run_command(f"Edit Vsource.source pu={source_pu}")
             engine.run_command("Solve")
             volts, batch = engine.get_node_voltages(), engine.get_batch("load")
@@ -32,11 +30,3 @@ def test_load_power_matches_the_engine(tmp_path, model, status):
             voltage_pu = volts[order] / (1e3 * circuit.nodes.base_kv)
             power_mva = compute_port_powers(circuit.loads, conditions.load_kw, conditions.load_kvar, voltage_pu)
             assert power_mva.sum() == pytest.approx(expected_mva, rel=1e-7), source_pu
-
-
-@pytest.mark.parametrize("model", [6, 7])
-def test_fixed_q_load_below_vlow_with_a_load_multiplier_is_refused(tmp_path, model):
-    """The engine applies LoadMult to the Q of these models only below vlowpu, and a load has one nominal Q here."""
-    path = write_model(tmp_path, f"New Load.b bus1=a kv=30 kw=900 kvar=400 model={model}\nSet LoadMult=0.6")
-    with pytest.raises(InputError, match="differs from the engine's"):
-        import_in_process(path)

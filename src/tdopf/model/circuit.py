@@ -82,7 +82,8 @@ class Loads:
     vlow_pu: FloatArray  # The three edges are in the load's own per-unit voltage.
     vmin_pu: FloatArray
     vmax_pu: FloatArray
-    # [load, 7]. Model 4: CVRwatts, CVRvars, then zeros. Model 8: ZIPV. Other models: zeros.
+    # [load, 7]. Model 4: CVRwatts, CVRvars, then zeros. Model 8: ZIPV. Models 6 and 7: the relative change of Q
+    # below vlow_pu (only there does LoadMult apply to their Q), then zeros. Other models: zeros.
     parameters: FloatArray
 
 

@@ -57,7 +57,7 @@ def _compute_factors(
     """Return ``P / P0 + j Q / Q0`` by the formula of ``region``; ``c`` is the load's row of ``Loads.parameters``."""
     vlow, vmin, vmax = edges
     if model == 2 or region == _BELOW_VLOW:
-        return complex(u * u, u * u)
+        return complex(u * u, u * u * (1 + c[0] if model == 6 or model == 7 else 1.0))
     if region == _IN_BAND:
         factors = _compute_in_band_factors(model, u, c)
     else:

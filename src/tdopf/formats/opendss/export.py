@@ -44,7 +44,7 @@ def format_setpoint_script(
         *(_format_power(name.decode(), kw, kvar) for name, kw, kvar in loads),
         "! Each DER becomes one constant-power generator per phase, free of the engine's own dispatch rules.",
         *_format_ders(circuit, solution),
-        *_format_initial_solve(circuit, conditions, solution),
+        *_format_held_loads(circuit, conditions, solution),
         SOLVE_WITHOUT_CONTROLS,
     ]
     return "\n".join(lines) + "\n"
@@ -92,23 +92,31 @@ def _format_ders(circuit: Circuit, solution: FeederSolution) -> Iterator[str]:
         yield from _format_generators(name.decode(), ports, kva, circuit.nodes, solution.voltage_pu).values()
 
 
-def _format_initial_solve(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> list[str]:
-    """Start the engine at ``solution`` if loads near a jump of their model give the feeder several power flows."""
+def _format_held_loads(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> list[str]:
+    """Replace loads with generators of their solved power where the engine would otherwise give them another power.
+
+    Loads near a jump of their model, which can give the feeder several power flows, are replaced for one solve. Loads
+    whose Q follows LoadMult only below ``vlowpu``, and which are there, stay replaced, because the script resets it.
+    """
     loads, voltage_pu = circuit.loads, solution.voltage_pu
     owner, _ = expand_counts(np.diff(loads.offset))
     magnitude = np.abs(compute_port_voltages(loads.port, voltage_pu)) / loads.rated_voltage_pu[owner]
     distance = np.minimum(np.abs(magnitude - loads.vmin_pu[owner]), np.abs(magnitude - loads.vmax_pu[owner]))
-    indices = np.unique(owner[(distance < _NEAR_EDGE_PU) & np.isin(loads.model[owner], _DISCONTINUOUS_MODELS)])
+    near_jump = owner[(distance < _NEAR_EDGE_PU) & np.isin(loads.model[owner], _DISCONTINUOUS_MODELS)]
+    has_low_q_factor = np.isin(loads.model, (6, 7)) & (loads.parameters[:, 0] != 0)
+    below_vlow = owner[(magnitude <= loads.vlow_pu[owner]) & has_low_q_factor[owner]]
+    indices = np.union1d(near_jump, below_vlow)
     if len(indices) == 0:
         return []
     delivered_kva = -1000 * compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu)
-    before, after = ["! Hold the loads near a jump of their model at their solved power for one solve."], []
+    before, after = ["! Hold the loads near a jump of their model, or below vlowpu, at their solved power."], []
     for index in indices.tolist():
         name, ports = loads.name[index].decode(), slice(loads.offset[index], loads.offset[index + 1])
         generators = _format_generators(name, loads.port[ports], delivered_kva[ports], circuit.nodes, voltage_pu)
         before += [_format_power(name, 0, 0), *generators.values()]
-        after += [_format_power(generator, 0, 0) for generator in generators]
-        after.append(_format_power(name, conditions.load_kw[index], conditions.load_kvar[index]))
+        if index not in below_vlow:
+            after += [_format_power(generator, 0, 0) for generator in generators]
+            after.append(_format_power(name, conditions.load_kw[index], conditions.load_kvar[index]))
     return [*before, SOLVE_WITHOUT_CONTROLS, *after]
 
 

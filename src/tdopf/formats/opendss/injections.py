@@ -50,8 +50,10 @@ def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float) -> LoadD
     offset, port = compute_offsets(phase_count), _read_ports(batch, node_map)
     is_rated_line_to_line = (batch.get_integers("conn") == WYE_CONNECTION) & np.isin(phase_count, (2, 3))
     rated_kv = batch.get_floats("kv") / np.where(is_rated_line_to_line, np.sqrt(3), 1)
+    p_factor = np.where(batch.get_integers("status") == _VARIABLE_STATUS, load_multiplier, 1)
+    q_factor = np.where(np.isin(model, (6, 7)), 1, p_factor)
     parameters = np.zeros((len(batch), 7))
-    parameters[:, 0] = np.where(model == 4, batch.get_floats("cvrwatts"), 0)
+    parameters[:, 0] = np.where(model == 4, batch.get_floats("cvrwatts"), p_factor - q_factor)
     parameters[:, 1] = np.where(model == 4, batch.get_floats("cvrvars"), 0)
     parameters[model == 8] = batch.select_objects(model == 8).get_float_arrays("zipv").reshape(-1, 7)
     loads = Loads(
@@ -65,8 +67,6 @@ def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float) -> LoadD
         vmax_pu=batch.get_floats("vmaxpu"),
         parameters=parameters,
     )
-    p_factor = np.where(batch.get_integers("status") == _VARIABLE_STATUS, load_multiplier, 1)
-    q_factor = np.where(np.isin(model, (6, 7)), 1, p_factor)
     return LoadData(loads, batch.get_floats("kw") * p_factor, batch.get_floats("kvar") * q_factor)
 
 

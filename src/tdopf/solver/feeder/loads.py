@@ -49,6 +49,7 @@ def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters:
     shape[_EDGES, 0] = vlow, vmin, vmax, parameters[6] * (model == 8)
     if model == 2:
         return shape.reshape(5, 8)
+    shape[BELOW_VLOW, 1, 0] += parameters[0] * (model in (6, 7))
     shape[IN_BAND] = formulas.get(model, [power, power])
     a, b, c, _ = shape[IN_BAND].T
     nominal, at_vmin, at_vmax = ((a * u + b) * u + c if model in (5, 8) else np.ones(2) for u in (1, vmin, vmax))
