@@ -45,7 +45,14 @@ Given cases with 2,400 feeders:
 | range of total load | 8% | 8% | 15% | 30% | 8% | 8% |
 | solved without the largest generator | yes | no | yes | yes | yes | yes |
 
-These do depend on our transmission solver: a range that it fails to solve is dropped, feasible or not.
+These depend on our transmission solver: a range that it fails to solve is dropped, feasible or not. That once eased the
+workload unnoticed. The objective of case13659_pegase (seed 301) moved by 3% between commits, although repeated runs of one
+commit are identical to the bit. From `381a4ca`, the solve at 85% load no longer converged, cold or warm from the full load
+(444 iterations), so the range fell from 15% to 8%. That load is feasible: the earlier loop solved it, and the present one does
+in 20-31 iterations a step when the load falls by 1-2% at a time. The generator now takes such steps. At seed 301 all six
+ranges again equal those of the baseline commit (8, 8, 15, 30, 8 and 15%), and the search takes 7-34 core-seconds instead of 1-32.
+
+The optimum's voltages also differ between those commits, by up to 0.029 pu, and `source_ratio` follows them. That remains.
 
 ## What failed
 
@@ -57,3 +64,5 @@ These do depend on our transmission solver: a range that it fails to solve is dr
   to be feasible), nor with softened limits (four cases). From the case's optimum with recentred slacks it took 39-59.
 - 0.95-1.05 pu cannot hold on every feeder with fixed taps over this load range. The median lower limit is 0.949 pu, the first
   percentile 0.896, the least 0.858; the ten lowest all have a line regulator and service transformers. Shorter feeders would meet the band but make the problem easier.
+- Faster witness power flows, for the 5.9 s that sizing 12,000 buses takes. SuperLU's symmetric mode without supernodes gained
+  nothing. Threads gave 3.9 s, but keeping each seed's grid meant rewinding the random generator after a collapse; not kept.

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 
 import numpy as np
 
@@ -15,8 +14,6 @@ from tdopf.synthetic.hosting import FeederDemand, choose_host_buses
 from tdopf.synthetic.transmission import build_network, draw_bus_loads_mw
 from tdopf.synthetic.transmission_topology import build_topology
 from tdopf.synthetic.transmission_witness import size_network
-
-_LOAD_SWINGS = (0.3, 0.15, 0.08, 0.04, 0.02)
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,15 +45,14 @@ def attach_to_generated_network(
 def attach_to_given_case(case: GivenCase, feeders: Sequence[GeneratedFeeder], rng: np.random.Generator) -> Attachment:
     """Subtract each feeder's witness draw from its bus's load, so that the case's own optimum stays feasible.
 
-    Forecasts scale the total at every bus by one factor, over the widest range at whose end and middle the case is
-    still solvable with the feeders' buses inside their voltage windows.
+    Forecasts scale the total at every bus by one factor, over the widest range throughout which the case is
+    solvable with the feeders' buses inside their voltage windows.
     """
     network, buses, generators = case.network, case.network.buses, case.network.generators
     demand = _assign_feeders(buses.load_mw * buses.in_service, feeders, rng)
-    is_solvable = partial(case.is_solvable, demand.bus_index)
-    swing = next((each for each in _LOAD_SWINGS if is_solvable(1 - each) and is_solvable(1 - each / 2)), 0.0)
+    swing = case.find_load_swing(demand.bus_index)
     largest = int(np.where(generators.in_service, generators.p_max_mw, -np.inf).argmax())
-    survives_loss = is_solvable(1, largest) and is_solvable(1 - swing, largest)
+    survives_loss = all(case.is_solvable_without(largest, demand.bus_index, scale) for scale in (1, 1 - swing))
 
     load_mva = buses.load_mw + 1j * buses.load_mvar
     own_mva = load_mva - demand.sum_draw_mva(1.0, len(load_mva))
