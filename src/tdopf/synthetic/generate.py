@@ -2,7 +2,7 @@
 
 import multiprocessing
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -19,6 +19,7 @@ from tdopf.synthetic.grid_files import write_grid_files
 from tdopf.synthetic.transmission_topology import BUS_COUNT_MIN
 
 _NODES_PER_PROCESS_MIN = 20_000  # Less work than this does not repay starting a process.
+_MAX_FORECAST_THREAD_COUNT = 8  # Each holds a whole table in memory.
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,11 +56,12 @@ def generate_grid(
     _validate_arguments(directory, bus_count, feeder_count, node_range, forecast_count, seed)
     given_case = GivenCase(transmission) if transmission else None
     report_progress = report_progress or (lambda completed_count, total_count: None)
+    process_count = process_count or count_cores()
     directory.mkdir(parents=True, exist_ok=True)
 
     plans = plan_feeders(feeder_count, node_range, seed)
     feeders = []
-    for feeder in _generate_feeders(directory, plans, process_count or count_cores()):
+    for feeder in _generate_feeders(directory, plans, process_count):
         feeders.append(feeder)
         report_progress(len(feeders), feeder_count + forecast_count)
     rng = create_rng(seed, RandomStream.TRANSMISSION)
@@ -71,11 +73,13 @@ def generate_grid(
 
     series, forecasts = ForecastSeries(directory, schedule), {}
     (directory / "forecasts").mkdir()
-    for index in range(forecast_count):
-        time = series.format_time(index)
-        forecasts[time] = directory / "forecasts" / f"{time.replace('-', '').replace(':', '')}.{forecast_format}"
-        forecasts[time].write_bytes(series.encode_forecast(index, forecast_format))
-        report_progress(feeder_count + index + 1, feeder_count + forecast_count)
+    encode_forecast = partial(series.encode_forecast, forecast_format=forecast_format)
+    with ThreadPoolExecutor(min(process_count, _MAX_FORECAST_THREAD_COUNT)) as executor:
+        for index, data in enumerate(executor.map(encode_forecast, range(forecast_count))):
+            time = series.format_time(index)
+            forecasts[time] = directory / "forecasts" / f"{time.replace('-', '').replace(':', '')}.{forecast_format}"
+            forecasts[time].write_bytes(data)
+            report_progress(feeder_count + index + 1, feeder_count + forecast_count)
     return GeneratedGrid(
         name=name,
         bus_count=len(attachment.network.buses.number),
