@@ -1,6 +1,7 @@
 """The files of a result: their names, and access to them without the grid."""
 
 from collections.abc import Mapping
+from itertools import pairwise
 from pathlib import Path
 
 import pyarrow as pa
@@ -35,6 +36,16 @@ def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
         return pq.ParquetFile(pa.BufferReader(data), pre_buffer=False).read(use_threads=False)  # Starts no threads.
     reader = pa.BufferReader(copy_to_arrow(data))
     return pq.read_table(reader, filters=[("feeder", "=", feeder.lower())], use_threads=False)
+
+
+def split_table_by_feeder(data: bytes) -> dict[str, pa.Table]:
+    """Decode a published table, in which the rows of a feeder are consecutive. A feeder without rows has no key."""
+    from pyarrow import compute
+
+    table = decode_table(data)
+    runs = compute.run_end_encode(table["feeder"].combine_chunks())
+    bounds = pairwise([0, *runs.run_ends.to_pylist()])
+    return {name: table[start:end] for name, (start, end) in zip(runs.values.to_pylist(), bounds, strict=True)}
 
 
 def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:

@@ -5,10 +5,12 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager
 
+import pyarrow as pa
 from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.formats.result import split_table_by_feeder
 from tdopf.service.limits import Quota
 
 FileKey = tuple[CaseRecord, str]  # The record includes the expiry flags, so an expired file has another key.
@@ -20,8 +22,12 @@ class ResultReader:
         self._download_bytes = download_bytes
         self._open_files: dict[FileKey, tuple[asyncio.Task[bytes], ExitStack]] = {}
         self._reference_counts: Counter[FileKey] = Counter()
-        # For the tables of a few megabytes, from which every feeder's controller selects its own rows.
-        self.read_small_file = alru_cache(maxsize=24)(catalog.read_result_file)
+        self.read_small_file = alru_cache(maxsize=12)(catalog.read_result_file)  # Of a few megabytes.
+        # For the tables from which every feeder's controller selects its own rows.
+        self.read_feeder_tables = alru_cache(maxsize=12)(self._split_file)
+
+    async def _split_file(self, case: CaseRecord, file_name: str) -> dict[str, pa.Table]:
+        return await asyncio.to_thread(split_table_by_feeder, await self._catalog.read_result_file(case, file_name))
 
     @asynccontextmanager
     async def open_file(self, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:

@@ -32,7 +32,7 @@ def format_setpoint_script(
     ``conditions`` includes the forecast, and ``bus_voltage_pu`` is the voltage of the transmission bus.
     """
     circuit = feeder.circuit
-    loads = zip(circuit.loads.name, conditions.load_kw, conditions.load_kvar, strict=True)
+    loads = zip(circuit.loads.name.tolist(), conditions.load_kw.tolist(), conditions.load_kvar.tolist(), strict=True)
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
         SOLVE_AS_WRITTEN,
@@ -70,7 +70,7 @@ def _format_generators(
 ) -> dict[str, str]:
     """Return the definition, by name, of one constant-power generator for each port of the element ``name``."""
     definitions = {}
-    for phase, (port, kva) in enumerate(zip(ports, delivered_kva.tolist(), strict=True), 1):
+    for phase, (port, kva) in enumerate(zip(ports.tolist(), delivered_kva.tolist(), strict=True), 1):
         first, second = port
         second_number = "0" if second == GROUND else nodes.name[second].decode().rpartition(".")[2]
         bus = quote_text(f"{nodes.name[first].decode()}.{second_number}")

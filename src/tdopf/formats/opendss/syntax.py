@@ -11,6 +11,7 @@ _TOKEN = re.compile(
     [ \t]*+ (?P<delimiter>[,=]?) [ \t]*+""",
     re.VERBOSE,
 )
+_PLAIN_TOKEN = re.compile(r"[\w.-]+")
 
 
 class Parameter(NamedTuple):
@@ -53,7 +54,7 @@ def find_name_index(abbreviation: str, names: tuple[str, ...]) -> int | None:
 
 def quote_text(text: str) -> str:
     """Return ``text`` as a single token."""
-    if parse_parameters(text) == [Parameter("", text)]:
+    if _PLAIN_TOKEN.fullmatch(text) or parse_parameters(text) == [Parameter("", text)]:
         return text
     for opening, closing in _CLOSING_QUOTES.items():
         if closing not in text:

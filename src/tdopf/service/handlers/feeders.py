@@ -60,8 +60,8 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
 
 async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:
     async def read_rows(table_name: str) -> list[dict[str, object]]:
-        data = await gateway.results.read_small_file(case, f"{table_name}.parquet")
-        return (await gateway.compute_view(decode_table, data, feeder_name)).to_pylist()
+        tables = await gateway.results.read_feeder_tables(case, f"{table_name}.parquet")
+        return await gateway.compute_view(tables[feeder_name].to_pylist) if feeder_name in tables else []
 
     (boundary,), ders, devices = await asyncio.gather(*map(read_rows, ("boundaries", "ders", "devices")))
     return msgspec.convert(boundary | {"ders": ders, "devices": devices}, FeederSetpoints)
