@@ -30,7 +30,9 @@ def unpack_archive(directory, archive):
     return unpack_grid_bundle(directory / "bundle", directory / "output")
 
 
-def test_bundle_gives_the_same_blobs_without_the_source_files(grid_directory, tmp_path):
+def test_bundle_gives_the_same_blobs_without_the_source_files(grid_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(grid_bundle, "_FRAME_BYTES", 1024)
+    monkeypatch.setattr(grid_bundle, "_BUFFER_BYTES", 1024)
     feeders = grid_directory / "feeders.csv"
     feeders.write_text(feeders.read_text().replace("../feeders/radial", f"{grid_directory.parent}/FEEDERS/radial"))
     expected = list(stream_feeder_blobs(read_grid_definition(grid_directory), process_count=1))

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tdopf.client import Client
 from tests.support.service import (
     FEEDER_ROWS,
     INFEASIBLE_FORECAST,
@@ -113,6 +114,16 @@ def test_new_model_version_imports_only_changes_and_replay_keeps_the_old_one(cli
     assert [feeder.name for feeder in replay.list_feeders()] == ["radial", "regulators"]
     assert replay.summary.objective == pytest.approx(original.summary.objective, rel=1e-6)
     assert client.get_latest(grid).digest == result.summary.digest
+
+
+def test_repeated_bundle_restores_its_model_without_an_import(cluster, client, grid, tmp_path):
+    original = client.get_grid(grid).model
+    changed_directory = write_grid(tmp_path / "changed", grid, FEEDER_ROWS[:1])
+    with Client(cluster.urls[1], cluster.tokens.admin, timeout=60) as other_client:
+        assert other_client.add_grid(changed_directory).grid.model.feeder_count == 1
+    restored = client.add_grid(tmp_path / "grid")
+    assert (restored.grid.model.number, restored.imported_feeder_count) == (3, 0)
+    assert publish_forecast(client, grid, 1).summary.model_digest == original.model_digest
 
 
 def test_ramp_limit_applies_from_the_last_result_and_in_its_replay(client, tmp_path):

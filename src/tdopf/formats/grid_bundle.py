@@ -7,8 +7,11 @@ archive without that member has ``grid.toml`` at its top level.
 import io
 import shutil
 import tarfile
+from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
+from typing import Any
 
 import pyarrow as pa
 
@@ -27,6 +30,36 @@ MAX_PATH_DEPTH = 64
 _MANIFEST_NAME = ".tdopf-bundle"
 _BUFFER_BYTES = 1 << 16
 _MAX_HEADER_BYTES = 2 * _BUFFER_BYTES
+_FRAME_BYTES = 4 << 20
+_COMPRESSION_THREAD_COUNT = 4
+
+
+class _CompressingWriter(io.RawIOBase):
+    """Writes a file of independent Zstandard frames, which threads compress in parallel."""
+
+    def __init__(self, file: io.BufferedWriter) -> None:
+        self._file = file
+        self._buffer = bytearray()
+        self._executor = ThreadPoolExecutor(_COMPRESSION_THREAD_COUNT)
+        self._frames: deque[Future[bytes]] = deque()
+
+    def write(self, data: Any) -> int:
+        self._buffer += data
+        if len(self._buffer) >= _FRAME_BYTES:
+            self._finish_frame(max_pending_count=2 * _COMPRESSION_THREAD_COUNT)
+        return len(data)
+
+    def close(self) -> None:
+        if not self.closed:
+            super().close()
+            with self._executor:
+                self._finish_frame(max_pending_count=0)
+
+    def _finish_frame(self, max_pending_count: int) -> None:
+        self._frames.append(self._executor.submit(pa.compress, self._buffer, "zstd", asbytes=True))
+        self._buffer = bytearray()
+        while len(self._frames) > max_pending_count:
+            self._file.write(self._frames.popleft().result())
 
 
 def pack_grid_bundle(
@@ -44,7 +77,8 @@ def pack_grid_bundle(
     problems: list[str] = []
     packed_paths: set[str] = set()
     with (
-        pa.output_stream(bundle_path, compression="zstd") as stream,
+        bundle_path.open("wb") as file,
+        _CompressingWriter(file) as stream,
         tarfile.open(fileobj=stream, mode="w|", bufsize=_BUFFER_BYTES) as archive,
     ):
 

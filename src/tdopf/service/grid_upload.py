@@ -11,8 +11,10 @@ from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from blake3 import blake3
 
 from tdopf.api.types import ErrorReply, GridImport, ImportProgress
+from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.service import import_process
 from tdopf.service.errors import HttpError
 from tdopf.service.import_process import StoredModel
@@ -22,6 +24,7 @@ from tdopf.service.views import describe_grid
 
 # Progress is repeated at this interval, so that a client can tell a slow import from a gateway that has stopped.
 _HEARTBEAT_SECONDS = 1.0
+_RETAIN_TIMEOUT_SECONDS = 2.0
 _MAX_EVENT_BYTES = 256 << 20
 
 
@@ -40,6 +43,11 @@ async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterato
 
 async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGenerator[ImportProgress | GridImport]:
     """Yield progress, then the outcome. Closing the generator earlier stops the import and changes nothing."""
+    yield ImportProgress(0, None)
+    bundle_digest = await asyncio.to_thread(lambda: blake3().update_mmap(bundle_path).digest())
+    if manifest := await _find_imported_manifest(gateway, grid, bundle_digest):
+        yield await _register_model(gateway, StoredModel(manifest, 0, ()))
+        return
     arguments = (gateway.context.directory.path, grid, bundle_path)
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-P", "-m", import_process.__name__, *arguments),
@@ -61,7 +69,20 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
         await process.communicate()
     if isinstance(event, ErrorReply):
         raise HttpError(event.status_code, event.error, event.problems)
+    gateway.last_imports[grid] = (bundle_digest, event.manifest)
     yield await _register_model(gateway, event)
+
+
+async def _find_imported_manifest(gateway: Gateway, grid: str, bundle_digest: bytes) -> ModelManifest | None:
+    """Return the manifest of an identical earlier bundle, if all of its blobs are still on a majority."""
+    last_digest, manifest = gateway.last_imports.get(grid, (None, None))
+    if manifest is None or last_digest != bundle_digest:
+        return None
+    refs = [manifest.header, manifest.index, *(entry.blob for entry in manifest.feeders)]
+    with suppress(TimeoutError):  # The import process can wait for slow storage nodes, because it has a heartbeat.
+        async with asyncio.timeout(_RETAIN_TIMEOUT_SECONDS):
+            return None if await gateway.context.blobs.retain(refs) else manifest
+    return None
 
 
 async def _read_event(process: asyncio.subprocess.Process) -> import_process.Event:

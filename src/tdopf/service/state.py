@@ -8,6 +8,7 @@ from typing import TypeVar, TypeVarTuple
 from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
+from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_time, parse_time
@@ -36,6 +37,8 @@ class Gateway:
         self.upload_directory = context.data_directory / "uploads"
         self.buffered_bytes = Quota("max_buffered_bytes", self.settings.max_buffered_bytes)
         self.imports = Quota("max_concurrent_imports", self.settings.max_concurrent_imports)
+        # By grid: the digest of the last bundle that this gateway imported, and the manifest that it gave.
+        self.last_imports: dict[str, tuple[bytes, ModelManifest]] = {}
         self.long_polls = Quota("max_long_polls", self.settings.max_long_polls)
         self.results = ResultReader(self.catalog, Quota("max_download_bytes", self.settings.max_download_bytes))
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
