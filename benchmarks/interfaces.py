@@ -10,18 +10,21 @@ import argparse
 import os
 import subprocess
 import sys
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import httpx
 
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob
 from tdopf.formats.result import RESULT_FILES
+from tdopf.synthetic.forecasts import ForecastSeries
 from tests.support.cluster import RunningCluster
 from tests.support.service import open_http, run_tdopf
 from tests.support.solving_cluster import wait_until_replicated
@@ -49,15 +52,21 @@ def measure_local_commands(options: argparse.Namespace, work_directory: Path, ti
         timings.time_call("generate, CLI", run_tdopf, "generate", directory, *size)
     if options.cluster_only:
         return directory
-    forecast = ("--forecast", min((directory / "forecasts").iterdir()))
+    forecast_path = work_directory / "forecast.parquet"
+    forecast_path.write_bytes(ForecastSeries(directory).encode_forecast(0))
+    forecast = ("--forecast", forecast_path)
     solve = ("solve", directory, *forecast, "--output", work_directory / "result")
     if options.first_run:
         environment = os.environ | {"NUMBA_CACHE_DIR": str(work_directory / "empty-cache")}
         run_uncached = partial(subprocess.run, env=environment, check=True, stdout=subprocess.DEVNULL)
-        timings.time_call("solve with compilation, CLI", run_uncached, [sys.executable, "-m", "tdopf", *solve])
-    timings.time_call("grid check, CLI", run_tdopf, "grid", "check", directory)
-    timings.time_call("solve, CLI", run_tdopf, *solve)
-    timings.time_call("verify, CLI", run_tdopf, "verify", directory, work_directory / "result", *forecast)
+        timings.time_call(
+            "solve with compilation, CLI", run_uncached, [sys.executable, "-m", "tdopf", *solve, "--no-cache"]
+        )
+    with tempfile.TemporaryDirectory() as cache_directory, patch.dict(os.environ, XDG_CACHE_HOME=cache_directory):
+        timings.time_call("grid check with an empty import cache, CLI", run_tdopf, "grid", "check", directory)
+        timings.time_call("grid check, CLI", run_tdopf, "grid", "check", directory)
+        timings.time_call("solve, CLI", run_tdopf, *solve)
+        timings.time_call("verify, CLI", run_tdopf, "verify", directory, work_directory / "result", *forecast)
     return directory
 
 
@@ -141,6 +150,7 @@ def measure_cluster(options: argparse.Namespace, directory: Path, work_directory
         timings.time_call("grid add with no change, Python", job.client.add_grid, directory)
         with open_http(cluster) as http:
             for _ in range(options.repeats):
+                timings.time_call("cluster status, CLI", run_tdopf, "cluster", "status", "--data-dir", cluster.path)
                 measure_submissions(job, http, work_directory, timings)
                 measure_reads(job, http, work_directory, timings)
         export = ("export", "opendss", job.name, "--output", work_directory / "scripts")

@@ -8,7 +8,7 @@ import pytest
 from tdopf.formats import grid_directory as grid_directory_module
 from tdopf.formats.feeder_definition import ElementRules
 from tdopf.formats.grid_definition import read_grid_definition
-from tdopf.formats.grid_directory import read_grid_directory
+from tdopf.formats.grid_directory import import_grid_directory, read_grid_directory
 from tdopf.formats.opendss.process_pool import map_in_subprocesses
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.errors import InputError
@@ -31,7 +31,7 @@ def assert_problems(read, directory, *expected):
 
 def test_small_grid_is_read():
     progress = []
-    grid = read_grid_directory(
+    grid, _ = import_grid_directory(
         SMALL_GRID_DIRECTORY, process_count=2, report_progress=lambda *counts: progress.append(counts)
     )
     feeders = {feeder.name: feeder for feeder in grid.feeders}

@@ -33,6 +33,15 @@ def find_violations(solved, files, forecast=None):
     return {(item.feeder, item.element, item.limit) for item in verify_result(solved.grid, forecast, files).violations}
 
 
+def test_forked_processes_give_the_same_report(solved, monkeypatch):
+    monkeypatch.setattr("tdopf.local.verify._FEEDERS_PER_TASK", 2)
+    files = solved.release_files()
+    corrupted = edit_table(files, "nodes", lambda frame: frame.assign(vm_pu=frame["vm_pu"] * 1.001))
+    assert verify_result(solved.grid, None, files, process_count=3).passed
+    report = verify_result(solved.grid, None, corrupted, process_count=3).to_dict()
+    assert not report["passed"] and report == verify_result(solved.grid, None, corrupted).to_dict()
+
+
 def test_optimum_passes_with_the_figures_of_its_summary(solved):
     files = solved.release_files()
     report, summary = verify_result(solved.grid, None, files).to_dict(), json.loads(files["summary.json"])

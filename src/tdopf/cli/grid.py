@@ -9,7 +9,7 @@ import click
 
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import ExitStatus, json_option, print_json
-from tdopf.cli.parameters import Duration, format_duration, grid_directory_argument, processes_option
+from tdopf.cli.parameters import Duration, cache_option, format_duration, grid_directory_argument, processes_option
 from tdopf.cli.solve import read_grid
 from tdopf.cli.terminal import print_fields, print_table, show_progress
 
@@ -44,8 +44,9 @@ def add_grid(client: "Client", grid_directory: Path, as_json: bool) -> None:
 @command.command("check")
 @grid_directory_argument
 @processes_option
+@cache_option
 @json_option
-def check_directory(grid_directory: Path, process_count: int | None, as_json: bool) -> None:
+def check_directory(grid_directory: Path, process_count: int | None, uses_cache: bool, as_json: bool) -> None:
     """Find the feeders whose limits cannot hold. Needs no cluster.
 
     Prints the limits that would admit each one, and exits with 1 if there is any.
@@ -53,7 +54,7 @@ def check_directory(grid_directory: Path, process_count: int | None, as_json: bo
     from tdopf.local.check import check_grid
     from tdopf.solver.interface import SolveError
 
-    grid = read_grid(grid_directory, process_count)
+    grid, _ = read_grid(grid_directory, process_count, uses_cache)
     try:
         with show_progress("Checking feeders"):
             findings = check_grid(grid, process_count)

@@ -1,5 +1,6 @@
 """The ``tdopf`` command. A subcommand's module is imported only when that subcommand runs."""
 
+import gc
 import os
 import pkgutil
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 import click
 
 from tdopf.cli.output import CommandError, ExitStatus
-from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
+from tdopf.cpu import GC_ALLOCATION_THRESHOLD, SINGLE_THREAD_ENVIRONMENT
 from tdopf.model.errors import InputError
 
 # Section of the help page -> command name -> (object path under tdopf.cli, one-line description).
@@ -78,4 +79,5 @@ def command() -> None:
 
 def main() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     command(prog_name="tdopf")

@@ -15,6 +15,9 @@ time_option = click.option("--time", default="latest", help="A forecast time or 
 processes_option = click.option(
     "--processes", "process_count", type=click.IntRange(min=1), help="Count of processes.  [default: one per core]"
 )
+cache_option = click.option(
+    "--cache/--no-cache", "uses_cache", default=True, help="Reuse imported feeders from ~/.cache/tdopf/feeders."
+)
 
 _SECONDS_PER_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 

@@ -11,11 +11,13 @@ from tdopf.cli.parameters import (
     INPUT_DIRECTORY,
     INPUT_FILE,
     OUTPUT_DIRECTORY,
+    cache_option,
     grid_directory_argument,
     processes_option,
 )
 from tdopf.cli.summaries import print_summary
 from tdopf.cli.terminal import print_fields, show_progress
+from tdopf.cpu import count_cores
 
 if TYPE_CHECKING:
     from tdopf.model.grid import Grid
@@ -27,11 +29,16 @@ _forecast_option = click.option(
 )
 
 
-def read_grid(grid_directory: Path, process_count: int | None) -> "Grid":
-    from tdopf.formats.grid_directory import read_grid_directory
+def read_grid(grid_directory: Path, process_count: int | None, uses_cache: bool) -> tuple["Grid", str]:
+    """Return the grid and its model digest."""
+    from tdopf.formats.disk_cache import open_user_cache
+    from tdopf.formats.grid_directory import import_grid_directory
 
+    disk_cache = open_user_cache("feeders") if uses_cache else None
     with show_progress("Importing feeders") as report_progress:
-        return read_grid_directory(grid_directory, process_count=process_count, report_progress=report_progress)
+        return import_grid_directory(
+            grid_directory, process_count=process_count, disk_cache=disk_cache, report_progress=report_progress
+        )
 
 
 @click.command("solve")
@@ -46,6 +53,7 @@ def read_grid(grid_directory: Path, process_count: int | None) -> "Grid":
     help="How far feeders solve between master steps.",
 )
 @processes_option
+@cache_option
 @json_option
 def solve_locally(
     grid_directory: Path,
@@ -54,6 +62,7 @@ def solve_locally(
     time: str | None,
     coupling: str,
     process_count: int | None,
+    uses_cache: bool,
     as_json: bool,
 ) -> None:
     """Solve and verify one forecast on this machine. A solve that fails writes nothing."""
@@ -61,20 +70,19 @@ def solve_locally(
 
     from tdopf.api.types import Summary
     from tdopf.formats.forecast import compute_forecast_digest, read_forecast
-    from tdopf.formats.model_blobs import compute_grid_digest
     from tdopf.formats.result import SUMMARY_FILE, write_result_directory
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.solver.interface import Coupling, SolveError
 
     forecast_time = format_time(parse_time(time)) if time else None
-    grid = read_grid(grid_directory, process_count)
+    grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
     try:
         with show_progress("Solving, iteration") as report_progress:
             files = solve_grid(
                 grid,
                 read_forecast(forecast_path, grid) if forecast_path else None,
-                model_digest=compute_grid_digest(grid),
+                model_digest=model_digest,
                 forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
                 forecast_time=forecast_time,
                 coupling=Coupling(coupling),
@@ -99,16 +107,22 @@ def solve_locally(
 @click.argument("result_directory", metavar="RESULT_DIR", type=INPUT_DIRECTORY)
 @_forecast_option
 @processes_option
+@cache_option
 @json_option
 def verify_directory(
-    grid_directory: Path, result_directory: Path, forecast_path: Path | None, process_count: int | None, as_json: bool
+    grid_directory: Path,
+    result_directory: Path,
+    forecast_path: Path | None,
+    process_count: int | None,
+    uses_cache: bool,
+    as_json: bool,
 ) -> None:
     """Run the release check on a result directory. Exits with 1 if an equation or a limit is violated."""
     from tdopf.local.verify import verify_result_directory
 
-    grid = read_grid(grid_directory, process_count)
+    grid, _ = read_grid(grid_directory, process_count, uses_cache)
     with show_progress("Verifying"):
-        report = verify_result_directory(grid, result_directory, forecast_path)
+        report = verify_result_directory(grid, result_directory, forecast_path, process_count or count_cores())
     if as_json:
         print_json(report.to_dict())
     else:

@@ -4,17 +4,25 @@ import hashlib
 from dataclasses import dataclass, replace
 from functools import cache
 from importlib.metadata import version
+from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from tdopf.formats.codec import encode_value
+from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.disk_cache import DiskCache
 from tdopf.formats.feeder_definition import DerCost, FeederDefinition, list_named_elements
 from tdopf.formats.model_blobs import MODEL_FORMAT_VERSION, encode_feeder
-from tdopf.formats.opendss.conversion import ImportedCircuit, convert_script
 from tdopf.formats.opendss.script import ModelLocation, Script, read_script
 from tdopf.model.conditions import compute_device_bounds, get_device_names
 from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder
+
+if TYPE_CHECKING:
+    from tdopf.formats.opendss.conversion import ImportedCircuit
+
+# The code that determines a feeder's blob, and whether its model is accepted.
+_IMPORTER_PACKAGES = ("formats", "model", "verification")
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,6 +30,7 @@ class FeederTask:
     index: int
     definition: FeederDefinition
     known_source_digest: str | None
+    disk_cache: DiskCache | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,13 +49,24 @@ class FeederBlob:
 
 
 def import_feeder(task: FeederTask) -> FeederBlob:
-    """Run the engine in this process, unless the feeder is unchanged. Pass this function to the process pool."""
+    """Run the engine in this process, unless the feeder is unchanged or cached. Pass this to the process pool."""
     definition = task.definition
     script = read_script(ModelLocation(definition.tree, definition.model_path))
     source_digest = _compute_source_digest(definition, script)
     blob = FeederBlob(task.index, definition.parameters.name, source_digest, _match_named_rows(definition, script))
     if source_digest == task.known_source_digest:
         return blob
+    if task.disk_cache and (entry := task.disk_cache.read_entry(source_digest)):
+        return replace(decode_value(entry, FeederBlob), index=task.index)
+    blob = _compile_feeder(blob, definition, script)
+    if task.disk_cache:
+        task.disk_cache.write_entry(source_digest, encode_value(blob))
+    return blob
+
+
+def _compile_feeder(blob: FeederBlob, definition: FeederDefinition, script: Script) -> FeederBlob:
+    from tdopf.formats.opendss.conversion import convert_script  # Loads Numba and SciPy.
+
     imported = convert_script(script, definition.model_path)
     data = encode_feeder(_build_feeder(definition, imported))
     return replace(
@@ -62,7 +82,9 @@ def import_feeder(task: FeederTask) -> FeederBlob:
 
 @cache
 def _get_importer_version() -> str:
-    return f"{MODEL_FORMAT_VERSION} {version('tdopf')} {version('dss-python-backend')}"
+    paths = sorted(path for name in _IMPORTER_PACKAGES for path in (Path(__file__).parents[1] / name).rglob("*.py"))
+    code_digest = hashlib.sha256(b"".join(map(Path.read_bytes, paths))).hexdigest()
+    return f"{MODEL_FORMAT_VERSION} {version('tdopf')} {version('dss-python-backend')} {code_digest}"
 
 
 def _compute_source_digest(definition: FeederDefinition, script: Script) -> str:
@@ -86,7 +108,7 @@ def _match_named_rows(definition: FeederDefinition, script: Script) -> tuple[str
     return tuple(element for element in shared if element in defined)
 
 
-def _build_feeder(definition: FeederDefinition, imported: ImportedCircuit) -> Feeder:
+def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit") -> Feeder:
     parameters, circuit = definition.parameters, imported.circuit
     costs = [definition.der_costs.find_value(name.decode(), DerCost()) for name in circuit.ders.name]
     is_held = [definition.held_devices.find_value(name.decode(), False) for name in get_device_names(circuit)]

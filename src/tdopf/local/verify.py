@@ -1,6 +1,8 @@
 """The release check of stored result files, as `tdopf verify` runs it."""
 
-from collections.abc import Mapping
+import multiprocessing
+from collections.abc import Callable, Mapping
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -20,14 +22,45 @@ from tdopf.formats.result_encoding import compute_result_digest, compute_tables_
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
-from tdopf.model.result import FEEDER_SCHEMAS, LIMITS_SCHEMA
+from tdopf.model.result import FEEDER_SCHEMAS, LIMITS_SCHEMA, Columns
 from tdopf.verification.binding_limits import verify_binding_limits
-from tdopf.verification.feeder import verify_feeder
+from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import VerificationReport, verify_grid
 
+_FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
 
-def verify_result(grid: Grid, forecast: Forecast | None, files: Mapping[str, bytes]) -> VerificationReport:
+_FEEDERS_PER_TASK = 16
+
+_inherited_function: Callable[[int], _FeederOutcome]  # Set only in a forked process.
+
+
+def _set_inherited_function(function: Callable[[int], _FeederOutcome]) -> None:
+    global _inherited_function
+    _inherited_function = function
+
+
+def _call_inherited_function(index: int) -> _FeederOutcome:
+    return _inherited_function(index)
+
+
+def _map_feeders(
+    function: Callable[[int], _FeederOutcome], feeder_count: int, process_count: int
+) -> list[_FeederOutcome]:
+    """Call ``function`` with each feeder index, in forked processes that inherit its data without a copy."""
+    process_count = min(process_count, feeder_count // _FEEDERS_PER_TASK)
+    if process_count <= 1:
+        return list(map(function, range(feeder_count)))
+    first_outcome = function(0)  # Loads the kernels before the fork.
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(process_count, context, _set_inherited_function, (function,)) as executor:
+        outcomes = executor.map(_call_inherited_function, range(1, feeder_count), chunksize=_FEEDERS_PER_TASK)
+        return [first_outcome, *outcomes]
+
+
+def verify_result(
+    grid: Grid, forecast: Forecast | None, files: Mapping[str, bytes], process_count: int = 1
+) -> VerificationReport:
     """Check ``files`` against ``grid`` and ``forecast``. Raises ``InputError`` for a missing or unreadable file."""
     header = grid.header
     summary = decode_summary(files)
@@ -39,15 +72,20 @@ def verify_result(grid: Grid, forecast: Forecast | None, files: Mapping[str, byt
     tables_by_feeder = decode_feeder_tables(files, header.feeder_names)
     stated_limits = decode_rows_by_feeder(files, LIMITS_FILE, LIMITS_SCHEMA)
 
-    checks, feeder_digests, expected_limits = [], [], {}
-    for feeder, overrides in zip(grid.feeders, forecast.feeders, strict=True):
-        tables = tables_by_feeder.pop(feeder.name)
+    def verify_feeder_tables(index: int) -> _FeederOutcome:
+        feeder, overrides = grid.feeders[index], forecast.feeders[index]
+        tables = tables_by_feeder[feeder.name]
         conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
         check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva)
+        return check, limits, compute_tables_digest(tables, FEEDER_SCHEMAS)
+
+    checks, feeder_digests, expected_limits = [], [], {}
+    for check, limits, feeder_digest in _map_feeders(verify_feeder_tables, len(grid.feeders), process_count):
         checks.append(check)
-        expected_limits[feeder.name] = limits
-        feeder_digests.append(compute_tables_digest(tables, FEEDER_SCHEMAS))
+        expected_limits[check.feeder] = limits
+        feeder_digests.append(feeder_digest)
+        del tables_by_feeder[check.feeder]
     report, expected_limits[""] = verify_grid(
         header, network, transmission, checks, objective=summary["objective"], kkt_residual=summary["kkt_residual"]
     )
@@ -64,11 +102,11 @@ def verify_result(grid: Grid, forecast: Forecast | None, files: Mapping[str, byt
 
 
 def verify_result_directory(
-    grid: Grid, result_directory: Path, forecast_path: Path | None = None
+    grid: Grid, result_directory: Path, forecast_path: Path | None = None, process_count: int = 1
 ) -> VerificationReport:
     """Check the result in ``result_directory``. A failed report warns if the inputs are not those of the result."""
     files = read_result_directory(result_directory)
-    report = verify_result(grid, read_forecast(forecast_path, grid) if forecast_path else None, files)
+    report = verify_result(grid, read_forecast(forecast_path, grid) if forecast_path else None, files, process_count)
     if report.passed:
         return report
     summary, warnings = decode_summary(files), []

@@ -4,6 +4,7 @@ Usage: python -m tdopf.service.import_process CLUSTER_DIRECTORY GRID BUNDLE
 """
 
 import asyncio
+import gc
 import hashlib
 import os
 import sys
@@ -20,6 +21,7 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.grid_bundle import unpack_grid_bundle
 from tdopf.formats.grid_definition import read_grid_definition
@@ -121,5 +123,6 @@ async def _run_import(cluster_directory: str, grid: str, bundle_path: str) -> No
 
 
 if __name__ == "__main__":
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     os.nice(_NICENESS)
     asyncio.run(_run_import(*sys.argv[1:]))

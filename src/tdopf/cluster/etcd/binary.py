@@ -10,6 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from tdopf.formats.disk_cache import get_user_cache_directory
 from tdopf.model.errors import InputError
 
 _CONDA_VERSION = "3.4.16"
@@ -25,7 +26,7 @@ def find_etcd() -> Path:
         return Path(executable).absolute()
     if executable := shutil.which("etcd"):
         return Path(executable).absolute()
-    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tdopf"
+    cache_directory = get_user_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
     cached_path = cache_directory / f"etcd-{_CONDA_VERSION}" / "etcd"
     with (cache_directory / "etcd.lock").open("w") as lock:

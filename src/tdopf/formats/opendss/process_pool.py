@@ -3,6 +3,7 @@
 Tasks and results travel as MessagePack, decoded by the annotations of the mapped function.
 """
 
+import gc
 import os
 import pkgutil
 import resource
@@ -17,7 +18,7 @@ from multiprocessing.connection import Connection, Pipe
 from queue import SimpleQueue
 from typing import Any, TypeVar, get_type_hints
 
-from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT, count_cores
+from tdopf.cpu import GC_ALLOCATION_THRESHOLD, SINGLE_THREAD_ENVIRONMENT, count_cores
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.model.errors import InputError
 
@@ -160,4 +161,5 @@ def _serve_tasks(function: Callable[[Any], Any], connection: Connection, timeout
 
 
 if __name__ == "__main__":
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     _serve_tasks(pkgutil.resolve_name(sys.argv[1]), Connection(int(sys.argv[2])), int(sys.argv[3]))

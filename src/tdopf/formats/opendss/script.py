@@ -48,7 +48,8 @@ class Script:
 
     def compute_digest(self) -> str:
         """Return a digest that ignores comments, file names and the location of the model."""
-        return hashlib.sha256(encode_value((self.commands, self.data_files))).hexdigest()
+        contents = (self.commands, self.data_files, list(self.missing_shape_files))
+        return hashlib.sha256(encode_value(contents)).hexdigest()
 
     def list_defined_names(self) -> list[str]:
         """Return the lower-case target of every ``New`` command, such as ``generator.dg1``."""
