@@ -19,6 +19,8 @@ _RELATIVE_GAP_PER_FEEDER, _RELATIVE_GAP_RANGE = 1e-8, (5e-9, 3e-7)
 _FINAL_BARRIER_RANGE = (1e-9, 3e-6)
 _CLOSING_WEIGHT_RANGE = (0.1, 10.0)
 _ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-4, 3e-3  # Discrete devices are rounded at the first, returning to the second.
+# Of a feeder's prediction; see feeder/deferral.py. Within _FLUSH_ERROR of the tolerances, every feeder takes its step.
+_DEFERRAL_TOLERANCE, _FINAL_DEFERRAL_TOLERANCE, _FLUSH_ERROR = 1.0, 0.1, 300.0
 _RECOVERY_BARRIER_FACTOR = 30.0
 # A stall with a larger primal residual suggests infeasibility or a lost iterate; a new attempt is then faster.
 _RECOVERABLE_PRIMAL_ERROR = 3e-2
@@ -71,7 +73,7 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
             best_error = math.inf
             continue
         error = max(primal_error / PRIMAL_TOLERANCE, max(residuals.dual, residuals.complementarity) / DUAL_TOLERANCE)
-        if error <= 1 and iterate.barrier <= 1.5 * final_barrier:
+        if error <= 1 and iterate.barrier <= 1.5 * final_barrier and not iterate.replies[:, Reply.IS_PREDICTED].any():
             return
 
         # Progress is a tighter barrier or a smaller error. Both are bounded below, so stalls cannot be postponed.
@@ -87,10 +89,11 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
             # too flat to matter, so that the balances and the boundaries close.
             is_stationary = residuals.dual <= DUAL_TOLERANCE
             closing_weight = float(np.clip(10 * closing_weight, *_CLOSING_WEIGHT_RANGE)) if is_stationary else 0.0
-            iterate.take_step(previous_barrier, strategy, closing_weight)
+            tolerance = 0.0 if is_stationary and error <= _FLUSH_ERROR else _FINAL_DEFERRAL_TOLERANCE
+            iterate.take_step(previous_barrier, strategy, closing_weight, tolerance)
         else:
             closing_weight = 0.0
-            iterate.take_step(choose_barrier(iterate, strategy, final_barrier), strategy)
+            iterate.take_step(choose_barrier(iterate, strategy, final_barrier), strategy, 0.0, _DEFERRAL_TOLERANCE)
         if iterate.barrier < 0.7 * previous_barrier:
             best_error = math.inf
     residuals = iterate.residuals

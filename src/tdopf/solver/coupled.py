@@ -8,7 +8,15 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.boundary import Attachment, FeederModels
 from tdopf.solver.complementarity import center_pairs, step_pairs
 from tdopf.solver.interface import ConvergenceError, FeederCommand, FeederPool, Operation
-from tdopf.solver.messages import PRICE_SCALE, Action, AdvanceParameters, Reply, Request, StartParameters
+from tdopf.solver.messages import (
+    PRICE_SCALE,
+    PRIMAL_TOLERANCE,
+    Action,
+    AdvanceParameters,
+    Reply,
+    Request,
+    StartParameters,
+)
 from tdopf.solver.strategy import SMALL_GRID_FEEDER_COUNT, Strategy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.newton import NewtonSystem
@@ -102,11 +110,13 @@ class CoupledIterate:
         """Move the slacks and duals to ``barrier``."""
         self.barrier, self.length = barrier, 0.0
         center_pairs(self.master.s, self.master.z, barrier, 1.0)
-        parameters = AdvanceParameters(Action.ROUND if rounds_devices else Action.RECENTER, 0, 0, 0, 0, 0)
+        parameters = AdvanceParameters(Action.ROUND if rounds_devices else Action.RECENTER)
         self.replies = self._exchange(Operation.ADVANCE, parameters, np.zeros((len(self.power), len(Request))))
         self._evaluate()
 
-    def take_step(self, barrier: float, strategy: Strategy, closing_weight: float = 0.0) -> None:
+    def take_step(
+        self, barrier: float, strategy: Strategy, closing_weight: float = 0.0, deferral_tolerance: float = 0.0
+    ) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
         proximal_weight = max(self._proximal_weight, closing_weight * _CLOSING_FACTOR)
@@ -128,6 +138,13 @@ class CoupledIterate:
         parameters = AdvanceParameters(
             action, length, closing_weight, strategy.overshoot, strategy.feeder_step_limit, strategy.boundary_stiffness
         )
+        if strategy.defers_steps:
+            # A feeder can defer only a full step, and its marginal values follow the master's primal length.
+            dual_length = max(dual_length, length)
+            power_tolerance_mw = PRIMAL_TOLERANCE * self.problem.network.base_mva
+            parameters = parameters._replace(
+                deferral_tolerance=deferral_tolerance, power_tolerance_mw=power_tolerance_mw
+            )
         if strategy.length_quantile is not None and len(step):
             lengths = self._exchange(Operation.PROBE, parameters, step)
             limit = float(np.quantile(lengths, strategy.length_quantile, method="lower"))

@@ -48,6 +48,7 @@ class Reply(IntEnum):
     RELAXED_DEVICE_COUNT = 24
     VOLTAGE_MIN = 25  # See feeder/window.py.
     VOLTAGE_MAX = 26
+    IS_PREDICTED = 27  # If nonzero, the feeder has deferred its step, and the residuals are unknown; see deferral.py.
 
 
 class Request(IntEnum):
@@ -81,14 +82,16 @@ class Action(IntEnum):
 
 
 class AdvanceParameters(NamedTuple):
-    """The parameters of ADVANCE and PROBE. ``Strategy`` documents the last three."""
+    """The parameters of ADVANCE and PROBE. ``Strategy`` documents those without a comment."""
 
     action: float
-    length: float  # Of the master's step.
-    closing_weight: float  # Of a proximal term on the controls; positive only at the final barrier.
-    overshoot: float
-    feeder_step_limit: float
-    boundary_stiffness: float
+    length: float = 0.0  # Of the master's step.
+    closing_weight: float = 0.0  # Of a proximal term on the controls; positive only at the final barrier.
+    overshoot: float = 0.0
+    feeder_step_limit: float = 0.0
+    boundary_stiffness: float = 0.0
+    deferral_tolerance: float = 0.0  # The largest prediction error with which a feeder defers its step.
+    power_tolerance_mw: float = 0.0  # Of the boundary mismatch. If positive, a feeder omits a negligible step.
 
 
 # The largest marginal cost in the scaled objective. Stationarity residuals are measured relative to it.

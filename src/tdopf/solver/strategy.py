@@ -21,6 +21,8 @@ class Strategy:
     boundary_stiffness: float = 1.0
     # Halve each step until the exact penalty function of the barrier problem decreases.
     searches_line: bool = False
+    # Feeders answer from their present factors where that is accurate. They are then not asked for step lengths.
+    defers_steps: bool = False
     # The barrier falls by at most this factor, and only while every residual is within level_tolerance times it.
     barrier_ratio: float = 0.2
     level_tolerance: float = 1e3
@@ -37,6 +39,7 @@ def make_cautious(strategy: Strategy) -> Strategy:
         strategy,
         overshoot=strategy.overshoot / 2,
         length_quantile=(strategy.length_quantile or _SMALL_GRID_QUANTILE) / 4,
+        defers_steps=False,
         barrier_ratio=strategy.barrier_ratio**0.7,
         stall_limit=strategy.stall_limit + 4,
     )
@@ -51,8 +54,11 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
         )
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
-    default = Strategy(length_quantile=_SMALL_GRID_QUANTILE if feeder_count < SMALL_GRID_FEEDER_COUNT else None)
-    if not feeder_count:
+    if feeder_count >= SMALL_GRID_FEEDER_COUNT:
+        default = Strategy(defers_steps=True)
+    elif feeder_count:
+        default = Strategy(length_quantile=_SMALL_GRID_QUANTILE)
+    else:
         default = Strategy(stall_limit=16, cold_barrier=10.0)
     cautious = replace(
         make_cautious(default),

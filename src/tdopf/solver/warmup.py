@@ -12,7 +12,7 @@ from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import kkt, newton, steps
+from tdopf.solver.feeder import deferral, kkt, newton, steps
 from tdopf.solver.feeder.layout import COLUMN_COUNT
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.feeder.sweeps import SWEEP_KERNELS
@@ -37,6 +37,7 @@ def _list_specializations() -> list[Callable[[], None]]:
         (steps.set_boundary, arrays, 0.0, 0j),
         (newton.evaluate_limits, arrays),
         (newton.project_controls, arrays),
+        (deferral.measure_step, arrays),
         (center_pairs, np.empty(0), np.empty(0), 1.0, 1.0),
     ]
     sweeps = [partial(kernel.compile, signature) for kernel, signature in SWEEP_KERNELS]

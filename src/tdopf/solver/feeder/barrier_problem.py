@@ -10,7 +10,7 @@ import math
 from typing import NamedTuple, Self
 
 from tdopf.solver.feeder.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
-from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.messages import PRIMAL_TOLERANCE
 
 # How far the feeder's boundary values yield per unit of unpredicted gradient, for a feeder of 1 MVA.
@@ -48,7 +48,7 @@ class Boundary(NamedTuple):
         """Return the boundary after the fraction ``length`` of the step that ``subproblem`` has just computed."""
         by_voltage, weights = subproblem.response[0], subproblem.weights
         present = by_voltage[-1] + by_voltage[NEWTON]
-        predicted = by_voltage[-1] + length * (_predict_response(by_voltage, *weights) - by_voltage[-1])
+        predicted = by_voltage[-1] + length * (predict_response(by_voltage, *weights) - by_voltage[-1])
         cap = _GRADIENT_GROWTH * abs(by_voltage[-1]) + _GRADIENT_ALLOWANCE * subproblem.size_mva
         present, predicted = min(max(present, -cap), cap), min(max(predicted, -cap), cap)
         step = length * complex(*weights[2:])
@@ -64,21 +64,16 @@ class Boundary(NamedTuple):
         )
 
 
-def _predict_response(row: list[float], barrier: float, voltage: float, p: float, q: float) -> float:
-    newton, by_barrier, by_voltage, by_p, by_q, value = row
-    return value + newton + by_barrier * barrier + by_voltage * voltage + by_p * p + by_q * q
-
-
 def _compute_boundary_step(subproblem: Subproblem, boundary: Boundary) -> tuple[float, complex]:
     """Return the steps of the feeder's own voltage and marginal values that satisfy the coupling."""
     (by_voltage, p, q), size = subproblem.response, subproblem.size_mva
     step, rise = boundary.marginal - subproblem.marginal, boundary.voltage - subproblem.voltage
-    gradient = _predict_response(by_voltage, 0.0, rise, step.real, step.imag)
+    gradient = predict_response(by_voltage, 0.0, rise, step.real, step.imag)
     excess = gradient - min(max(gradient, boundary.gradient_range[0]), boundary.gradient_range[1])
     rise -= excess / (boundary.stiffness * size / _VOLTAGE_COMPLIANCE + max(by_voltage[BY_VOLTAGE], 0.0))
 
-    p_excess = _predict_response(p, 0.0, rise, step.real, step.imag) - boundary.power.real
-    q_excess = _predict_response(q, 0.0, rise, step.real, step.imag) - boundary.power.imag
+    p_excess = predict_response(p, 0.0, rise, step.real, step.imag) - boundary.power.real
+    q_excess = predict_response(q, 0.0, rise, step.real, step.imag) - boundary.power.imag
     # A DER that is marginal switches fully within a small change of price. If the feeder would respond more than it
     # predicted, its marginal values stop short, along their own step, where it draws the master's power.
     unit = boundary.marginal_direction

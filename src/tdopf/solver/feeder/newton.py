@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from tdopf.solver.compilation import compile_in_place
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.complementarity import step_pairs
 from tdopf.solver.feeder.assembly import assemble_current_limits
 from tdopf.solver.feeder.inequalities import (
@@ -19,6 +20,7 @@ from tdopf.solver.feeder.layout import (
     INEQUALITIES_PER_CONTROL,
     MULTIPLIER,
     SLACK_STEP,
+    RecordArray,
     unpack_arrays,
 )
 from tdopf.solver.feeder.loads import PRESENT, PREVIOUS, evaluate_loads
@@ -76,6 +78,18 @@ def compute_step(
     )
 
 
+@compile_inline
+def _clip_controls(controls: RecordArray, values: FloatArray) -> None:
+    """Undo an overshoot of the controls' own limits, so that the next linearization is about a feasible setting."""
+    for index in range(len(controls)):
+        values[index] = min(max(values[index], controls[index].lower), controls[index].upper)
+    for index in range(len(controls) - 1):
+        squared_loading = (values[index] ** 2 + values[index + 1] ** 2) * controls[index].inverse_rating_squared
+        if squared_loading > 1:
+            values[index] /= np.sqrt(squared_loading)
+            values[index + 1] /= np.sqrt(squared_loading)
+
+
 @compile_in_place
 def take_step(arrays: PackedArrays, weights: Weights, barrier: float, length: float) -> float:
     """Take the fraction ``length`` of the step just computed; return the largest change of a limited voltage in pu."""
@@ -86,6 +100,7 @@ def take_step(arrays: PackedArrays, weights: Weights, barrier: float, length: fl
     clear_range(multiplier_step, 0, len(multiplier_step))
     add_combination(multiplier_step, 1.0, linearization.multipliers, weights)
     add_scaled(iterate.control, length, work.control_step)
+    _clip_controls(problem.controls, iterate.control)
     # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
     # weight the next Hessian, so they may lag.
     radius = 0.3 * PRICE_SCALE + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2

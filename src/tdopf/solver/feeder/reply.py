@@ -43,6 +43,7 @@ def build_reply(subproblem: Subproblem, penalty: float) -> list[float]:
         subproblem.factorization_count,
         count_relaxed_devices(subproblem),
         *estimate_voltage_window(subproblem),
+        0.0,
     ]
 
 

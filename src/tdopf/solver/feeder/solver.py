@@ -6,6 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.solver.feeder.barrier_problem import Boundary, solve_barrier_problem
+from tdopf.solver.feeder.deferral import estimate_prediction_error, is_step_negligible, predict_reply
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import VOLTAGE
 from tdopf.solver.feeder.reply import build_reply, convert_master_step
@@ -21,7 +22,8 @@ class FeederSolver:
     """Use all the solvers of a process from one thread at a time, because they share scratch memory."""
 
     _subproblem: Subproblem  # Exists from START to end_case.
-    _reply: list[float]
+    _reply: list[float]  # Of the iterate.
+    _sent_reply: list[float]  # The same, or a prediction from it.
     _checkpoint: FloatArray = np.empty(0)  # The state before a trial step, while a RETRY can follow.
 
     def __init__(self, feeder: Feeder) -> None:
@@ -41,14 +43,17 @@ class FeederSolver:
         """Return the reply row: the columns of ``Reply``, or for PROBE the largest step length."""
         request = row.tolist()
         if command.operation == Operation.PROBE:
-            overshoot = AdvanceParameters(*command.parameters).overshoot
-            return np.array([self._compute_master_step(command.barrier, request, overshoot)])
+            parameters = AdvanceParameters(*command.parameters)
+            return np.array([self._compute_master_step(command.barrier, parameters, request)[0]])
+        reply = None
         if command.operation == Operation.START:
             self._start(command.barrier, StartParameters(*command.parameters), *request)
         else:
-            self._advance(command.barrier, AdvanceParameters(*command.parameters), request)
-        self._reply = build_reply(self._subproblem, command.penalty)
-        return np.array(self._reply)
+            reply = self._advance(command.barrier, AdvanceParameters(*command.parameters), request)
+        if reply is None:
+            reply = self._reply = build_reply(self._subproblem, command.penalty)
+        self._sent_reply = reply
+        return np.array(reply)
 
     def get_solution(self) -> FeederSolution:
         """Return the setpoints and voltages of the iterate that gave the last reply."""
@@ -76,18 +81,19 @@ class FeederSolver:
     def _export_present_state(self) -> FloatArray:
         subproblem = self._subproblem
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
-        return np.concatenate(
-            [[self._price_scale], self._reply, ratios["lower"], ratios["upper"], export_iterate(subproblem)]
-        )
+        head = [self._price_scale, *self._reply, *self._sent_reply]
+        return np.concatenate([head, ratios["lower"], ratios["upper"], export_iterate(subproblem)])
 
     def _import_present_state(self, state: FloatArray) -> None:
         subproblem = self._create_subproblem(float(state[0]))
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
-        reply, ratios["lower"], ratios["upper"], iterate = np.split(state[1:], len(Reply) + len(ratios) * np.arange(3))
+        ends = 2 * len(Reply) + len(ratios) * np.arange(3)
+        replies, ratios["lower"], ratios["upper"], iterate = np.split(state[1:], ends)
         if not import_iterate(subproblem, iterate):
             raise ValueError("state is a checkpoint of another feeder")
         subproblem.restore_linearization()
-        self._reply, subproblem.factorization_count = reply.tolist(), int(reply[Reply.FACTORIZATION_COUNT])
+        self._reply, self._sent_reply = replies.reshape(2, -1).tolist()
+        subproblem.factorization_count = int(self._reply[Reply.FACTORIZATION_COUNT])
 
     def compute_admitting_limits(self) -> tuple[float, float, float]:
         """Return the nearest ``voltage_min_pu``, ``voltage_max_pu`` and ``ampacity_scale`` that admit the iterate."""
@@ -119,28 +125,47 @@ class FeederSolver:
         if parameters.is_warm and not is_warm:
             solve_barrier_problem(subproblem, Boundary.from_iterate(subproblem))
 
-    def _compute_master_step(self, barrier: float, request: list[float], overshoot: float) -> float:
-        voltage, marginal_step = request[Request.STEP_V], convert_master_step(self._reply, request)
-        return self._subproblem.compute_step(barrier, voltage, marginal_step, overshoot)[0]
+    def _compute_master_step(
+        self, barrier: float, parameters: AdvanceParameters, request: list[float]
+    ) -> tuple[float, float]:
+        """Compute the step along the master's. After a prediction, it is the whole step to the master's new point."""
+        reply, sent = self._reply, self._sent_reply
+        voltage, marginal_step = request[Request.STEP_V], convert_master_step(reply, request)
+        if sent[Reply.IS_PREDICTED]:
+            voltage = sent[Reply.ANCHOR_V] + parameters.length * (voltage - sent[Reply.ANCHOR_V])
+            deferred = (reply[column] - sent[column] for column in (Reply.GRADIENT_P, Reply.GRADIENT_Q))
+            marginal_step = complex(*deferred) + parameters.length * marginal_step
+        return self._subproblem.compute_step(barrier, voltage, marginal_step, parameters.overshoot)
 
-    def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> None:
-        """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""
-        action, master_length, closing_weight, overshoot, step_limit, stiffness = parameters
+    def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> list[float] | None:
+        """Extrapolate along the master's step, then solve the barrier problem at the new boundary values.
+
+        If the iterate need not move, return the reply instead.
+        """
+        action, master_length, closing_weight, overshoot, step_limit, stiffness, tolerance, power_tolerance = parameters
         if action == Action.TRIAL_STEP:
             self._checkpoint = self._export_present_state()
         elif action == Action.RETRY:
             self._import_present_state(self._checkpoint)
-        subproblem = self._subproblem
+        subproblem, reply = self._subproblem, self._reply
         if action == Action.ROUND:
             round_devices(subproblem, self._formulation.compiled.devices)
         if action >= Action.RECENTER:
             subproblem.start_warm(barrier)
             subproblem.linearize()
-            return
-        length = self._compute_master_step(barrier, request, overshoot)
+            return None
+        length, decrease = self._compute_master_step(barrier, parameters, request)
+        if self._sent_reply[Reply.IS_PREDICTED]:
+            master_length = 1.0
+        if master_length == length == 1:
+            if power_tolerance and is_step_negligible(subproblem, reply, power_tolerance):
+                return reply
+            if tolerance and estimate_prediction_error(subproblem, reply, barrier, decrease) <= tolerance:
+                return predict_reply(subproblem, reply)
         power = complex(request[Request.BOUNDARY_P], request[Request.BOUNDARY_Q])
         boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power, stiffness)
         subproblem.regularization_floor = max(subproblem.regularization_floor, closing_weight)
         subproblem.take_step(barrier, min(length, master_length))
         subproblem.linearize()
         solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_closing=closing_weight > 0)
+        return None

@@ -51,6 +51,12 @@ class Residuals(NamedTuple):
     lagrangian: float
 
 
+def predict_response(row: list[float], barrier: float, voltage: float, p: float, q: float) -> float:
+    """Return a row of ``Subproblem.response`` after the Newton step with these changes of its parameters."""
+    newton, by_barrier, by_voltage, by_p, by_q, value = row
+    return value + newton + by_barrier * barrier + by_voltage * voltage + by_p * p + by_q * q
+
+
 class Subproblem:
     """After ``linearize``, ``response`` and ``residuals`` describe the iterate, and steps can be computed."""
 
