@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
@@ -21,9 +22,8 @@ from tdopf.solver.static_blocks import (
     Block,
     BlockType,
     blend_lanes,
+    broadcast_lane,
     combine_rows,
-    get_lane,
-    pack_lanes,
     pack_rows,
     scale_by_lane,
     unpack_rows,
@@ -38,6 +38,15 @@ def _make_unit_row(row_type: Any, lane: int, value: float = 1.0) -> Any:
     return row_type([value * (k == lane) for k in range(row_type.count)])
 
 
+def _subtract_products(builder: Any, a: Any, b: Any, c: Any, d: Any) -> Any:
+    return builder.fsub(builder.fmul(a, b, flags=FUSED), builder.fmul(c, d, flags=FUSED), flags=FUSED)
+
+
+def _count_negative_lanes(builder: Any, row: Any) -> Any:
+    is_negative = builder.bitcast(builder.fcmp_ordered("<", row, row.type(None)), ir.IntType(row.type.count))
+    return builder.ctpop(builder.zext(is_negative, ir.IntType(64)))
+
+
 @intrinsic
 def _invert_static(_: Any, matrix: Any) -> Any:
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
@@ -46,12 +55,13 @@ def _invert_static(_: Any, matrix: Any) -> Any:
         row_type = rows[0].type
         for k in range(0, len(rows), 2):
             pair = range(k, k + 2)
-            a, b, c, d = (get_lane(builder, rows[row], column) for row in pair for column in pair)
-            determinant = builder.fsub(builder.fmul(a, d), builder.fmul(b, c))
-            adjugate = pack_lanes(builder, [d, builder.fneg(b), builder.fneg(c), a])
-            inverse = builder.fdiv(adjugate, pack_lanes(builder, [determinant] * 4))
-            augmented = [blend_lanes(builder, rows[row], _make_unit_row(row_type, row), pair) for row in pair]
-            rows[k : k + 2] = pivots = [combine_rows(builder, augmented, inverse, lane) for lane in (0, 2)]
+            a, b, c, d = (broadcast_lane(builder, rows[row], column) for row in pair for column in pair)
+            first, second = (blend_lanes(builder, rows[row], _make_unit_row(row_type, row), pair) for row in pair)
+            determinant = _subtract_products(builder, a, d, b, c)
+            rows[k : k + 2] = pivots = [
+                builder.fdiv(_subtract_products(builder, *factors), determinant)
+                for factors in ((d, first, b, second), (a, second, c, first))
+            ]
             for index, row in enumerate(rows):
                 if index not in pair:
                     cleared = blend_lanes(builder, row, row_type(None), pair)
@@ -103,23 +113,21 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
                 relative = builder.fmul(row, _make_unit_row(row_type, k, _RELATIVE_SHIFT), flags=FUSED)
                 added = builder.fadd(relative, _make_unit_row(row_type, k, _ABSOLUTE_SHIFT), flags=FUSED)
             rows[k] = builder.fadd(row, added)
-        reciprocals, upper, scaled = [], [], []
-        negative_count = context.get_constant(types.intp, 0)
+        reciprocals, upper, scaled = row_type(None), [], []
         for k in range(len(rows)):
-            pivot = get_lane(builder, rows[k], k)
-            reciprocals.append(builder.fdiv(pivot.type(1.0), pivot))
-            reciprocal = pack_lanes(builder, reciprocals[-1:])
-            multipliers = scale_by_lane(builder, rows[k], reciprocal, 0)
+            # Dividing the row itself keeps the reciprocal off the dependency chain between pivots.
+            pivot = broadcast_lane(builder, rows[k], k)
+            multipliers = builder.fdiv(rows[k], pivot)
+            reciprocal = builder.fdiv(row_type([1.0] * row_type.count), pivot)
+            reciprocals = blend_lanes(builder, reciprocals, reciprocal, [k])
             upper.append(blend_lanes(builder, multipliers, row_type(None), range(k)))
-            scaled.append(scale_by_lane(builder, solved[k], reciprocal, 0))
-            is_negative = builder.fcmp_ordered("<", pivot, pivot.type(0.0))
-            negative_count = builder.add(negative_count, builder.zext(is_negative, negative_count.type))
+            scaled.append(builder.fmul(solved[k], reciprocal))
             for block, pivot_row in ((rows, multipliers), (solved, scaled[k])):
                 for row in range(k + 1, len(rows)):
                     update = scale_by_lane(builder, pivot_row, rows[k], row)
                     block[row] = builder.fsub(block[row], update, flags=FUSED)
-        blocks = [pack_rows(builder, block) for block in ([pack_lanes(builder, reciprocals)], upper, solved, scaled)]
-        return context.make_tuple(builder, result, [*blocks, negative_count])
+        blocks = [pack_rows(builder, block) for block in ([reciprocals], upper, solved, scaled)]
+        return context.make_tuple(builder, result, [*blocks, _count_negative_lanes(builder, reciprocals)])
 
     return result(matrix, shift, right), generate
 

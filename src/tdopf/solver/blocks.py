@@ -13,7 +13,7 @@ from typing import Any
 from numba import types
 from numba.extending import overload
 
-from tdopf.solver.compilation import INLINE_OPTIONS
+from tdopf.solver.compilation import INLINE_OPTIONS, compile_inline
 from tdopf.solver.dynamic_blocks import (
     DynamicSize,
     DynamicView,
@@ -29,6 +29,8 @@ from tdopf.solver.dynamic_blocks import (
     transpose_dynamic,
 )
 from tdopf.solver.static_blocks import (
+    TWO,
+    VECTOR,
     Block,
     BlockType,
     Size,
@@ -160,3 +162,11 @@ def add_right_side(block: Block, addend: Block) -> Any:
     """Add ``addend``, which is one row, to the first right-hand side of an augmented block."""
     add = add_static_right_side if is_static(block) else add_dynamic_right_side
     return lambda block, addend: add(block, addend)
+
+
+@compile_inline
+def multiply_augmented(array: Any, offset: int, size: Size, columns: Block) -> Block:
+    """Multiply ``columns`` by a contiguous augmented matrix, and add its two right-hand sides to the first two."""
+    count = get_count(size)
+    right_sides = resize_block(load_block(array, offset + count, count + 2, size, TWO), VECTOR)
+    return view_block(array, offset, count + 2, size) @ columns + right_sides

@@ -119,6 +119,10 @@ def blend_lanes(builder: Any, row: Any, replacement: Any, replaced: Sequence[int
     return shuffle_lanes(builder, row, replacement, [k + count * (k in replaced) for k in range(count)])
 
 
+def broadcast_lane(builder: Any, row: Any, lane: int) -> Any:
+    return shuffle_lanes(builder, row, row, [lane] * row.type.count)
+
+
 def scale_by_lane(builder: Any, row: Any, factors: Any, lane: int) -> Any:
     """Emit ``row * factors[lane]``."""
     return builder.fmul(shuffle_lanes(builder, factors, factors, [lane] * row.type.count), row, flags=FUSED)

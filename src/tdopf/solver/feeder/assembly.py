@@ -25,7 +25,15 @@ from tdopf.solver.feeder.layout import (
     unpack_arrays,
 )
 from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import add_complex, clear_range, get_complex, scale_complex
+from tdopf.solver.feeder.primitives import (
+    add_complex,
+    clear_range,
+    clear_vectors,
+    get_complex,
+    multiply_complex,
+    scale_complex,
+    set_complex,
+)
 from tdopf.solver.static_blocks import (
     ONE,
     TWO,
@@ -44,37 +52,46 @@ def assemble_current_limits(arrays: PackedArrays) -> None:
     network, problem, iterate, _, work = unpack_arrays(arrays)
     matrices, point, terms, blocks = network.limit_matrices, iterate.point, work.terms, work.limit_blocks
     position = INEQUALITIES_PER_CONTROL * len(problem.controls) + 2 * len(network.voltage_ports)
-    scale, block = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, 0
+    scale, block, rows, length = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, 0, work.rows, work.rows.shape[1]
     for index in iterate.monitored:
         cluster, work.limit_offsets[index] = network.clusters[index], block
         count, size = cluster.conductor_count, 2 * cluster.conductor_count
-        stride = compute_stride(size)
-        clear_range(blocks, block, compute_limit_block_length(size))
+        stride, area = compute_stride(size), size * compute_stride(size)
+        clear_vectors(blocks, block, compute_limit_block_length(size))
+        clear_range(rows, 0, rows.size)
         for limit in range(cluster.limit_count):
             gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
             multiplier, radial = terms[position, RESIDUAL], terms[position, CURVATURE]
-            right_sides, start = get_complex(terms, TERM_COUNT * position + NEWTON), cluster.limit_matrix + size * limit
-            # The first `count` coefficients multiply voltages, and the others currents.
-            for row in range(size):
-                left = matrices.flat[start + row].conjugate()
-                if left == 0:
-                    continue
-                by_row, at_row = left * gradient, block + (LIMIT_P * size + 2 * row) * stride
-                at_residual = block + LIMIT_RESIDUALS * size * stride + 2 * row + (stride - size) * (row >= count)
-                add_complex(blocks, at_residual, scale_complex(multiplier, by_row))
-                add_complex(blocks, at_row + size, scale_complex(by_row.real, right_sides))
-                add_complex(blocks, at_row + size + stride, scale_complex(by_row.imag, right_sides))
-                for column in range(size):
+            # For the voltages and then the currents, three rows hold the derivatives of the limited current's real
+            # and imaginary part, and of the limit.
+            for side in range(2):
+                for conductor in range(count):
                     keep_loop_rolled()
-                    right = matrices.flat[start + column]
-                    if right == 0:
-                        continue
-                    entry = at_row + 2 * column + ((LIMIT_C - LIMIT_P) * stride - 1) * size * (column >= count)
-                    product = scale_complex(-scale * multiplier, left * right)
-                    outer = scale_complex(radial, right.conjugate() * gradient)
-                    add_complex(blocks, entry, product.conjugate() + scale_complex(by_row.real, outer))
-                    second_row = complex(product.imag, product.real) + scale_complex(by_row.imag, outer)
-                    add_complex(blocks, entry + stride, second_row)
+                    value = matrices.flat[cluster.limit_matrix + size * limit + side * count + conductor]
+                    entry, by_limit = 3 * side * length + 2 * conductor, multiply_complex(gradient, value.conjugate())
+                    set_complex(rows, entry, value.conjugate())
+                    set_complex(rows, entry + length, complex(value.imag, value.real))
+                    set_complex(rows, entry + 2 * length, by_limit)
+                    at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
+                    add_complex(blocks, at_residual, scale_complex(multiplier, by_limit))
+            for side in range(2):
+                for column in range(0, size, VECTOR_LENGTH):
+                    entry = 3 * side * length + column
+                    real = -scale * multiplier * load_static(rows, entry, 0, ONE, VECTOR)
+                    imaginary = -scale * multiplier * load_static(rows, entry + length, 0, ONE, VECTOR)
+                    outer = radial * load_static(rows, entry + 2 * length, 0, ONE, VECTOR)
+                    for row in range(2 * size):
+                        keep_loop_rolled()
+                        at_row = row if row < size else 3 * length + row - size
+                        target = block + (LIMIT_C if side else LIMIT_P) * area + row * stride + column
+                        total = load_static(blocks, target, 0, ONE, VECTOR) + rows.flat[at_row + 2 * length] * outer
+                        total = total + rows.flat[at_row] * real + rows.flat[at_row + length] * imaginary
+                        store_static(blocks, target, 0, total)
+            right_sides = get_complex(terms, TERM_COUNT * position + NEWTON)
+            for row in range(2 * size):
+                keep_loop_rolled()
+                factor = rows.flat[2 * length + (row if row < size else 3 * length + row - size)]
+                add_complex(blocks, block + LIMIT_P * area + row * stride + size, scale_complex(factor, right_sides))
             position += 1
         block += compute_limit_block_length(size)
 

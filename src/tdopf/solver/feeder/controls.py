@@ -24,7 +24,7 @@ from tdopf.solver.feeder.layout import (
 )
 from tdopf.solver.feeder.packing import PackedArrays
 from tdopf.solver.feeder.ports import add_port_current, get_port_value, read_port
-from tdopf.solver.feeder.primitives import add_complex, clear_range, scale_complex, set_complex
+from tdopf.solver.feeder.primitives import add_complex, clear_range, mark_nonnegative, scale_complex, set_complex
 from tdopf.solver.static_blocks import (
     FOUR,
     ONE,
@@ -36,8 +36,6 @@ from tdopf.solver.static_blocks import (
     resize_static,
     store_static,
 )
-
-_INDEX_MASK = 0x7FFFFFFF  # Proves to LLVM that an index is not negative, so that it omits the wraparound.
 
 
 @compile_inline
@@ -98,7 +96,7 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
     terms, couplings, pivots, blocks = work.terms, work.couplings, work.pivots, work.blocks
     cost, dual_error, length = 0.0, 0.0, couplings.shape[2]
     for position in range(start, end):
-        der = network.der_order[position] & _INDEX_MASK
+        der = mark_nonnegative(network.der_order[position])
         p, q, first_port = 2 * der, 2 * der + 1, read_port(ports, offset[der])
         share = 1 / (offset[der + 1] - offset[der])
         circle, circle_scale = INEQUALITIES_PER_CONTROL * p + 2, controls[p].inverse_rating_squared
@@ -153,7 +151,7 @@ def recover_ders(arrays: PackedArrays, start: int, end: int) -> None:
     """Compute the sensitivity columns of a chunk's DERs."""
     network, _, _, linearization, work = unpack_arrays(arrays)
     for position in range(start, end):
-        der = network.der_order[position]
+        der = mark_nonnegative(network.der_order[position])
         p, q, port = 2 * der, 2 * der + 1, read_port(network.der_ports, network.der_offset[der])
         p_columns = recover_control(work, p, port.block, port.size)
         q_columns = recover_control(work, q, port.block, port.size) - work.pivots[q, P_MULTIPLIER] * p_columns

@@ -26,14 +26,11 @@ def convert_to_control(device: Device, setting: Any) -> Any:
 
 
 @compile_in_place
-def _fill_load_ports(offset: IndexArray, values: FloatArray, shape_index: IndexArray, ports: RecordArray) -> None:
-    """Divide each load among its ports. The rows of ``values`` are kW, kvar and the rated voltage in pu."""
-    for load in range(len(shape_index)):
-        share = 1e-3 / (offset[load + 1] - offset[load])
-        for index in range(offset[load], offset[load + 1]):
-            port = ports[index]
-            port["power"] = complex(share * values[0, load], share * values[1, load])
-            port["inverse_rated_voltage"], port["shape"] = 1 / values[2, load], shape_index[load]
+def _fill_load_powers(
+    load_index: IndexArray, share: FloatArray, kw: FloatArray, kvar: FloatArray, ports: RecordArray
+) -> None:
+    for index, load in enumerate(load_index):
+        ports[index]["conjugate_power"] = complex(share[index] * kw[load], -share[index] * kvar[load])
 
 
 @compile_inline
@@ -86,8 +83,6 @@ class Formulation:
         load_mva = np.hypot(feeder.conditions.load_kw, feeder.conditions.load_kvar).sum() / 1e3
         self.size_mva = float(max(load_mva, self._der_size_mva.sum(), 1e-2))
         self._load_shapes, self._load_shape_index = build_load_shapes(circuit.loads)
-        self._load_offset = circuit.loads.offset.astype(np.int32)
-        self._voltage_scale = np.where(circuit.voltage_limits.is_line_to_line, 1 / 3, 1.0)
         self._fixed_settings: FloatArray | None = None
         self.update_network(feeder.conditions)
 
@@ -100,6 +95,12 @@ class Formulation:
                 return
         wiring = build_wiring(self.circuit, conditions.device_setting, is_optimized)
         self.compiled = compile_network(self.circuit, wiring, self._der_size_mva)
+        loads, port_load = self.circuit.loads, self.compiled.port_load
+        rows = np.zeros(len(port_load), LOAD_PORT)
+        rows["inverse_rated_voltage"] = 1 / loads.rated_voltage_pu[port_load]
+        rows["shape"] = self._load_shape_index[port_load]
+        self._load_rows = rows.view(np.float64)  # NumPy copies records field by field.
+        self._load_share = 1e-3 / np.diff(loads.offset)[port_load]  # MW of the port per kW of the load.
         self.largest_loading_gain = float(self.compiled.network.clusters["loading_gain"].max())
         self._control_count = 2 * len(self._der_size_mva) + len(self.compiled.devices)
         self.workspace_layout = compute_workspace_layout(self.compiled.network, self._control_count)
@@ -108,14 +109,10 @@ class Formulation:
 
     def build_problem(self, conditions: FeederConditions, price_scale: float) -> Problem:
         """Build the case's problem; ``price_scale`` converts $/MWh to the objective's units."""
-        loads, ders, devices = self.circuit.loads, self.circuit.ders, self.compiled.devices
-        load_rows = np.empty(len(loads.port), LOAD_PORT)
-        _fill_load_ports(
-            self._load_offset,
-            np.array([conditions.load_kw, conditions.load_kvar, loads.rated_voltage_pu]),
-            self._load_shape_index,
-            load_rows,
-        )
+        ders, devices = self.circuit.ders, self.compiled.devices
+        load_rows = self._load_rows.copy().view(LOAD_PORT)
+        kw, kvar = np.array([conditions.load_kw, conditions.load_kvar], np.float64)
+        _fill_load_powers(self.compiled.port_load, self._load_share, kw, kvar, load_rows)
         controls = np.zeros(self._control_count, CONTROL)
         limits = np.array(
             [conditions.der_p_min_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar, ders.rating_kva]
@@ -134,7 +131,6 @@ class Formulation:
             load_shapes=self._load_shapes,
             controls=controls,
             phasor=self.phasor,
-            voltage_scale=self._voltage_scale,
             voltage_min=float(conditions.voltage_min_pu),
             voltage_max=float(conditions.voltage_max_pu),
             ampacity_scale=float(conditions.ampacity_scale),

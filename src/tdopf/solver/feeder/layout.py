@@ -17,6 +17,8 @@ from tdopf.solver.static_blocks import count_lanes
 RecordArray = Any
 Record = Any
 
+TILE_CONDUCTOR_COUNT = 3
+
 CLUSTER = np.dtype(
     [
         ("parent", np.int32),  # Precedes the cluster. Cluster 0 is the ideal source.
@@ -24,11 +26,12 @@ CLUSTER = np.dtype(
         ("slot", np.int32),
         ("block", np.int32),  # Offset in Workspace.blocks.
         ("factor", np.int32),  # Offset in Workspace.factors.
-        ("matrix", np.int32),  # Offset of the branch impedance, then the shunt admittance, in Network.matrices.
+        ("matrix", np.int32),  # Offset in Network.matrices.
         ("transfer_start", np.int32),  # An identity has no transfers.
         ("transfer_end", np.int32),
         ("limit_matrix", np.int32),  # Offset of one voltage row and one current row per limit.
-        ("limit_count", np.int32),
+        ("limit_count", np.int16),
+        ("carried_count", np.int16),  # Of the leading conductors that form a border. See border.py.
         # No limited current exceeds loading_offset + loading_gain * (largest branch current) of its rating,
         # and the DERs downstream can change that by about loading_range.
         ("loading_offset", np.float32),
@@ -41,7 +44,7 @@ CLUSTER = np.dtype(
     align=True,
 )
 # Consecutive clusters of one size whose blocks fit in the L1 cache. A ratio stage is a chunk of its own. The fields
-# are the chunk's first indices in Network.clusters and in the three orders. A last record marks the ends.
+# are the chunk's first indices in Network.clusters, voltage_ports and the two orders. A last record marks the ends.
 CHUNK = np.dtype([("cluster", np.int32), ("voltage", np.int32), ("load", np.int32), ("der", np.int32)], align=True)
 # One entry of the map from the parent's voltages to the branch's: coefficient + (ratio - 1) * projector.
 TRANSFER = np.dtype(
@@ -69,7 +72,9 @@ CONTROL = np.dtype(
 )
 INEQUALITIES_PER_CONTROL = 3  # Lower bound, upper bound, and for a DER's P the apparent-power limit.
 
-LOAD_PORT = np.dtype([("power", np.complex128), ("inverse_rated_voltage", np.float64), ("shape", np.int64)], align=True)
+LOAD_PORT = np.dtype(
+    [("conjugate_power", np.complex128), ("inverse_rated_voltage", np.float64), ("shape", np.int64)], align=True
+)
 
 # Rows of Iterate.point.
 VOLTAGE, CURRENT, MULTIPLIER = range(3)
@@ -108,14 +113,16 @@ class Network(NamedTuple):
     clusters: Annotated[RecordArray, from_dtype(CLUSTER)[::1]]
     chunks: Annotated[RecordArray, from_dtype(CHUNK)[::1]]
     transfers: Annotated[RecordArray, from_dtype(TRANSFER)[::1]]
+    # Per cluster, the branch impedance and the shunt admittance. With a border these cover only the bus, and the
+    # shunt's upper and lower tile follow for each tile of copies.
     matrices: _ComplexVector
     limit_matrices: _ComplexVector
     load_ports: _Ports
     der_ports: _Ports
     der_offset: _Indices
-    voltage_ports: _Ports
-    # The indices of the voltage ports, the load ports and the DERs, sorted by chunk.
-    voltage_order: _Indices
+    voltage_ports: _Ports  # Sorted by chunk.
+    voltage_scale: _Vector  # Multiplies the squared voltage of a limited port between two nodes.
+    # The indices of the load ports and the DERs, sorted by chunk.
     load_order: _Indices
     der_order: _Indices
 
@@ -127,7 +134,6 @@ class Problem(NamedTuple):
     load_shapes: _Tensor
     controls: Annotated[RecordArray, from_dtype(CONTROL)[::1]]
     phasor: _ComplexVector  # The source's voltages per unit of the boundary voltage.
-    voltage_scale: _Vector  # Multiplies each limited port's squared voltage.
     voltage_min: _Scalar
     voltage_max: _Scalar
     ampacity_scale: _Scalar
@@ -135,7 +141,7 @@ class Problem(NamedTuple):
 
 
 class Iterate(NamedTuple):
-    """Inequalities are ordered: controls, lower and upper voltage limits, monitored current limits."""
+    """Inequalities are ordered: controls, lower voltage limits, upper voltage limits, monitored current limits."""
 
     point: _Matrix
     control: _Vector
@@ -149,10 +155,10 @@ class Linearization(NamedTuple):
     """The inequalities' values at the iterate, and the sensitivity columns as [entry, column] with padding."""
 
     values: _Vector
-    limits: _Matrix  # The lower voltage limits in Network.voltage_order, then the monitored current limits.
     controls: _Matrix
-    # Single precision suffices for these, because the next Newton step corrects their rounding errors. The voltages
-    # follow from the currents.
+    # Single precision suffices for the others, because the next Newton step corrects their rounding errors. The
+    # voltages follow from the currents.
+    limits: Annotated[Any, types.float32[:, ::1]]  # The lower voltage limits, then the monitored current limits.
     currents: Annotated[Any, types.float32[:, ::1]]
     multipliers: Annotated[Any, types.float32[:, ::1]]
 
@@ -165,10 +171,10 @@ class Workspace(NamedTuple):
     response: _Matrix  # See assembly.close_source.
     couplings: _Tensor  # [control, 2, slot in cluster]: second derivatives by the control and by v or lambda.
     pivots: _Matrix  # [control, 4]
-    terms: _Matrix  # [inequality, term]
+    terms: _Matrix  # [inequality, term]. A lower voltage limit's row includes the upper limit's terms.
     admittances: _Matrix  # Per load port, the three complex values that ports.add_port_current takes.
     steps: _Matrix
-    multiplier_step: _Vector
+    slot_step: _Vector  # Of the currents or the multipliers.
     control_step: _Vector
     factors: _Vector  # Per cluster, what the sweep down needs. See recursion.py.
     limit_blocks: _Vector

@@ -20,14 +20,23 @@ from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_lo
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, compute_dot, unpack_arrays
 from tdopf.solver.feeder.packing import PackedArrays
 from tdopf.solver.feeder.ports import add_port_current, get_port_value, read_port
-from tdopf.solver.feeder.primitives import get_complex, prefetch_element, scale_complex, set_complex
+from tdopf.solver.feeder.primitives import (
+    get_complex,
+    mark_nonnegative,
+    multiply_parts,
+    prefetch_element,
+    scale_complex,
+    set_complex,
+)
 
 PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
 BLEND, SIDE, WIDTH = range(3)
+_STATE_COUNT = 3
 BELOW_VLOW, BELOW_VMIN, IN_BAND, ABOVE_VMAX = range(4)
-# A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent for P and then for Q.
+# A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent, each for P and for Q.
 # Its last row holds vlow, vmin, vmax and the ZIPV cut-off voltage.
 _EDGES, _CUT_OFF = 4, 3
+_ROW_COUNT, _ROW_LENGTH = 5, 8
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
 _EDGE_RANGE_PU = 0.01
@@ -46,9 +55,9 @@ def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters:
         8: [np.append(parameters[:3], 0), np.append(parameters[3:6], 0)],
     }
     shape = np.tile(impedance, (5, 2, 1))
-    shape[_EDGES, 0] = vlow, vmin, vmax, parameters[6] * (model == 8)
+    shape[_EDGES] = np.reshape([vlow, vmin, vmax, parameters[6] * (model == 8), 0, 0, 0, 0], (4, 2)).T
     if model == 2:
-        return shape.reshape(5, 8)
+        return shape.mT.reshape(_ROW_COUNT, _ROW_LENGTH)
     shape[BELOW_VLOW, 1, 0] += parameters[0] * (model in (6, 7))
     shape[IN_BAND] = formulas.get(model, [power, power])
     a, b, c, _ = shape[IN_BAND].T
@@ -61,7 +70,7 @@ def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters:
     else:
         current_slope = (at_vmin / vmin - nominal * vlow) / (vmin - vlow)
         shape[BELOW_VMIN, :, 0], shape[BELOW_VMIN, :, 1] = current_slope, (nominal - current_slope) * vlow
-    return shape.reshape(5, 8)
+    return shape.mT.reshape(_ROW_COUNT, _ROW_LENGTH)
 
 
 def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
@@ -70,25 +79,7 @@ def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
     keys = np.ascontiguousarray(rows).view(f"V{rows.shape[1] * rows.itemsize}").ravel()
     _, first, index = np.unique(keys, return_index=True, return_inverse=True)
     shapes = [_build_shape(int(model), *values) for model, *values in rows[first].tolist()]
-    return np.array(shapes).reshape(-1, 5, 8), index.astype(np.int32)
-
-
-@compile_inline
-def _evaluate_factor(shapes: FloatArray, shape: int, region: int, start: int, u: float) -> tuple[float, float, float]:
-    a, b, c = shapes[shape, region, start], shapes[shape, region, start + 1], shapes[shape, region, start + 2]
-    exponent, cut_off = shapes[shape, region, start + 3], shapes[shape, _EDGES, _CUT_OFF]
-    value, slope, curvature = (a * u + b) * u, 2 * a * u + b, 2 * a
-    if exponent:
-        c *= u**exponent
-        slope += c * exponent / u
-        curvature += c * exponent * (exponent - 1) / (u * u)
-    value += c
-    if cut_off > 0 and region != BELOW_VLOW and _CUT_OFF_STEEPNESS * (u - cut_off) < 20:
-        gate = (1 + np.tanh(_CUT_OFF_STEEPNESS * (u - cut_off))) / 2
-        gate_slope = 2 * _CUT_OFF_STEEPNESS * gate * (1 - gate)
-        curvature = curvature * gate + 2 * gate_slope * (slope + value * _CUT_OFF_STEEPNESS * (1 - 2 * gate))
-        value, slope = value * gate, slope * gate + value * gate_slope
-    return value, slope, curvature
+    return np.array(shapes).reshape(-1, _ROW_COUNT, _ROW_LENGTH), index.astype(np.int32)
 
 
 @compile_inline
@@ -96,12 +87,27 @@ def _evaluate_power(
     shapes: FloatArray, shape: int, region: int, nominal: complex, u: float
 ) -> tuple[complex, complex, complex]:
     """Return the conjugate power and its two derivatives by ``u``, by the formula of ``region``."""
-    p, q = _evaluate_factor(shapes, shape, region, 0, u), _evaluate_factor(shapes, shape, region, 4, u)
-    return (
-        complex(nominal.real * p[0], -nominal.imag * q[0]),
-        complex(nominal.real * p[1], -nominal.imag * q[1]),
-        complex(nominal.real * p[2], -nominal.imag * q[2]),
-    )
+    start, cut_off = (shape * _ROW_COUNT + region) * _ROW_LENGTH, _get_edge(shapes, shape, _CUT_OFF)
+    a, b, c = get_complex(shapes, start), get_complex(shapes, start + 2), get_complex(shapes, start + 4)
+    exponent = get_complex(shapes, start + 6)
+    value, slope, curvature = scale_complex(u, scale_complex(u, a) + b), scale_complex(2 * u, a) + b, a + a
+    if exponent.real or exponent.imag:
+        logarithm = np.log(u)
+        c = multiply_parts(c, complex(np.exp(exponent.real * logarithm), np.exp(exponent.imag * logarithm)))
+        by_u = scale_complex(1 / u, multiply_parts(c, exponent))
+        slope, curvature = slope + by_u, curvature + scale_complex(1 / u, multiply_parts(by_u, exponent - (1 + 1j)))
+    value += c
+    if _CUT_OFF_STEEPNESS * (u - cut_off) < 20 and cut_off > 0 and region != BELOW_VLOW:
+        gate = (1 + np.tanh(_CUT_OFF_STEEPNESS * (u - cut_off))) / 2
+        gate_slope = 2 * _CUT_OFF_STEEPNESS * gate * (1 - gate)
+        curvature = curvature * gate + 2 * gate_slope * (slope + value * _CUT_OFF_STEEPNESS * (1 - 2 * gate))
+        value, slope = value * gate, slope * gate + value * gate_slope
+    return multiply_parts(nominal, value), multiply_parts(nominal, slope), multiply_parts(nominal, curvature)
+
+
+@compile_inline
+def _get_edge(shapes: FloatArray, shape: int, column: int) -> float:
+    return shapes.flat[(shape * _ROW_COUNT + _EDGES) * _ROW_LENGTH + column]
 
 
 @compile_subroutine
@@ -116,33 +122,36 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
     """
     network, problem, iterate, _, work = unpack_arrays(arrays)
     ports, loads, shapes = network.load_ports, problem.loads, problem.load_shapes
-    point, edges, admittances = iterate.point, iterate.load_edges, work.admittances
+    point, admittances = iterate.point, work.admittances
+    previous, present = iterate.load_edges[PREVIOUS].flat, iterate.load_edges[PRESENT].flat
     jump_distance, kink_error = 0.0, 0.0
     for index in range(len(ports)):
-        ahead = min(index + _PREFETCH_DISTANCE, len(ports) - 1)
+        ahead, at_edges = mark_nonnegative(min(index + _PREFETCH_DISTANCE, len(ports) - 1)), _STATE_COUNT * index
+        prefetch_element(loads, index + 4 * _PREFETCH_DISTANCE)
         for row in (IN_BAND, _EDGES):
-            prefetch_element(shapes, (loads[ahead]["shape"] * shapes.shape[1] + row) * shapes.shape[2])
+            prefetch_element(shapes, (loads[ahead]["shape"] * _ROW_COUNT + row) * _ROW_LENGTH)
         port, load = read_port(ports, index), loads[index]
-        voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
-        magnitude = np.sqrt(compute_dot(voltage, voltage) + 1e-30)
-        u = magnitude * load.inverse_rated_voltage
+        voltage = get_port_value(point, VOLTAGE, port)
+        squared = compute_dot(voltage, voltage) + 1e-30
+        u = np.sqrt(squared) * load.inverse_rated_voltage
         shape = load["shape"]
-        vlow, vmin, vmax = shapes[shape, _EDGES, 0], shapes[shape, _EDGES, 1], shapes[shape, _EDGES, 2]
+        vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
         below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
-        side = int(edges[PREVIOUS, index, SIDE])
+        side = int(previous[at_edges + SIDE])
         if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
             side = below + (distance > 0) if u > vlow else BELOW_VLOW
-        power, slope, curvature = _evaluate_power(shapes, shape, side, load.power, u)
+        power, slope, curvature = _evaluate_power(shapes, shape, side, load.conjugate_power, u)
         # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
         blend, width = float(below + (distance > 0)), 0.0
         if abs(distance) < _EDGE_RANGE_PU and u > vlow:
-            fraction = edges[PREVIOUS, index, BLEND] - below + distance / (edges[PREVIOUS, index, WIDTH] or step_size)
+            fraction = previous[at_edges + BLEND] - below + distance / (previous[at_edges + WIDTH] or step_size)
             is_lifted = lifts_jumps and side == below
             if 0 < fraction < 1 or is_lifted:
-                lower = _evaluate_power(shapes, shape, below, load.power, u - distance)
-                upper = _evaluate_power(shapes, shape, below + 1, load.power, u - distance)
+                lower = _evaluate_power(shapes, shape, below, load.conjugate_power, u - distance)
+                upper = _evaluate_power(shapes, shape, below + 1, load.conjugate_power, u - distance)
+                multiplier = get_port_value(point, MULTIPLIER, port)
                 jump, kink = upper[0] - lower[0], upper[1] - lower[1]
-                rise = (jump.real - jump.imag) * (abs(jump) > 1e-9 * abs(load.power))
+                rise = (jump.real - jump.imag) * (abs(jump) > 1e-9 * abs(load.conjugate_power))
                 if is_lifted and rise < 0:
                     power += jump
                 # A jump up leaves a range of conditions with no solution on either side. A minimum lies on a kink
@@ -157,8 +166,8 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
                         slope += scale_complex(1 / width, jump)
                         jump_distance = max(jump_distance, abs(distance))
                     kink_error += abs(compute_dot(multiplier, kink * voltage) * distance)
-        edges[PRESENT, index, BLEND], edges[PRESENT, index, SIDE], edges[PRESENT, index, WIDTH] = blend, side, width
-        inverse = 1 / (magnitude * magnitude)
+        present[at_edges + BLEND], present[at_edges + SIDE], present[at_edges + WIDTH] = blend, side, width
+        inverse = 1 / squared
         slope, curvature = scale_complex(u, slope), scale_complex(u * u, curvature)
         admittance = (
             scale_complex(inverse, power),
@@ -181,8 +190,12 @@ def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
         work.admittances,
         work.blocks,
     )
-    for position in range(start, end):
+    for position in range(end - 1, start - 1, -1):
         keep_loop_rolled()
+        ahead = order.flat[max(position - 2 * _PREFETCH_DISTANCE, 0)]
+        prefetch_element(ports, ahead)
+        prefetch_element(values, 6 * ahead)
+        prefetch_element(values, 6 * ahead + 5)
         port, first = read_port(ports, order.flat[position]), 6 * order.flat[position]
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
         admittance = get_complex(values, first), get_complex(values, first + 2), get_complex(values, first + 4)

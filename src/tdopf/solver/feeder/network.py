@@ -15,7 +15,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.solver.compilation import compile_kernel
 from tdopf.solver.feeder.branches import BranchForm, build_branch_form
-from tdopf.solver.feeder.layout import CHUNK, CLUSTER, PORT, TRANSFER, Network, compute_stride
+from tdopf.solver.feeder.layout import CHUNK, CLUSTER, PORT, TILE_CONDUCTOR_COUNT, TRANSFER, Network, compute_stride
 from tdopf.solver.feeder.schedule import schedule_clusters
 from tdopf.solver.feeder.wiring import Wiring
 
@@ -37,6 +37,8 @@ class CompiledNetwork(NamedTuple):
     network: Network
     node_slot: IndexArray
     limit_element: IndexArray  # Per current limit, in cluster order.
+    voltage_order: IndexArray  # The circuit's voltage limit of each voltage port.
+    port_load: IndexArray  # The load of each load port.
     devices: tuple[Device, ...]
 
 
@@ -91,6 +93,12 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     by_bus = np.argsort(member_bus, kind="stable")
     member_conductor = np.empty_like(member_node)
     member_conductor[by_bus] = np.arange(len(by_bus)) - _compute_offsets(member_count)[member_bus[by_bus]]
+    # The copies of a large cluster precede a bus of at most three conductors, and both are padded to whole tiles.
+    node_counts, tile = np.bincount(node_bus), TILE_CONDUCTOR_COUNT
+    has_border = (member_count > tile) & (node_counts <= tile)
+    carried_count = has_border * (member_count - node_counts + (node_counts - member_count) % tile)
+    conductor_count = np.where(has_border, carried_count + tile, member_count).astype(np.int32)
+    member_conductor += np.r_[carried_count[node_bus], -(has_border * node_counts)[copy_bus]]
     keys = member_bus * node_count + member_node
     by_key = np.argsort(keys)
 
@@ -98,8 +106,6 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         """Return the index of each node within the cluster of ``bus``."""
         return member_conductor[by_key[np.searchsorted(keys[by_key], np.int64(node_count) * bus + node)]]
 
-    # Four or five conductors are padded to six, which fills whole tiles. Stored iterates depend on the sizes and order.
-    conductor_count = np.where((member_count > 3) & (member_count < 6), 6, member_count).astype(np.int32)
     port_counts = np.diff(circuit.ders.offset)
     control_mva = np.zeros(len(bus_parent))
     np.add.at(control_mva, node_bus[circuit.ders.port[circuit.ders.offset[:-1], 0]], der_size_mva / port_counts)
@@ -109,14 +115,16 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     bus_device[[buses.max() for buses in stage_buses]] = np.arange(len(stage_buses))
     depth, level, control_mva = _summarize_subtrees(bus_parent, conductor_count, bus_device, control_mva)
     # Clusters of one size form a few runs, each in breadth-first order so that consecutive clusters are independent.
-    cluster_bus = np.lexsort((depth, control_mva == 0, -conductor_count, bus_device, level))
+    cluster_bus = np.lexsort((depth, control_mva == 0, has_border, -conductor_count, bus_device, level))
     bus_cluster = np.argsort(cluster_bus)
 
     clusters = np.zeros(len(cluster_bus), CLUSTER)
     count = clusters["conductor_count"] = conductor_count[cluster_bus]
     clusters["parent"] = bus_cluster[bus_parent[cluster_bus]]
     clusters["slot"] = _compute_offsets(2 * count)
-    clusters["matrix"] = _compute_offsets(2 * count**2)
+    clusters["carried_count"] = carried_count[cluster_bus]
+    matrix_lengths = 2 * count * (count - clusters["carried_count"])
+    clusters["matrix"] = _compute_offsets(matrix_lengths)
     clusters["has_control"] = control_mva[cluster_bus] > 0
     clusters["device"] = bus_device[cluster_bus]
     clusters["limit_count"] = np.bincount(bus_cluster[form.limit_bus], minlength=len(clusters))
@@ -124,11 +132,13 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     chunk_starts = schedule_clusters(clusters)
     of_bus = clusters[bus_cluster]
 
-    matrices = np.zeros(2 * (count**2).sum(), np.complex128)
+    matrices = np.zeros(matrix_lengths.sum(), np.complex128)
     for index, matrix in enumerate((form.impedance, form.shunt)):
         bus = np.maximum(node_bus[matrix.row], node_bus[matrix.col])
-        row = index * conductor_count[bus] + find_conductors(bus, matrix.row)
-        matrices[of_bus["matrix"][bus] + row * conductor_count[bus] + find_conductors(bus, matrix.col)] = matrix.data
+        row, column = find_conductors(bus, matrix.row), find_conductors(bus, matrix.col)
+        size, first = (conductor_count - carried_count)[bus], np.minimum(row, column)
+        position = np.where(first < carried_count[bus], 2 + 2 * (first // tile) + (row < column), index)
+        matrices[of_bus["matrix"][bus] + (position * size + row % size) * size + column % size] = matrix.data
 
     limit_order = np.argsort(bus_cluster[form.limit_bus], kind="stable")
     limit_offset = np.empty_like(limit_order)
@@ -197,23 +207,30 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         chunks[field] = np.searchsorted(node_chunk[nodes[order, 0]], np.arange(len(chunks)))
         return order.astype(np.int32)
 
+    # Loads of one model are evaluated consecutively, which also makes branches predictable.
+    loads, limits = circuit.loads, circuit.voltage_limits
+    port_load = np.repeat(np.arange(len(loads.model), dtype=np.int32), np.diff(loads.offset))
+    by_model = np.lexsort((loads.port[:, 1] != GROUND, loads.model[port_load]))
+    voltage_order = sort_by_chunk("voltage", limits.port)
     network = Network(
         clusters=clusters,
         chunks=chunks,
         transfers=transfers,
         matrices=matrices,
         limit_matrices=limit_matrices,
-        load_ports=build_ports(circuit.loads.port),
+        load_ports=build_ports(loads.port[by_model]),
         der_ports=build_ports(circuit.ders.port),
         der_offset=circuit.ders.offset.astype(np.int32),
-        voltage_ports=build_ports(circuit.voltage_limits.port),
-        voltage_order=sort_by_chunk("voltage", circuit.voltage_limits.port),
-        load_order=sort_by_chunk("load", circuit.loads.port),
+        voltage_ports=build_ports(limits.port[voltage_order]),
+        voltage_scale=np.where(limits.is_line_to_line[voltage_order], 1 / 3, 1.0),
+        load_order=sort_by_chunk("load", loads.port[by_model]),
         der_order=sort_by_chunk("der", circuit.ders.port[circuit.ders.offset[:-1]]),
     )
     return CompiledNetwork(
         network,
         node_slot[: len(circuit.nodes.name)],
         form.limit_element[limit_order],
+        voltage_order,
+        port_load[by_model],
         tuple(devices),
     )

@@ -25,8 +25,8 @@ from tdopf.solver.feeder.layout import (
 )
 from tdopf.solver.feeder.loads import PRESENT, PREVIOUS, evaluate_loads
 from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import clear_range, select_larger
-from tdopf.solver.feeder.steps import Weights, add_combination, add_scaled, find_largest_magnitude
+from tdopf.solver.feeder.primitives import copy_array, select_larger
+from tdopf.solver.feeder.steps import Weights, add_scaled, find_largest_magnitude, write_combination
 from tdopf.solver.messages import PRICE_SCALE
 
 Damping = tuple[float, float]  # See inequalities.py.
@@ -61,7 +61,7 @@ def evaluate_terms(
     violation, gap, lagrangian = condense_inequalities(arrays, barrier, softness, damping)
     assemble_current_limits(arrays)
     jump_distance, kink_error = evaluate_loads(arrays, edge_width, lifts_jumps)
-    return damping, violation, gap, lagrangian, jump_distance, kink_error
+    return damping, select_larger(violation, excess), gap, lagrangian, jump_distance, kink_error
 
 
 @compile_in_place
@@ -69,13 +69,9 @@ def compute_step(
     arrays: PackedArrays, weights: Weights, barrier: float, softness: float, damping: Damping, overshoot: float
 ) -> tuple[float, float]:
     """Combine the sensitivity columns into a step of the inequalities; return what ``recover_inequalities`` does."""
-    _, problem, iterate, linearization, work = unpack_arrays(arrays)
     combine_control_changes(arrays, weights)
     combine_limit_changes(arrays, weights)
-    hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    return recover_inequalities(
-        iterate.slack, iterate.dual, hard_count, barrier, softness, damping, overshoot, linearization.values, work.steps
-    )
+    return recover_inequalities(arrays, barrier, softness, damping, overshoot)
 
 
 @compile_inline
@@ -95,24 +91,22 @@ def take_step(arrays: PackedArrays, weights: Weights, barrier: float, length: fl
     """Take the fraction ``length`` of the step just computed; return the largest change of a limited voltage in pu."""
     network, problem, iterate, linearization, work = unpack_arrays(arrays)
     start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to steps.set_boundary.
-    add_combination(iterate.point[CURRENT, start:], length, linearization.currents[start:], weights)
-    multiplier_step = work.multiplier_step
-    clear_range(multiplier_step, 0, len(multiplier_step))
-    add_combination(multiplier_step, 1.0, linearization.multipliers, weights)
+    step = work.slot_step
+    write_combination(step[start:], linearization.currents[start:], weights)
+    add_scaled(iterate.point[CURRENT, start:], length, step[start:])
+    write_combination(step, linearization.multipliers, weights)
     add_scaled(iterate.control, length, work.control_step)
     _clip_controls(problem.controls, iterate.control)
     # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
     # weight the next Hessian, so they may lag.
     radius = 0.3 * PRICE_SCALE + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
-    largest = max(find_largest_magnitude(multiplier_step), radius)
-    add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), multiplier_step)
+    largest = max(find_largest_magnitude(step), radius)
+    add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), step)
     if barrier:
         step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
-    previous, present = iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT]
-    for index in range(present.size):
-        previous.flat[index] = present.flat[index]
+    copy_array(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT])
     first = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    return length * find_largest_magnitude(work.steps[CHANGE, first : first + 2 * len(network.voltage_ports)])
+    return length * find_largest_magnitude(work.steps[CHANGE, first : first + len(network.voltage_ports)])
 
 
 @compile_in_place

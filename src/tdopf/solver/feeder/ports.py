@@ -2,12 +2,10 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_inline
 from tdopf.solver.feeder.layout import BLOCK_A, BLOCK_P, BLOCK_RESIDUALS, RecordArray, compute_dot
-from tdopf.solver.feeder.primitives import add_complex, get_complex, scale_complex
+from tdopf.solver.feeder.primitives import add_complex, get_complex, mark_nonnegative, multiply_complex, scale_complex
 
 
 class Port(NamedTuple):
@@ -23,7 +21,7 @@ class Port(NamedTuple):
 
 @compile_inline
 def read_port(ports: RecordArray, index: int) -> Port:
-    port = ports[np.uintp(index)]
+    port = ports[mark_nonnegative(index)]
     # Adding zero promotes each field to intp.
     return Port(port.slot + 0, port.block + 0, port.distance + 0, port.row + 0, port["size"] + 0, port.stride + 0)
 
@@ -68,10 +66,12 @@ def add_port_current(
 ) -> None:
     """Add the current ``y * voltage``; ``admittance`` is ``y`` and its two derivatives by ``|voltage|**2 / 2``."""
     y, slope, curvature = admittance
-    current_slope, gradient_slope = slope * voltage, slope.conjugate() * multiplier
+    current_slope, gradient_slope = multiply_complex(voltage, slope), multiply_complex(slope.conjugate(), multiplier)
     radial = compute_dot(gradient_slope, voltage)
-    add_port_residual(blocks, BLOCK_A, port, y * voltage)
-    add_port_residual(blocks, BLOCK_P, port, y.conjugate() * multiplier + scale_complex(radial, voltage))
+    add_port_residual(blocks, BLOCK_A, port, multiply_complex(voltage, y))
+    add_port_residual(
+        blocks, BLOCK_P, port, multiply_complex(y.conjugate(), multiplier) + scale_complex(radial, voltage)
+    )
     add_port_matrix(
         blocks,
         BLOCK_A,
@@ -79,7 +79,7 @@ def add_port_current(
         y.conjugate() + scale_complex(current_slope.real, voltage),
         complex(y.imag, y.real) + scale_complex(current_slope.imag, voltage),
     )
-    half = gradient_slope + scale_complex(compute_dot(multiplier, curvature * voltage) / 2, voltage)
+    half = gradient_slope + scale_complex(compute_dot(multiplier, multiply_complex(voltage, curvature)) / 2, voltage)
     mixed = half.real * voltage.imag + half.imag * voltage.real
     first_row = complex(radial + 2 * half.real * voltage.real, mixed)
     add_port_matrix(blocks, BLOCK_P, port, first_row, complex(mixed, radial + 2 * half.imag * voltage.imag))

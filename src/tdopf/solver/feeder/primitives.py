@@ -10,7 +10,15 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from tdopf.solver.static_blocks import FUSED, emit_pointer, get_lane, pack_lanes, scale_by_lane, shuffle_lanes
+from tdopf.solver.static_blocks import (
+    FUSED,
+    VECTOR_LENGTH,
+    emit_pointer,
+    get_lane,
+    pack_lanes,
+    scale_by_lane,
+    shuffle_lanes,
+)
 
 _PAIR = ir.VectorType(ir.DoubleType(), 2)
 
@@ -65,6 +73,53 @@ def clear_range(_: Any, array: Any, start: Any, count: Any) -> Any:
         cgutils.memset(builder, emit_pointer(context, builder, array, arguments), byte_count, 0)
 
     return types.none(array, types.intp, types.intp), generate
+
+
+@intrinsic
+def clear_vectors(_: Any, array: Any, start: Any, count: Any) -> Any:
+    """Set a multiple of eight elements to zero. For more than 64, ``clear_range`` would call ``memset``."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        vector, count = ir.VectorType(ir.DoubleType(), VECTOR_LENGTH), arguments[2]
+        first = builder.bitcast(emit_pointer(context, builder, array, arguments), vector.as_pointer())
+        # LLVM would turn stores of a constant back into memset.
+        bits = builder.asm(ir.FunctionType(count.type, [count.type]), "", "=r,0", [count.type(0)], side_effect=False)
+        zero = pack_lanes(builder, [builder.bitcast(bits, vector.element)] * VECTOR_LENGTH)
+        with cgutils.for_range(builder, builder.udiv(count, count.type(VECTOR_LENGTH))) as loop:
+            builder.store(zero, builder.gep(first, [loop.index]), align=8)
+
+    return types.none(array, types.intp, types.intp), generate
+
+
+@intrinsic
+def copy_array(_: Any, target: Any, source: Any) -> Any:
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        first, second = (context.make_array(source)(context, builder, argument) for argument in arguments)
+        cgutils.raw_memcpy(builder, first.data, second.data, second.nitems, second.itemsize)
+
+    return types.none(source, source), generate
+
+
+@intrinsic
+def mark_nonnegative(_: Any, index: Any) -> Any:
+    """Return ``index``, and let LLVM omit Numba's handling of negative indices for it."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        builder.assume(builder.icmp_signed(">=", arguments[0], arguments[0].type(0)))
+        return arguments[0]
+
+    return types.intp(types.intp), generate
+
+
+@intrinsic
+def multiply_parts(_: Any, first: Any, second: Any) -> Any:
+    """Multiply the real parts and the imaginary parts separately."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        pairs = (_convert_to_pair(builder, argument) for argument in arguments)
+        return _convert_to_complex(context, builder, builder.fmul(*pairs, flags=FUSED))
+
+    return types.complex128(types.complex128, types.complex128), generate
 
 
 @intrinsic

@@ -4,6 +4,7 @@ import numpy as np
 
 from tdopf.model.arrays import IndexArray
 from tdopf.solver.compilation import compile_in_place
+from tdopf.solver.feeder.border import compute_border_length
 from tdopf.solver.feeder.layout import SCRATCH_BLOCK, RecordArray, compute_block_length
 
 _CHUNK_LENGTH = 2048  # Of its clusters' blocks, in elements.
@@ -16,7 +17,7 @@ def _find_chunk_starts(clusters: RecordArray, starts: IndexArray) -> int:
     for index in range(1, len(clusters)):
         cluster, previous = clusters[index], clusters[index - 1]
         is_similar = cluster.conductor_count == previous.conductor_count and cluster.device == previous.device
-        if length >= _CHUNK_LENGTH or not is_similar:
+        if length >= _CHUNK_LENGTH or not is_similar or cluster.carried_count != previous.carried_count:
             starts[count] = index
             count, length = count + 1, 0
         length += compute_block_length(2 * cluster.conductor_count)
@@ -45,8 +46,9 @@ def _assign_blocks(clusters: RecordArray, starts: IndexArray, first_free: IndexA
 
 
 def compute_factor_lengths(clusters: RecordArray) -> IndexArray:
-    size = 2 * clusters["conductor_count"]
-    return size * (2 * (size + 2) + size + size * clusters["has_control"])
+    carried_count = clusters["carried_count"].astype(np.int32)
+    size = 2 * (clusters["conductor_count"] - carried_count)
+    return compute_border_length(carried_count) + size * (2 * (size + 2) + size + size * clusters["has_control"])
 
 
 def schedule_clusters(clusters: RecordArray) -> IndexArray:

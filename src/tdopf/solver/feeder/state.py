@@ -5,7 +5,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.subproblem import Subproblem
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _SCALAR_COUNT = 10
 
 

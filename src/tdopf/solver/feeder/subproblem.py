@@ -69,7 +69,7 @@ class Subproblem:
         self.first_ratio = 2 * (len(self.network.der_offset) - 1)
         control_count = len(problem.controls)
         self.work = create_workspace(formulation.workspace_layout)
-        slot_count = len(self.work.multiplier_step)
+        slot_count = len(self.work.slot_step)
         self.hard_count = INEQUALITIES_PER_CONTROL * control_count
         self.permanent_count = self.hard_count + 2 * len(self.network.voltage_ports)
         self.iterate = Iterate(
@@ -108,8 +108,8 @@ class Subproblem:
             limit_count = len(iterate.slack) - self.hard_count - len(self.network.voltage_ports)
             self._linearization = Linearization(
                 np.empty(len(iterate.slack)),
-                np.empty((limit_count + _PADDING_ROW_COUNT, COLUMN_COUNT)),
                 np.empty((len(iterate.control), VECTOR_LENGTH)),
+                np.empty((limit_count + _PADDING_ROW_COUNT, COLUMN_COUNT), np.float32),
                 *np.empty((2, iterate.point.shape[1] + _PADDING_ROW_COUNT, COLUMN_COUNT), np.float32),
             )
             tuples = (self.network[:], self.problem[:], iterate[:], self._linearization[:], self.work[:])

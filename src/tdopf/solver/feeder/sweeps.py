@@ -17,11 +17,11 @@ KernelAddresses = NDArray[np.intp]
 
 _THREE = make_size(3)
 _ELIMINATION_RESULT = types.Tuple([types.intp, types.float64, types.float64])
-# Each kernel with its signature, in the order of the addresses. None selects a dynamic size.
+# Each kernel with its signature, in the order of the addresses. The first None selects a dynamic size.
 SWEEP_KERNELS: list[tuple[Any, Any]] = [
-    (kernel, result(typeof(size), PACKED_TYPE, types.intp, types.intp))
+    (kernel, result(typeof(size), typeof(has_border), PACKED_TYPE, types.intp, types.intp))
     for kernel, result in ((eliminate_clusters, _ELIMINATION_RESULT), (substitute_clusters, types.none))
-    for size in (None, _THREE, TWO, ONE)
+    for size, has_border in ((_THREE, True), (None, None), (_THREE, None), (TWO, None), (ONE, None))
 ]
 
 
@@ -37,12 +37,14 @@ def _define_dispatch(row: int, result_type: Any) -> Any:
     def sweep_chunk(addresses: KernelAddresses, first: Record, arrays: PackedArrays, start: int, end: int) -> Any:
         start, end = start + 0, end + 0  # Promotes them to intp.
         if first.conductor_count == 1:
-            return call_kernel(addresses[row, 3], (ONE, arrays, start, end))
+            return call_kernel(addresses[row, 4], (ONE, None, arrays, start, end))
         if first.conductor_count == 2:
-            return call_kernel(addresses[row, 2], (TWO, arrays, start, end))
+            return call_kernel(addresses[row, 3], (TWO, None, arrays, start, end))
         if first.conductor_count == 3:
-            return call_kernel(addresses[row, 1], (_THREE, arrays, start, end))
-        return call_kernel(addresses[row, 0], (None, arrays, start, end))
+            return call_kernel(addresses[row, 2], (_THREE, None, arrays, start, end))
+        if first.carried_count:
+            return call_kernel(addresses[row, 0], (_THREE, first.carried_count > 0, arrays, start, end))
+        return call_kernel(addresses[row, 1], (None, None, arrays, start, end))
 
     return compile_inline(sweep_chunk)
 

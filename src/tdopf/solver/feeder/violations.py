@@ -17,7 +17,7 @@ _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2
 def measure_limits(subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
     """Return each limited voltage in pu, and each monitored current over its scaled rating."""
     values = subproblem.evaluate_limits()
-    squared_voltage = 2 * values[subproblem.hard_count : subproblem.permanent_count : 2]
+    squared_voltage = 2 * values[subproblem.hard_count :][: len(subproblem.network.voltage_ports)]
     squared_voltage += subproblem.problem.voltage_min**2
     return np.sqrt(abs(squared_voltage)), np.sqrt(
         abs(1 - 2 * values[subproblem.permanent_count :] / CURRENT_LIMIT_SCALE)
@@ -41,9 +41,8 @@ def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> st
     excess = _compute_excess(problem, voltages, loadings)
     worst = int(excess.argmax())
     if worst < len(voltages):
-        nodes = " to ".join(
-            circuit.nodes.name[node].decode() for node in circuit.voltage_limits.port[worst] if node != GROUND
-        )
+        port = circuit.voltage_limits.port[formulation.compiled.voltage_order[worst]]
+        nodes = " to ".join(circuit.nodes.name[node].decode() for node in port if node != GROUND)
         is_low = voltages[worst] < (problem.voltage_min + problem.voltage_max) / 2
         limit = (
             f"below voltage_min_pu {problem.voltage_min:g}"

@@ -41,12 +41,12 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
     block_ends = network.clusters["block"] + np.array([compute_block_length(size) for size in all_sizes])[sizes]
     shapes = {
         "blocks": (int(block_ends.max()),),
-        "rows": (4, stride),
+        "rows": (6, max(stride, VECTOR_LENGTH)),
         "response": (3, COLUMN_COUNT + 1),
         "couplings": (control_count, 2, stride),
         "pivots": (control_count, 4),
         "admittances": (len(network.load_ports), 6),
-        "multiplier_step": (slot_count,),
+        "slot_step": (slot_count,),
         "control_step": (control_count,),
         "factors": (int(compute_factor_lengths(network.clusters).sum()) + VECTOR_LENGTH,),
         "terms": (inequality_count, TERM_COUNT),
