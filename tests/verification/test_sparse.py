@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tdopf.verification.sparse import solve_sparse
+from tdopf.verification.sparse import analyze_pattern, solve_sparse
 
 
 @pytest.mark.parametrize(("size", "loop_count", "island_count"), [(1, 0, 1), (60, 0, 1), (60, 3, 3), (40, 200, 1)])
@@ -13,12 +13,15 @@ def test_solution_matches_dense_solver(size, loop_count, island_count):
     row, column = np.array(entries, np.int32).T.copy()
     coefficients = rng.normal(size=(len(row), 4)).view(complex)
     coefficients[:size] += [20, 20j]
-    right_hand_sides = rng.normal(size=(size, 4)).view(complex)
+    right_hand_sides = rng.normal(size=(2, 2 * size)).view(complex)
+    split = len(row) // 2
+    coefficients[split:, 1] = 1j * coefficients[split:, 0]
     dense = np.zeros((2 * size, 2 * size))
     for i, j, block in zip(row, column, coefficients, strict=True):
         dense[2 * i : 2 * i + 2, 2 * j : 2 * j + 2] += [block.real, block.imag]
 
-    solutions = solve_sparse(row, column, coefficients, right_hand_sides, size // 2)
+    pattern = analyze_pattern(row, column, size, size // 2)
+    solutions = solve_sparse(pattern, coefficients[:split], coefficients[split:, 0].copy(), right_hand_sides)
 
-    for solution, right_hand_side in zip(solutions.T, right_hand_sides.T.copy(), strict=True):
+    for solution, right_hand_side in zip(solutions, right_hand_sides, strict=True):
         assert solution == pytest.approx(np.linalg.solve(dense, right_hand_side.view(float)).view(complex), abs=1e-12)

@@ -12,6 +12,7 @@ structures are the field identifiers of parquet.thrift. Decoding is left to PyAr
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -28,7 +29,7 @@ from tdopf.formats.thrift import (
     encode_list,
     encode_struct,
 )
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import FloatArray, NameArray
 from tdopf.model.result import FEEDER_SCHEMAS, Columns, Schema
 
 _SCHEMA: Schema = {"feeder": bytes, **FEEDER_SCHEMAS["nodes"]}
@@ -53,43 +54,65 @@ class PartLayout:
     fragments: tuple[bytes, ...]  # The encoded RowGroup structure, split where the page offsets go.
 
 
-def encode_node_part(feeder_name: str, nodes: Columns) -> tuple[bytes, PartLayout]:
-    """Encode one feeder's rows of the nodes table."""
-    name, row_count = feeder_name.encode(), len(nodes["node"])
+class EncodedColumn(NamedTuple):
+    page: bytes  # Compressed, with its header.
+    uncompressed_size: int
+    metadata: Value  # The ColumnChunk structure.
+
+
+def encode_name_columns(feeder_name: str, node_names: NameArray) -> tuple[EncodedColumn, ...]:
+    """Encode the columns of a feeder's part that are the same in every result."""
+    name, row_count = feeder_name.encode(), len(node_names)
+    # Statistics let a reader skip the other feeders' row groups.
+    statistics = encode_struct({3: encode_integer(0, I64), 5: encode_binary(name), 6: encode_binary(name)})
+    feeder_page = (len(name).to_bytes(_LENGTH_BYTES, "little") + name) * row_count
+    return (
+        _encode_column("feeder", feeder_page, row_count, statistics),
+        _encode_column("node", join_names(node_names, prefix_size=_LENGTH_BYTES), row_count),
+    )
+
+
+def _encode_column(column: str, page: bytes, row_count: int, statistics: Value | None = None) -> EncodedColumn:
+    column_type = _SCHEMA[column]
+    compressed = pa.Codec("zstd", compression_level=1).compress(page, asbytes=True)
+    data_page_header = encode_struct({1: encode_integer(row_count), 2: _ENCODINGS[column_type], 3: _RLE, 4: _RLE})
+    _, page_header = encode_struct(
+        {1: _DATA_PAGE, 2: encode_integer(len(page)), 3: encode_integer(len(compressed)), 5: data_page_header}
+    )
+    column_metadata = {
+        1: _PHYSICAL_TYPES[column_type],
+        2: encode_list(I32, [_ENCODINGS[column_type]]),
+        3: encode_list(BINARY, [encode_binary(column.encode())]),
+        4: _ZSTD,
+        5: encode_integer(row_count, I64),
+        6: encode_integer(len(page_header) + len(page), I64),
+        7: encode_integer(len(page_header) + len(compressed), I64),
+        9: (I64, _OFFSET_PLACEHOLDER),
+    }
+    if statistics:
+        column_metadata[12] = statistics
+    column_chunk = encode_struct({2: encode_integer(0, I64), 3: encode_struct(column_metadata)})
+    return EncodedColumn(page_header + compressed, len(page), column_chunk)
+
+
+def encode_node_part(
+    feeder_name: str, nodes: Columns, name_columns: tuple[EncodedColumn, ...] = ()
+) -> tuple[bytes, PartLayout]:
+    """Encode one feeder's rows of the nodes table. ``name_columns`` is from ``encode_name_columns``, if it was kept."""
+    row_count = len(nodes["node"])
     if any(len(values) != row_count for values in nodes.values()):
         raise ValueError(f"feeder {feeder_name}: expected {row_count} values in every column of nodes")
-    pages = (
-        (len(name).to_bytes(_LENGTH_BYTES, "little") + name) * row_count,
-        join_names(nodes["node"], prefix_size=_LENGTH_BYTES),
-        _split_byte_streams(nodes["vm_pu"]),
-        _split_byte_streams(nodes["va_deg"]),
-    )
-    body, page_offsets, column_chunks = bytearray(_MAGIC), [], []
-    for (column, column_type), page in zip(_SCHEMA.items(), pages, strict=True):
-        compressed = pa.Codec("zstd", compression_level=1).compress(page, asbytes=True)
-        data_page_header = encode_struct({1: encode_integer(row_count), 2: _ENCODINGS[column_type], 3: _RLE, 4: _RLE})
-        _, page_header = encode_struct(
-            {1: _DATA_PAGE, 2: encode_integer(len(page)), 3: encode_integer(len(compressed)), 5: data_page_header}
-        )
-        column_metadata = {
-            1: _PHYSICAL_TYPES[column_type],
-            2: encode_list(I32, [_ENCODINGS[column_type]]),
-            3: encode_list(BINARY, [encode_binary(column.encode())]),
-            4: _ZSTD,
-            5: encode_integer(row_count, I64),
-            6: encode_integer(len(page_header) + len(page), I64),
-            7: encode_integer(len(page_header) + len(compressed), I64),
-            9: (I64, _OFFSET_PLACEHOLDER),
-        }
-        if column == "feeder":  # Statistics let a reader skip the other feeders' row groups.
-            column_metadata[12] = encode_struct(
-                {3: encode_integer(0, I64), 5: encode_binary(name), 6: encode_binary(name)}
-            )
-        column_chunks.append(encode_struct({2: encode_integer(0, I64), 3: encode_struct(column_metadata)}))
+    columns = [
+        *(name_columns or encode_name_columns(feeder_name, nodes["node"])),
+        *(_encode_column(name, _split_byte_streams(nodes[name]), row_count) for name in ("vm_pu", "va_deg")),
+    ]
+    body, page_offsets = bytearray(_MAGIC), []
+    for column in columns:
         page_offsets.append(len(body))
-        body += page_header + compressed
+        body += column.page
 
-    total_size = encode_integer(sum(map(len, pages)), I64)
+    column_chunks = [column.metadata for column in columns]
+    total_size = encode_integer(sum(column.uncompressed_size for column in columns), I64)
     _, row_group = encode_struct(
         {1: encode_list(STRUCT, column_chunks), 2: total_size, 3: encode_integer(row_count, I64)}
     )
@@ -130,4 +153,4 @@ def _encode_schema() -> Value:
 
 
 def _split_byte_streams(values: FloatArray) -> bytes:
-    return values.astype("<f8").view(np.uint8).reshape(-1, 8).T.copy().tobytes()
+    return values.astype("<f8").view(np.uint8).reshape(-1, 8).T.tobytes()

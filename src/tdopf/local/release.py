@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -17,7 +18,13 @@ from tdopf.formats.result_encoding import (
     encode_feeder_rows,
     pack_columns,
 )
-from tdopf.formats.result_nodes import PartLayout, encode_node_footer, encode_node_part
+from tdopf.formats.result_nodes import (
+    EncodedColumn,
+    PartLayout,
+    encode_name_columns,
+    encode_node_footer,
+    encode_node_part,
+)
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader
 from tdopf.model.minimal import build_minimal_feeder
 from tdopf.model.result import (
@@ -33,6 +40,8 @@ from tdopf.solver.interface import SolveError
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import verify_grid
+from tdopf.verification.power_flow import analyze_jacobian
+from tdopf.verification.sparse import SparsePattern
 
 _QUOTED_VIOLATION_COUNT = 5
 
@@ -70,14 +79,35 @@ class AssembledResult:
         return self.files | {NODES_FILE: b"".join([*parts, self.node_footer])}
 
 
+class ReleaseCache:
+    """The parts of a feeder's release that depend on its model alone, computed on first use."""
+
+    def __init__(self, feeder: Feeder) -> None:
+        self._feeder = feeder
+
+    @cached_property
+    def name_columns(self) -> tuple[EncodedColumn, ...]:
+        return encode_name_columns(self._feeder.name, self._feeder.circuit.nodes.name)
+
+    @cached_property
+    def jacobian_pattern(self) -> SparsePattern:
+        return analyze_jacobian(self._feeder.circuit)
+
+
 def release_feeder(
-    feeder: Feeder, conditions: FeederConditions, solution: FeederSolution, bus_voltage_pu: float, base_mva: float
+    feeder: Feeder,
+    conditions: FeederConditions,
+    solution: FeederSolution,
+    bus_voltage_pu: float,
+    base_mva: float,
+    cache: ReleaseCache | None = None,
 ) -> tuple[FeederResult, bytes]:
     """Encode and verify one feeder at the master's ``bus_voltage_pu``; return its result and its node part."""
+    cache = cache or ReleaseCache(feeder)
     tables = build_feeder_tables(feeder.circuit, solution)
-    node_part, node_layout = encode_node_part(feeder.name, tables["nodes"])
+    node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], cache.name_columns)
     tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
-    check, binding_limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva)
+    check, binding_limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva, cache.jacobian_pattern)
     result = FeederResult(
         check=check,
         digest=compute_tables_digest(tables, FEEDER_SCHEMAS),

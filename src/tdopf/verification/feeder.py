@@ -20,6 +20,7 @@ from tdopf.verification.findings import (
 )
 from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
+from tdopf.verification.sparse import SparsePattern
 
 _MIN_CHECKED_LOADING = 0.99  # A current below this fraction of its limit neither violates it nor binds.
 _SMALLEST_DER_BASE_KVA = 1e-3  # Gives a DER with all limits at zero a tolerance above rounding error.
@@ -46,9 +47,17 @@ class FeederCheck:
 
 @np.errstate(all="ignore")
 def verify_feeder(
-    feeder: Feeder, conditions: FeederConditions, tables: Tables, bus_voltage_pu: float, base_mva: float
+    feeder: Feeder,
+    conditions: FeederConditions,
+    tables: Tables,
+    bus_voltage_pu: float,
+    base_mva: float,
+    pattern: SparsePattern | None = None,
 ) -> tuple[FeederCheck, Columns]:
-    """Check the feeder's published ``tables``; return the outcome and the binding limits."""
+    """Check the feeder's published ``tables``; return the outcome and the binding limits.
+
+    ``pattern`` is ``analyze_jacobian(feeder.circuit)``, if the caller has kept it.
+    """
     circuit, findings = feeder.circuit, Findings(feeder.name)
     expected = {
         "ders": Elements(circuit.ders.name),
@@ -62,7 +71,7 @@ def verify_feeder(
     if not findings.violations:
         solution = build_feeder_solution(tables)
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
-        flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu)
+        flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
         _check_voltage_limits(findings, circuit, conditions, solution.voltage_pu)
         _check_currents(findings, circuit, conditions, flow.terminal_current_pu)

@@ -53,33 +53,58 @@ def _invert_blocks(offset: IndexArray, matrices: ComplexArray) -> ComplexArray:
 
 
 @_compile
-def _write_entries(
-    offset: IndexArray,
-    row_node: IndexArray,
-    column_node: IndexArray,
-    matrices: ComplexArray,
-    output: tuple[IndexArray, IndexArray, ComplexArray],
-) -> None:
-    row, column, coefficients = output
+def _list_block_entries(offset: IndexArray, row_node: IndexArray, column_node: IndexArray) -> IndexArray:
+    entries = np.empty((2, np.sum((offset[1:] - offset[:-1]) ** 2)), np.int32)
     entry = 0
     for block in range(len(offset) - 1):
         for i in range(offset[block], offset[block + 1]):
             for j in range(offset[block], offset[block + 1]):
-                value = matrices[entry]
-                row[entry], column[entry] = row_node[i], column_node[j]
-                coefficients[entry, 0], coefficients[entry, 1] = value, complex(-value.imag, value.real)
+                entries[0, entry], entries[1, entry] = row_node[i], column_node[j]
                 entry += 1
+    return entries
 
 
+@_compile
 def _sum_magnitudes(offset: IndexArray, matrices: ComplexArray) -> FloatArray:
     """Return the sum of ``|real| + |imaginary|`` over each matrix row."""
-    sums = _multiply_blocks(offset, np.abs(matrices.view(float)).view(complex), np.ones(offset[-1], complex))
-    return sums.real + sums.imag
+    sums = np.empty(offset[-1])
+    entry = 0
+    for block in range(len(offset) - 1):
+        for i in range(offset[block], offset[block + 1]):
+            total = 0.0
+            for _ in range(offset[block], offset[block + 1]):
+                total += abs(matrices[entry].real) + abs(matrices[entry].imag)
+                entry += 1
+            sums[i] = total
+    return sums
+
+
+@_compile
+def _compute_line_currents(
+    offset: IndexArray,
+    from_node: IndexArray,
+    to_node: IndexArray,
+    series_admittance: ComplexArray,
+    end_admittance: ComplexArray,
+    voltage: ComplexArray,
+) -> ComplexArray:
+    """Return the currents at the from ends, then at the to ends."""
+    current = np.empty(2 * len(from_node), np.complex128)
+    entry = 0
+    for line in range(len(offset) - 1):
+        for i in range(offset[line], offset[line + 1]):
+            series = from_shunt = to_shunt = 0j
+            for j in range(offset[line], offset[line + 1]):
+                from_voltage, to_voltage = voltage[from_node[j]], voltage[to_node[j]]
+                series += series_admittance[entry] * (from_voltage - to_voltage)
+                from_shunt += end_admittance[entry] * from_voltage
+                to_shunt += end_admittance[entry] * to_voltage
+                entry += 1
+            current[i], current[len(from_node) + i] = from_shunt + series, to_shunt - series
+    return current
 
 
 def _compute_element_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:
-    admittance = circuit.elements.admittance.copy()
-    ends = np.cumsum(np.diff(circuit.elements.offset) ** 2)
     taps, step_counts = device_setting[: len(circuit.regulators)], device_setting[len(circuit.regulators) :]
     matrices = {
         regulator.element_index: np.tensordot(tap ** -np.arange(3.0), regulator.admittance_terms, 1)
@@ -90,6 +115,10 @@ def _compute_element_admittance(circuit: Circuit, device_setting: FloatArray) ->
         for capacitor, step_count in zip(circuit.capacitors, step_counts, strict=True)
         if step_count != capacitor.closed_step_count
     }
+    if not matrices:
+        return circuit.elements.admittance
+    admittance = circuit.elements.admittance.copy()
+    ends = np.cumsum(np.diff(circuit.elements.offset) ** 2)
     for index, matrix in matrices.items():
         admittance[ends[index] - matrix.size : ends[index]] = matrix.ravel()
     return admittance
@@ -116,33 +145,30 @@ class PassiveNetwork:
     def compute_currents(self, voltage: ComplexArray, source_voltage: ComplexArray | float) -> ComplexArray:
         """Return the terminal currents. A series current is computed once, so its rounding error cancels in a sum."""
         lines, elements, source = self._circuit.lines, self._circuit.elements, self._circuit.source
-        from_voltage, to_voltage = voltage.take(lines.from_node), voltage.take(lines.to_node)
-        series = _multiply_blocks(lines.offset, self._series_admittance, from_voltage - to_voltage)
+        admittances = (self._series_admittance, lines.end_admittance)
         return np.concatenate(
             (
-                _multiply_blocks(lines.offset, lines.end_admittance, from_voltage) + series,
-                _multiply_blocks(lines.offset, lines.end_admittance, to_voltage) - series,
+                _compute_line_currents(lines.offset, lines.from_node, lines.to_node, *admittances, voltage),
                 _multiply_blocks(elements.offset, self._element_admittance, voltage.take(elements.node)),
                 _multiply_blocks(self._source_offset, self._source_admittance, voltage[source.node] - source_voltage),
             )
         )
 
-    def build_matrix(self, spare_count: int) -> tuple[IndexArray, IndexArray, ComplexArray]:
-        """Return the admittance matrix for ``solve_sparse``, after ``spare_count`` entries for the caller to fill."""
-        lines, elements, source = self._circuit.lines, self._circuit.elements, self._circuit.source
-        own, mutual = self._series_admittance + lines.end_admittance, -self._series_admittance
-        blocks = (
-            (lines.offset, lines.from_node, lines.from_node, own),
-            (lines.offset, lines.to_node, lines.to_node, own),
-            (lines.offset, lines.from_node, lines.to_node, mutual),
-            (lines.offset, lines.to_node, lines.from_node, mutual),
-            (elements.offset, elements.node, elements.node, self._element_admittance),
-            (self._source_offset, source.node, source.node, self._source_admittance),
-        )
-        count = spare_count + sum(len(block[-1]) for block in blocks)
-        row, column, coefficients = np.empty(count, np.int32), np.empty(count, np.int32), np.empty((count, 2), complex)
-        start = spare_count
-        for block in blocks:
-            _write_entries(*block, (row[start:], column[start:], coefficients[start:]))
-            start += len(block[-1])
-        return row, column, coefficients
+    def list_admittances(self) -> ComplexArray:
+        """Return the admittance matrix's entries, in the order of ``list_admittance_entries``."""
+        own, mutual = self._series_admittance + self._circuit.lines.end_admittance, -self._series_admittance
+        return np.concatenate((own, own, mutual, mutual, self._element_admittance, self._source_admittance))
+
+
+def list_admittance_entries(circuit: Circuit) -> IndexArray:
+    """Return [2, entry]: the row and column of each entry of the admittance matrix."""
+    lines, elements, source = circuit.lines, circuit.elements, circuit.source
+    blocks = (
+        (lines.offset, lines.from_node, lines.from_node),
+        (lines.offset, lines.to_node, lines.to_node),
+        (lines.offset, lines.from_node, lines.to_node),
+        (lines.offset, lines.to_node, lines.from_node),
+        (elements.offset, elements.node, elements.node),
+        (np.array([0, len(source.node)], np.int32), source.node, source.node),
+    )
+    return np.hstack([_list_block_entries(*block) for block in blocks])

@@ -16,8 +16,8 @@ from tdopf.model.circuit import GROUND, Circuit
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.load_edges import fit_edge_powers
 from tdopf.verification.loads import compute_port_voltages, evaluate_loads
-from tdopf.verification.passive_network import PassiveNetwork
-from tdopf.verification.sparse import solve_sparse
+from tdopf.verification.passive_network import PassiveNetwork, list_admittance_entries
+from tdopf.verification.sparse import SparsePattern, analyze_pattern, solve_sparse
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,15 +33,11 @@ class PowerFlow:
 
 
 @njit(cache=True, nogil=True, error_model="numpy")
-def _write_port_entries(
-    port: IndexArray,
-    voltage: ComplexArray,
-    power: ComplexArray,
-    slope: ComplexArray,
-    output: tuple[IndexArray, IndexArray, ComplexArray],
-) -> None:
-    """Write the derivatives of the port currents ``conj(power(|v|) / v)``, where ``slope`` is ``d power / d|v|``."""
-    row, column, coefficients = output
+def _differentiate_port_currents(
+    port: IndexArray, voltage: ComplexArray, power: ComplexArray, slope: ComplexArray
+) -> ComplexArray:
+    """Return the derivatives of the port currents ``conj(power(|v|) / v)``, where ``slope`` is ``d power / d|v|``."""
+    coefficients = np.empty((4 * len(port), 2), np.complex128)
     entry = 0
     for k in range(len(port)):
         v = voltage[k]
@@ -53,10 +49,10 @@ def _write_port_entries(
         for i in range(2):
             for j in range(2):
                 if port[k, i] != GROUND and port[k, j] != GROUND:
-                    row[entry], column[entry] = port[k, i], port[k, j]
                     coefficients[entry, 0] = by_real if i == j else -by_real
                     coefficients[entry, 1] = by_imaginary if i == j else -by_imaginary
                     entry += 1
+    return coefficients[:entry]
 
 
 @njit(cache=True, nogil=True)
@@ -68,15 +64,37 @@ def _sum_by_node(node: IndexArray, current: ComplexArray, node_count: int) -> Co
     return total
 
 
+@njit(cache=True, nogil=True)
 def _sum_port_currents(port: IndexArray, current: ComplexArray, node_count: int) -> ComplexArray:
-    return _sum_by_node(port.T.ravel(), np.concatenate((current, -current)), node_count)
+    total = np.zeros(node_count + 1, np.complex128)  # GROUND is index -1.
+    for k in range(len(port)):
+        total[port[k, 0]] += current[k]
+        total[port[k, 1]] -= current[k]
+    return total[:node_count]
+
+
+def analyze_jacobian(circuit: Circuit) -> SparsePattern:
+    """Return the pattern of the power flow's Jacobian, which no forecast, setpoint or device setting changes."""
+    port = np.concatenate((circuit.loads.port, circuit.ders.port))
+    port_entries = np.array([np.repeat(port, 2, axis=1).ravel(), np.tile(port, 2).ravel()], np.int32)
+    port_entries = port_entries.compress((port_entries != GROUND).all(axis=0), axis=1)
+    row, column = np.hstack((port_entries, list_admittance_entries(circuit)))
+    return analyze_pattern(row, column, len(circuit.nodes.name), int(circuit.source.node[0]))
 
 
 @np.errstate(all="ignore")  # A zero voltage or a singular Jacobian gives NaN, which fails every check.
 def solve_power_flow(
-    circuit: Circuit, load_kw: FloatArray, load_kvar: FloatArray, solution: FeederSolution, source_voltage_pu: float
+    circuit: Circuit,
+    load_kw: FloatArray,
+    load_kvar: FloatArray,
+    solution: FeederSolution,
+    source_voltage_pu: float,
+    pattern: SparsePattern | None = None,
 ) -> PowerFlow:
-    """Take one Newton step from ``solution``, with the ideal source at the magnitude ``source_voltage_pu``."""
+    """Take one Newton step from ``solution``, with the ideal source at the magnitude ``source_voltage_pu``.
+
+    ``pattern`` is ``analyze_jacobian(circuit)``, if the caller has kept it.
+    """
     voltage, node_count = solution.voltage_pu, len(solution.voltage_pu)
     network = PassiveNetwork(circuit, solution.device_setting)
     source_voltage = source_voltage_pu * circuit.source.phasor
@@ -99,13 +117,11 @@ def solve_power_flow(
         power[on_edge] += extra_power
         residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
 
-    end_counts = (port[:, 0] != GROUND).astype(int) + (port[:, 1] != GROUND)
-    jacobian = network.build_matrix(spare_count=int(end_counts @ end_counts))
-    _write_port_entries(port, port_voltage, power, np.concatenate((loads.slope, 0 * der_power)), jacobian)
+    derivatives = _differentiate_port_currents(port, port_voltage, power, np.concatenate((loads.slope, 0 * der_power)))
     rounding = _sum_by_node(circuit.elements.node, np.spacing(1.0) * network.element_admittance_sum + 0j, node_count)
     correction, undetermined = solve_sparse(
-        *jacobian, np.column_stack((-residual, rounding)), int(circuit.source.node[0])
-    ).T.copy()
+        pattern or analyze_jacobian(circuit), derivatives, network.list_admittances(), np.array((-residual, rounding))
+    )
 
     current_change = network.compute_currents(correction, 0.0)
     residual += _sum_by_node(network.terminal_node, current_change * network.is_stiff, node_count)

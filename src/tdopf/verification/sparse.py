@@ -1,22 +1,39 @@
 """A sparse LU solver for real-linear equations in complex unknowns, for graphs that are trees or nearly so.
 
 A coefficient is the pair ``(f(1), f(1j))`` of a real-linear map ``f``: the two columns of a 2x2 real matrix.
-Eliminating in reverse breadth-first order removes leaves first, which fills in only along loops. Ordering, analysis and
-factorization together cost a fraction of a general solver's; see journal/release-check.md.
+Eliminating in reverse breadth-first order removes leaves first, which fills in only along loops. The analysis
+depends on the pattern alone, so a caller can reuse it; see journal/release-check.md.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 from numba import njit
+from numpy.typing import NDArray
 
 from tdopf.model.arrays import ComplexArray, IndexArray
 
 Block = tuple[complex, complex]
+UnsignedArray = NDArray[np.uint32]  # Numba omits the test for a negative index.
 
 # A conductance to ground just above rounding error keeps the last pivot of an ungrounded section non-zero.
 _RELATIVE_REGULARIZATION = 4e-15
 
 _compile = njit(cache=True, nogil=True, error_model="numpy")
 _inline = njit(inline="always", error_model="numpy")
+
+
+class SparsePattern(NamedTuple):
+    """The elimination order and the non-zeros of the factors.
+
+    With ``size`` unknowns, block ``k`` of the factors is pivot ``k``. Blocks ``size + 2 * p`` and ``size + 2 * p + 1``
+    are non-zero ``p`` of L and the non-zero of U at the transposed position.
+    """
+
+    position: UnsignedArray  # Of each unknown in the elimination order.
+    column_start: UnsignedArray  # The first non-zero of each column of L, and then their count.
+    target: UnsignedArray  # The row of each non-zero of L, ascending within a column.
+    entry_block: UnsignedArray  # The block to which each matrix entry is added.
 
 
 @_compile
@@ -76,7 +93,9 @@ def _order_unknowns(row: IndexArray, column: IndexArray, size: int, root: int) -
 
 
 @_compile
-def _analyze_pattern(earlier: IndexArray, first: IndexArray, following: IndexArray) -> tuple[IndexArray, IndexArray]:
+def _build_elimination_tree(
+    earlier: IndexArray, first: IndexArray, following: IndexArray
+) -> tuple[IndexArray, IndexArray]:
     """Return the elimination tree, and the entry count of each column of L."""
     size = len(first)
     parent, visited, counts = np.full(size, -1, np.int32), np.full(size, -1, np.int32), np.full(size, 0, np.int32)
@@ -96,84 +115,107 @@ def _analyze_pattern(earlier: IndexArray, first: IndexArray, following: IndexArr
 
 
 @_compile
-def _factor_and_solve(
-    row: IndexArray, column: IndexArray, earlier: IndexArray, later: IndexArray, values: ComplexArray, x: ComplexArray
-) -> None:
-    """Overwrite the two right-hand sides ``x`` with the solutions. Step k computes row k of L and column k of U."""
-    size = len(x)
-    first, following = _group_entries(later, size)
-    parent, counts = _analyze_pattern(earlier, first, following)
-    end = np.empty(size, np.int32)  # Of the entries computed so far, in each column of L and row of U.
-    entry_count = 0
+def _locate_entries(
+    row: IndexArray, column: IndexArray, size: int
+) -> tuple[UnsignedArray, UnsignedArray, UnsignedArray]:
+    """Return the last three fields of ``SparsePattern``; ``row`` and ``column`` hold elimination positions."""
+    earlier = np.minimum(row, column)
+    first, following = _group_entries(np.maximum(row, column), size)
+    parent, counts = _build_elimination_tree(earlier, first, following)
+    column_start = np.zeros(size + 1, np.uint32)
     for k in range(size):
-        end[k] = entry_count
-        entry_count += counts[k]
-    target = np.empty(entry_count, np.int32)
-    lower, upper = np.empty((entry_count, 2), np.complex128), np.empty((entry_count, 2), np.complex128)
-    pivot_inverse = np.empty((size, 2), np.complex128)
-    row_k, column_k = np.zeros((size, 2), np.complex128), np.zeros((size, 2), np.complex128)
-    visited, pattern = np.full(size, -1, np.int32), np.empty(size, np.int32)
-
+        column_start[k + 1] = column_start[k] + counts[k]
+    end, visited = column_start.copy(), np.full(size, -1, np.int32)
+    target, entry_block = np.empty(column_start[size], np.uint32), np.empty(len(row), np.uint32)
     for k in range(size):
         visited[k] = k
-        top = size  # pattern[top:] lists the non-zeros of row k, descendants first.
         entry = first[k]
         while entry >= 0:
             j = earlier[entry]
-            for part in range(2):
-                if row[entry] >= column[entry]:
-                    row_k[j, part] += values[entry, part]
-                else:
-                    column_k[j, part] += values[entry, part]
-            length = 0
             while visited[j] != k:
-                pattern[length], visited[j] = j, k
-                length += 1
+                target[end[j]], visited[j] = k, k
+                end[j] += 1
                 j = parent[j]
-            for index in range(length - 1, -1, -1):
-                top -= 1
-                pattern[top] = pattern[index]
+            j = earlier[entry]
+            entry_block[entry] = k if j == k else size + 2 * (end[j] - 1) + (row[entry] < column[entry])
             entry = following[entry]
-        conductance = _RELATIVE_REGULARIZATION * (abs(row_k[k, 0].real) + abs(row_k[k, 0].imag))
-        row_k[k, 0] += conductance
-        row_k[k, 1] += 1j * conductance
+    return column_start, target, entry_block
 
-        for index in range(top, size):
-            j = pattern[index]
-            u_jk, scaled = _get_block(column_k, j), _get_block(row_k, j)
-            l_kj = _apply_block(scaled, pivot_inverse[j, 0]), _apply_block(scaled, pivot_inverse[j, 1])
-            for p in range(end[j] - counts[j], end[j]):
-                _subtract_product(column_k, target[p], _get_block(lower, p), u_jk)
-                _subtract_product(row_k, target[p], l_kj, _get_block(upper, p))
-            _subtract_product(row_k, k, l_kj, u_jk)
-            _subtract_product(x, k, l_kj, _get_block(x, j))
-            for part in range(2):
-                lower[end[j], part], upper[end[j], part] = l_kj[part], u_jk[part]
-                row_k[j, part] = column_k[j, part] = 0
-            target[end[j]] = k
-            end[j] += 1
-            counts[j] += 1
-        counts[k] = 0  # From here on, the count of entries computed so far.
-        pivot_inverse[k, 0], pivot_inverse[k, 1] = _invert_block(_get_block(row_k, k))
-        row_k[k, 0] = row_k[k, 1] = 0
+
+@njit(cache=True, nogil=True, error_model="numpy", _nrt=False)  # Allocates nothing, so it needs no reference counts.
+def _factor_and_solve(
+    column_start: UnsignedArray, target: UnsignedArray, blocks: ComplexArray, x: ComplexArray
+) -> None:
+    """Overwrite the two right-hand sides ``x`` with the solutions, and ``blocks`` with U and the inverted pivots."""
+    size = len(x)
+    lower, upper = blocks[size::2], blocks[size + 1 :: 2]
+    for k in range(size):
+        conductance = _RELATIVE_REGULARIZATION * (abs(blocks[k, 0].real) + abs(blocks[k, 0].imag))
+        inverse = _invert_block((blocks[k, 0] + conductance, blocks[k, 1] + complex(0.0, conductance)))
+        blocks[k, 0], blocks[k, 1] = inverse
+        x_k, end = _get_block(x, k), column_start[k + 1]
+        for p in range(column_start[k], end):
+            i, u_ki, scaled = target[p], _get_block(upper, p), _get_block(lower, p)
+            l_ik = _apply_block(scaled, inverse[0]), _apply_block(scaled, inverse[1])
+            scaled_u_ki = _apply_block(inverse, u_ki[0]), _apply_block(inverse, u_ki[1])
+            _subtract_product(blocks, i, l_ik, u_ki)
+            _subtract_product(x, i, l_ik, x_k)
+            updated = column_start[i]
+            for q in range(p + 1, end):
+                while target[updated] != target[q]:  # Column i has every later row of column k.
+                    updated += 1
+                _subtract_product(lower, updated, _get_block(lower, q), scaled_u_ki)
+                _subtract_product(upper, updated, l_ik, _get_block(upper, q))
 
     for k in range(size - 1, -1, -1):
-        for p in range(end[k] - counts[k], end[k]):
+        for p in range(column_start[k], column_start[k + 1]):
             _subtract_product(x, k, _get_block(upper, p), _get_block(x, target[p]))
         for part in range(2):
-            x[k, part] = _apply_block(_get_block(pivot_inverse, k), x[k, part])
+            x[k, part] = _apply_block(_get_block(blocks, k), x[k, part])
+
+
+@_compile
+def _assemble_and_solve(
+    pattern: tuple[UnsignedArray, ...],
+    coefficients: ComplexArray,
+    factors: ComplexArray,
+    right_hand_sides: ComplexArray,
+) -> ComplexArray:
+    position, column_start, target, entry_block = pattern
+    size = len(position)
+    blocks = np.zeros((size + 2 * len(target), 2), np.complex128)
+    for entry in range(len(coefficients)):
+        for part in range(2):
+            blocks[entry_block[entry], part] += coefficients[entry, part]
+    factor_block = entry_block[len(coefficients) :]
+    for entry, factor in enumerate(factors):
+        blocks[factor_block[entry], 0] += factor
+        blocks[factor_block[entry], 1] += complex(-factor.imag, factor.real)
+    x, solutions = np.empty((size, 2), np.complex128), np.empty((2, size), np.complex128)
+    for unknown in range(size):
+        for part in range(2):
+            x[position[unknown], part] = right_hand_sides[part, unknown]
+    _factor_and_solve(column_start, target, blocks, x)
+    for unknown in range(size):
+        for part in range(2):
+            solutions[part, unknown] = x[position[unknown], part]
+    return solutions
+
+
+def analyze_pattern(row: IndexArray, column: IndexArray, size: int, root: int) -> SparsePattern:
+    """Analyze a matrix with entries at ``row`` and ``column``, which may repeat and must form a symmetric pattern."""
+    position = _order_unknowns(row, column, size, root)
+    return SparsePattern(position.astype(np.uint32), *_locate_entries(position.take(row), position.take(column), size))
 
 
 def solve_sparse(
-    row: IndexArray, column: IndexArray, coefficients: ComplexArray, right_hand_sides: ComplexArray, root: int
+    pattern: SparsePattern, coefficients: ComplexArray, factors: ComplexArray, right_hand_sides: ComplexArray
 ) -> ComplexArray:
-    """Solve for the two columns of ``right_hand_sides``, without pivoting.
+    """Solve for the two rows of ``right_hand_sides``, without pivoting.
 
-    ``coefficients`` has shape [entry, 2]. Repeated entries are summed, and the pattern must be symmetric.
+    The first entries of the matrix are ``coefficients``, of shape [entry, 2]. The others multiply by ``factors``.
     """
-    position = _order_unknowns(row, column, len(right_hand_sides), root)
-    row, column = position.take(row), position.take(column)
-    solution = np.empty_like(right_hand_sides)
-    solution[position] = right_hand_sides
-    _factor_and_solve(row, column, np.minimum(row, column), np.maximum(row, column), coefficients, solution)
-    return solution.take(position, axis=0)
+    expected = (len(pattern.entry_block), (2, len(pattern.position)))
+    if (actual := (len(coefficients) + len(factors), right_hand_sides.shape)) != expected:
+        raise ValueError(f"the entry count and the shape of right_hand_sides are {actual}; pattern needs {expected}")
+    return _assemble_and_solve(pattern[:], coefficients, factors, right_hand_sides)

@@ -24,6 +24,7 @@ from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.formats.model_blobs import decode_feeder
+from tdopf.local.release import ReleaseCache
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder
 from tdopf.solver.feeder.solver import FeederSolver
@@ -37,6 +38,7 @@ _FETCH_TIMEOUT_SECONDS = 5.0
 class LoadedFeeder:
     feeder: Feeder
     solver: FeederSolver
+    release_cache: ReleaseCache
 
 
 class ReplicaStore:
@@ -107,7 +109,7 @@ class ReplicaStore:
         if ref not in self._models:
             feeder = decode_feeder(data)
             try:
-                self._models[ref] = LoadedFeeder(feeder, FeederSolver(feeder))
+                self._models[ref] = LoadedFeeder(feeder, FeederSolver(feeder), ReleaseCache(feeder))
             except Exception as error:
                 raise FeederComputationError(f"feeder {feeder.name}: {error!r}") from error
         return self._models[ref]
