@@ -7,7 +7,9 @@ from msgspec.structs import replace
 from tdopf.cluster.coordinator.rounds import (
     AbandonRound,
     AcceptReply,
+    CpuTimeReported,
     DiscardReply,
+    QueryCpuTime,
     ReplyReceived,
     RequestFailed,
     Round,
@@ -22,9 +24,11 @@ REPLICAS = [["a", "b"], ["a", "c"], ["b", "c"], ["c", "a"]]
 
 
 class Script:
-    def __init__(self, is_divisible=True, mirrored_workers=()):
+    def __init__(self, is_divisible=True, mirrored_workers=(), max_cpu_seconds=0.0):
         batches = {worker: np.array(indices, np.int32) for worker, indices in BATCHES.items()}
-        self.round = Round(TAG, batches, 4, REPLICAS.__getitem__, RoundRules(0.02, 1.0, is_divisible), 0.0)
+        self.round = Round(
+            TAG, batches, 4, REPLICAS.__getitem__, RoundRules(0.02, 1.0, is_divisible), 0.0, max_cpu_seconds
+        )
         self.requests = {}
         self.initial_sends = self.record_sends(self.round.start_requests(mirrored_workers, 0.0))
 
@@ -75,6 +79,27 @@ def test_hedge_time_follows_the_median_reply(median_seconds):
     script.deliver_reply(("c", 3), median_seconds)
     assert script.round.timer_at <= 2 * median_seconds + 0.02
     assert script.fire_timer() == {("b", 0), ("c", 1)}
+
+
+@pytest.mark.parametrize(
+    ("cpu_share", "earliest", "latest"),
+    [(None, 0.037, 0.045), (0.0, 0.037, 0.045), (0.1, 0.037, 0.045), (0.9, 0.37, 0.39)],
+    ids=["silent", "idle", "throttled", "computing"],
+)
+def test_hedge_waits_only_for_a_computing_worker_and_only_up_to_max_cpu_seconds(cpu_share, earliest, latest):
+    script = Script(max_cpu_seconds=0.2)
+    script.deliver_reply(("b", 2), 0.01)
+    script.deliver_reply(("c", 3), 0.01)
+    for _ in range(200):
+        now = script.round.timer_at
+        match actions := script.round.handle_event(TimerFired(now)):
+            case [QueryCpuTime(request)]:
+                if cpu_share is not None:
+                    script.round.handle_event(CpuTimeReported(request, cpu_share * now))
+            case [_, *_]:
+                break
+    assert script.record_sends(actions) == {("b", 0), ("c", 1)}
+    assert earliest <= now <= latest
 
 
 def test_first_reply_wins_per_feeder():

@@ -94,7 +94,8 @@ class HashingSolver:
 
 
 def replace_numerics(monkeypatch):
-    monkeypatch.setattr(scheduler, "_SLICE_SECONDS", float("inf"))  # The only use of real time.
+    monkeypatch.setattr(scheduler, "_SLICE_SECONDS", float("inf"))  # This and the CPU clock are real time.
+    monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=lambda: asyncio.get_running_loop().time()))
     monkeypatch.setattr(replicas, "FeederSolver", HashingSolver)
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
     monkeypatch.setattr(session, "apply_overrides", lambda *_: None)

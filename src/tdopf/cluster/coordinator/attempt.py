@@ -22,7 +22,9 @@ from tdopf.cluster.coordinator.rounds import (
     AbandonRound,
     AcceptReply,
     Action,
+    CpuTimeReported,
     DiscardReply,
+    QueryCpuTime,
     ReplyReceived,
     RequestFailed,
     Round,
@@ -34,6 +36,7 @@ from tdopf.cluster.coordinator.settings import CoordinatorSettings, StandbyMode
 from tdopf.cluster.protocol.tags import COLD_START, CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     END_ATTEMPT,
+    GET_ROUND_CPU_SECONDS,
     WORK_TIMEOUT_SECONDS,
     Exchange,
     FeederComputationError,
@@ -66,6 +69,7 @@ class _ActiveRound:
     finished: asyncio.Future[None]
     accepted: list[AcceptedReply] = field(default_factory=list)
     timer: asyncio.TimerHandle | None = None
+    delayed_request: SendRequest | None = None  # By injected_reply_delay_seconds.
 
 
 def group_feeders(workers: Mapping[int, str]) -> dict[str, IndexArray]:
@@ -106,6 +110,7 @@ class Attempt:
         self._contacted_workers = set(self.home_batches)
         # The workers that have not answered their own request of the newest round.
         self._lagging_workers: set[str] = set()
+        self._longest_median_seconds = 0.0
 
     def scatter_setups(self) -> None:
         """Send each worker its feeders' forecasts without waiting, so that it prepares while the master does."""
@@ -127,7 +132,9 @@ class Attempt:
         operation = task.command.operation.name if isinstance(task, Exchange) else type(task).__name__.upper()
         audit = RoundAudit(tag, operation, sum(map(len, batches.values())))
         self.audits.append(audit)
-        logic = Round(tag, batches, len(self._setups), self._list_replicas, rules, started)
+        logic = Round(
+            tag, batches, len(self._setups), self._list_replicas, rules, started, self._longest_median_seconds
+        )
         active = self._round = _ActiveRound(logic, task, rows, audit, self._loop.create_future())
         mirrored = batches.keys() if self._settings.standby_mode is StandbyMode.MIRROR else self._lagging_workers
         self._lagging_workers = set(batches)
@@ -139,6 +146,7 @@ class Attempt:
                 active.timer.cancel()
         if isinstance(task, Exchange):
             self._log.record_round(tag, task, rows)
+        self._longest_median_seconds = max(self._longest_median_seconds, logic.median_seconds)
         audit.seconds = self._loop.time() - started
         return active.accepted
 
@@ -169,6 +177,10 @@ class Attempt:
     def _execute_actions(self, active: _ActiveRound, actions: list[Action]) -> None:
         if sends := [action for action in actions if isinstance(action, SendRequest)]:
             self._send_requests(active, sends)
+        for action in actions:
+            # A worker with an injected delay is silent, so it reports no CPU time either.
+            if isinstance(action, QueryCpuTime) and action.request is not active.delayed_request:
+                self._query_cpu_time(active.logic, action.request)
         if abandonment := next((action for action in actions if isinstance(action, AbandonRound)), None):
             keys = [self._setups[index].key for index in abandonment.feeder_indices]
             message = f"no replica is left of {len(keys)} feeders, the first being {keys[0]}"
@@ -180,6 +192,14 @@ class Attempt:
                 active.timer.cancel()
             active.timer = self._loop.call_at(active.logic.timer_at, self._handle_timer, active)
 
+    def _query_cpu_time(self, logic: Round, request: SendRequest) -> None:
+        def report_cpu_time(call: asyncio.Future[float]) -> None:
+            if not (call.cancelled() or call.exception()):
+                logic.handle_event(CpuTimeReported(request, call.result()))
+
+        call = self._membership.call_node(request.worker, GET_ROUND_CPU_SECONDS, logic.tag, WORK_TIMEOUT_SECONDS)
+        call.add_done_callback(report_cpu_time)
+
     def _handle_timer(self, active: _ActiveRound) -> None:
         if not active.finished.done():
             self._execute_actions(active, active.logic.handle_event(TimerFired(self._loop.time())))
@@ -188,15 +208,15 @@ class Attempt:
         requests = [(send.worker, self._build_request(active, send)) for send in sends]
         calls = send_requests(self._membership, requests, self._settings.use_relays)
         delay = self._settings.injected_reply_delay_seconds
-        is_injected = delay and active.audit.operation == Operation.ADVANCE.name and not sends[0].is_hedge
-        delayed = random.choice([send for send in sends if not send.is_hedge]) if is_injected else None
+        if delay and active.audit.operation == Operation.ADVANCE.name and not sends[0].is_hedge:
+            active.delayed_request = random.choice([send for send in sends if not send.is_hedge])
         for send, (_, request), call in zip(sends, requests, calls, strict=True):
             active.audit.hedged_request_count += send.is_hedge
             self._contacted_workers.add(send.worker)
             self._calls[call] = send
             finish_call = partial(self._finish_call, request)
             call.add_done_callback(
-                partial(self._loop.call_later, delay, finish_call) if send is delayed else finish_call
+                partial(self._loop.call_later, delay, finish_call) if send is active.delayed_request else finish_call
             )
 
     def _build_request(self, active: _ActiveRound, send: SendRequest) -> WorkRequest:

@@ -15,6 +15,7 @@ from tdopf.model.arrays import BoolArray, IndexArray
 # A request is late after this multiple of the round's median reply time, plus RoundRules.slack_seconds.
 _LATE_MEDIAN_MULTIPLE = 1.75
 _MIN_RECHECK_SECONDS = 0.005
+_QUERY_SLACK_FRACTION = 0.75  # Of RoundRules.slack_seconds: the time that a worker has to report its CPU time.
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +31,13 @@ class SendRequest:
     feeder_indices: IndexArray
     is_hedge: bool
     sent_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class QueryCpuTime:
+    """Ask the worker how long it has computed since ``request`` arrived."""
+
+    request: SendRequest
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,12 +72,18 @@ class RequestFailed:
 
 
 @dataclass(frozen=True, slots=True)
+class CpuTimeReported:
+    request: SendRequest
+    cpu_seconds: float
+
+
+@dataclass(frozen=True, slots=True)
 class TimerFired:
     now: float
 
 
-Event = ReplyReceived | RequestFailed | TimerFired
-Action = SendRequest | AcceptReply | DiscardReply | AbandonRound
+Event = ReplyReceived | RequestFailed | CpuTimeReported | TimerFired
+Action = SendRequest | QueryCpuTime | AcceptReply | DiscardReply | AbandonRound
 
 
 class Round:
@@ -77,6 +91,9 @@ class Round:
 
     ``get_replicas(feeder_index)`` lists, best first, the workers that can reproduce a feeder's state. The caller
     executes the returned actions, and delivers ``TimerFired`` at ``timer_at``.
+
+    A worker that has more to compute than the others is not late: the CPU time that it reports replaces the median, up
+    to ``max_cpu_seconds``.
     """
 
     def __init__(
@@ -87,9 +104,15 @@ class Round:
         get_replicas: Callable[[int], Sequence[str]],
         rules: RoundRules,
         now: float,
+        max_cpu_seconds: float = 0.0,
     ) -> None:
         self.tag = tag
         self.timer_at = now + rules.timeout_seconds
+        self.median_seconds = 0.0  # Until half of the workers have replied.
+        self._max_cpu_seconds = max_cpu_seconds
+        self._cpu_seconds: dict[SendRequest, float] = {}
+        self._query_deadlines: dict[SendRequest, float] = {}  # An answer that extends the timeout removes its entry.
+        self._query_timeout_seconds = 0.0  # Zero while no report could extend a timeout.
         self._get_replicas = get_replicas
         self._rules = rules
         self._late_after_seconds = rules.timeout_seconds
@@ -122,12 +145,19 @@ class Round:
                 if not may_retry:
                     self._failed.append(request)
                 self.timer_at = now
+            case CpuTimeReported(request, cpu_seconds):
+                previous_late_at = self._compute_late_time(request)
+                self._cpu_seconds[request] = min(cpu_seconds, self._max_cpu_seconds)
+                if self._compute_late_time(request) > previous_late_at:
+                    del self._query_deadlines[request]
             case TimerFired(now):
                 self.timer_at = now + max(_MIN_RECHECK_SECONDS, self._late_after_seconds / 8)
+                queries = self._query_cpu_times(now)
                 punctual = [request for request in self._outstanding if not self._is_late(request, now)]
                 # A standby that has not finished its own share would answer no sooner than the late primary.
                 busy_workers = {request.worker for request in self._outstanding if not request.is_hedge}
-                return self._hedge_feeders(self._is_waiting & ~self._mark_feeders(punctual), busy_workers, now)
+                hedges = self._hedge_feeders(self._is_waiting & ~self._mark_feeders(punctual), busy_workers, now)
+                return [*queries, *hedges]
         return []
 
     def _judge_reply(self, reply: ReplyReceived) -> AcceptReply | DiscardReply:
@@ -156,7 +186,22 @@ class Round:
             self._late_after_seconds = max(self._late_after_seconds, late_after_seconds)
         elif self._replies_until_median == 0:
             self._late_after_seconds = late_after_seconds
-            self.timer_at = min(self.timer_at, reply.request.sent_at + self._late_after_seconds)
+            self.median_seconds = reply.now - reply.request.sent_at
+            if self._max_cpu_seconds > self.median_seconds:
+                self._query_timeout_seconds = _QUERY_SLACK_FRACTION * self._rules.slack_seconds
+            self.timer_at = min(self.timer_at, reply.request.sent_at + late_after_seconds - self._query_timeout_seconds)
+
+    def _query_cpu_times(self, now: float) -> list[QueryCpuTime]:
+        """Query the workers whose own requests are about to be late."""
+        deadline = now + self._query_timeout_seconds
+        requests = [
+            request
+            for request in (self._outstanding if self._query_timeout_seconds else ())
+            if not (request.is_hedge or request in self._query_deadlines)
+            and now >= self._compute_late_time(request) - self._query_timeout_seconds
+        ]
+        self._query_deadlines |= dict.fromkeys(requests, deadline)
+        return list(map(QueryCpuTime, requests))
 
     def _withdraw_overlapping_requests(self, answered: SendRequest) -> None:
         """Give up the requests that share a feeder with ``answered``. The next timer asks for their other feeders."""
@@ -172,8 +217,13 @@ class Round:
                 self._requests_by_feeder[index].append(request)
 
     def _is_late(self, request: SendRequest, now: float) -> bool:
-        extra_seconds = self._rules.timeout_seconds if request.is_hedge else 0.0
-        return now >= request.sent_at + self._late_after_seconds + extra_seconds
+        return now >= max(self._compute_late_time(request), self._query_deadlines.get(request, now))
+
+    def _compute_late_time(self, request: SendRequest) -> float:
+        if request.is_hedge:
+            return request.sent_at + self._late_after_seconds + self._rules.timeout_seconds
+        busy_seconds = _LATE_MEDIAN_MULTIPLE * self._cpu_seconds.get(request, 0.0) + self._rules.slack_seconds
+        return request.sent_at + max(self._late_after_seconds, busy_seconds)
 
     def _mark_feeders(self, requests: list[SendRequest]) -> BoolArray:
         is_marked = np.zeros_like(self._is_waiting)

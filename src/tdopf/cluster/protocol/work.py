@@ -123,6 +123,8 @@ class RelayedReply(Struct, frozen=True, array_like=True):
 
 
 EXECUTE_WORK = Method("worker.execute_work", WorkRequest, WorkReply)
+# The CPU time of the worker since it received its own request of that round; zero unless that is its newest.
+GET_ROUND_CPU_SECONDS = Method("worker.get_round_cpu_seconds", RoundTag, float)
 STORE_CHECKPOINT = Method("worker.store_checkpoint", Checkpoint, NoneType)
 END_ATTEMPT = Method("worker.end_attempt", CaseTag, NoneType)
 RELAY_WORK = Method("relay.relay_work", list[tuple[Address, bytes]], list[RelayedReply])

@@ -19,7 +19,7 @@ from tdopf.cluster.protocol.replication import (
     WarmStartRequest,
 )
 from tdopf.cluster.protocol.tags import CaseTag
-from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, STORE_CHECKPOINT, FencedError
+from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, GET_ROUND_CPU_SECONDS, STORE_CHECKPOINT, FencedError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.client import RpcClient
@@ -58,6 +58,7 @@ class Worker:
             ASSIGN_FEEDERS: self._assign_feeders,
             FETCH_WARM_STARTS: self._export_warm_starts,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
+            GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
             STORE_CHECKPOINT: lambda checkpoint: self._enter_session(checkpoint.tag.case).store_checkpoint(checkpoint),
             END_ATTEMPT: lambda tag: self._enter_session(tag).close(),
         }

@@ -34,7 +34,7 @@ from tdopf.cluster.storage.messages import BULK_CHANNEL
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.worker.replicas import LoadedFeeder, ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
-from tdopf.local.release import FeederResult, release_feeder
+from tdopf.local.release import FeederResult, ReleaseCache, release_feeder
 from tdopf.model.arrays import FloatArray
 from tdopf.model.forecast import apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions
@@ -52,6 +52,7 @@ class _FeederState:
     key: str
     feeder: Feeder
     solver: FeederSolver
+    release_cache: ReleaseCache
     conditions: FeederConditions
     reply: FloatArray  # Of state_round.
     state_round: int = 0  # The last round that changed the solver's state.
@@ -77,6 +78,7 @@ class Session:
         self._blobs = blobs
         self._is_closed = False
         self._newest_round = self._newest_hedged_round = 0
+        self._own_round_start = (0, 0.0)  # Of the newest request that is not a hedge: its round and the CPU clock.
         self._feeders: dict[int, _FeederState] = {}
         self._checkpoints: dict[int, tuple[int, FloatArray]] = {}  # By feeder index: the round and its state.
         # Each request builds on the one before it, which may still be waiting for a model. Hedged requests concern
@@ -88,6 +90,8 @@ class Session:
         self._newest_round = max(self._newest_round, request.tag.round_number)
         if request.is_hedge:
             self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)
+        else:
+            self._own_round_start = (request.tag.round_number, time.thread_time())
         async with self._queues[priority]:
             if request.history:
                 await self._set_up_feeders(request, request.history, priority)
@@ -110,6 +114,10 @@ class Session:
         results, node_parts, cpu_seconds = zip(*outputs, strict=True)
         stored = await self._blobs.put(b"".join(node_parts))
         return WorkReply(request.tag, _NO_ROWS, released=ReleasedFeeders(stored, list(results), list(cpu_seconds)))
+
+    def get_cpu_seconds(self, round_number: int) -> float:
+        own_round, started = self._own_round_start
+        return time.thread_time() - started if round_number == own_round else 0.0
 
     def store_checkpoint(self, checkpoint: Checkpoint) -> None:
         if not self._is_closed:
@@ -138,7 +146,9 @@ class Session:
                 setup = setups[index]
                 conditions = apply_overrides(model.feeder, setup.overrides, history.settings)
                 model.solver.begin_case(conditions, self._replicas.get_warm_start(setup.key, setup.warm_id))
-                self._feeders[index] = _FeederState(setup.key, model.feeder, model.solver, conditions, np.empty(0))
+                self._feeders[index] = _FeederState(
+                    setup.key, model.feeder, model.solver, model.release_cache, conditions, np.empty(0)
+                )
 
         self._check_open()
         models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)
@@ -194,7 +204,9 @@ class Session:
         if state.reply.tobytes() != row[1:].tobytes():
             raise MissingStateError(f"the state of feeder {state.key} did not give the reply that the master accepted")
         solution = state.solver.get_solution()
-        result, node_part = release_feeder(state.feeder, state.conditions, solution, float(row[0]), task.base_mva)
+        result, node_part = release_feeder(
+            state.feeder, state.conditions, solution, float(row[0]), task.base_mva, state.release_cache
+        )
         if task.keeps_warm_start:
             self._replicas.propose_warm_start(state.key, WarmStart(self.tag.solve_id, state.solver.get_warm_start()))
         return result, node_part, state.cpu_seconds
