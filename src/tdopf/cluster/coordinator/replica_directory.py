@@ -74,7 +74,10 @@ class ReplicaDirectory:
     def choose_route(self, key: str, model: BlobRef, reachable: Set[str]) -> Route:
         """Prefer the newest warm start, then a loaded model, then the placement. ``reachable`` must not be empty."""
         holders = self._get_holders(key, reachable)
-        warm_id = max((replica.warm_id for replica in holders.values()), default=COLD_START)
+        warm_id = max([replica.warm_id for replica in holders.values()], default=COLD_START)
+        primary = self.placement.get(key, _UNPLACED).primary
+        if primary and (held := holders.get(primary)) and held.warm_id == warm_id and held.model == model:
+            return Route(primary, warm_id)
         return Route(self.list_replicas(key, model, warm_id, reachable)[0], warm_id)
 
     def list_replicas(self, key: str, model: BlobRef, warm_id: int, reachable: Set[str]) -> list[str]:

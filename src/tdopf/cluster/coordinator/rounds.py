@@ -121,6 +121,7 @@ class Round:
         self._outstanding: dict[SendRequest, None] = {}
         self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # In an indivisible round only.
         self._add_requests([SendRequest(worker, indices, False, now) for worker, indices in batches.items()])
+        self._deferred: dict[str, list[int]] = defaultdict(list)  # By busy standby: the late feeders that wait for it.
         self._failed: list[SendRequest] = []
         self._is_waiting = np.zeros(feeder_count, np.bool_)
         for indices in batches.values():
@@ -142,6 +143,7 @@ class Round:
                 return [self._judge_reply(event)]
             case RequestFailed(request, may_retry, now) if request in self._outstanding:
                 del self._outstanding[request]
+                self._deferred.clear()
                 if not may_retry:
                     self._failed.append(request)
                 self.timer_at = now
@@ -156,8 +158,10 @@ class Round:
                 punctual = [request for request in self._outstanding if not self._is_late(request, now)]
                 # A standby that has not finished its own share would answer no sooner than the late primary.
                 busy_workers = {request.worker for request in self._outstanding if not request.is_hedge}
-                hedges = self._hedge_feeders(self._is_waiting & ~self._mark_feeders(punctual), busy_workers, now)
-                return [*queries, *hedges]
+                is_needed = self._is_waiting & ~self._mark_feeders(punctual)
+                for worker in busy_workers & self._deferred.keys():
+                    is_needed[self._deferred[worker]] = False
+                return [*queries, *self._hedge_feeders(is_needed, busy_workers, now)]
         return []
 
     def _judge_reply(self, reply: ReplyReceived) -> AcceptReply | DiscardReply:
@@ -209,6 +213,7 @@ class Round:
             for request in self._requests_by_feeder[index]:
                 if request in self._outstanding:
                     del self._outstanding[request]
+                    self._deferred.clear()
 
     def _add_requests(self, requests: list[SendRequest]) -> None:
         self._outstanding.update(dict.fromkeys(requests))
@@ -244,8 +249,8 @@ class Round:
             worker = next((replica for replica in self._get_replicas(index) if replica not in asked), None)
             if worker is None and not pending_workers[index]:
                 lost.append(index)
-            elif worker is not None and not (pending_workers[index] and worker in busy_workers):
-                batches[worker].append(index)
+            elif worker is not None:
+                (self._deferred if pending_workers[index] and worker in busy_workers else batches)[worker].append(index)
         if lost:
             return [AbandonRound(lost)]
         requests = [SendRequest(worker, np.array(indices, np.int32), True, now) for worker, indices in batches.items()]
