@@ -10,7 +10,7 @@ from functools import partial
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.runtime.process import ProcessState, exit_with_parent
+from tdopf.cluster.runtime.process import ALLOCATOR_ENVIRONMENT, ProcessState, exit_with_parent
 from tdopf.cluster.supervisor.messages import ForkEvent
 from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
 
@@ -70,7 +70,7 @@ class ForkClient:
                     *(sys.executable, "-P", "-m", "tdopf.cluster.supervisor.fork_server", self._directory.path),
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
-                    env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                    env=ALLOCATOR_ENVIRONMENT | os.environ | SINGLE_THREAD_ENVIRONMENT,
                     process_group=0,
                     preexec_fn=partial(exit_with_parent, os.getpid()),
                 )
