@@ -1,6 +1,7 @@
 """From a solution to verified result files. Feeders are released in parallel, then one process assembles them."""
 
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -136,25 +137,29 @@ def assemble_result(
 
     ``network`` has the forecast applied, and ``feeder_results`` is in feeder order.
     """
-    files = {
-        f"{name}.parquet": encode_columns(columns, TRANSMISSION_SCHEMAS[name])
-        for name, columns in build_transmission_tables(header, solution).items()
-    }
-    tables = decode_transmission_tables(files)
-    checks = [result.check for result in feeder_results]
-    objective, kkt_residual = float(statistics.objective), float(statistics.kkt_residual)
-    report, binding_limits = verify_grid(
-        header, network, tables, checks, objective=objective, kkt_residual=kkt_residual
-    )
-    if not report.passed:
-        raise VerificationError(_describe_failure(report.violations))
-
-    names = header.feeder_names
+    names, layouts = header.feeder_names, [result.node_layout for result in feeder_results]
     ders, devices = [result.ders for result in feeder_results], [result.devices for result in feeder_results]
-    limits = [pack_columns(binding_limits, LIMITS_SCHEMA), *(result.binding_limits for result in feeder_results)]
-    files["ders.parquet"] = encode_feeder_rows(names, ders, FEEDER_SCHEMAS["ders"])
-    files["devices.parquet"] = encode_feeder_rows(names, devices, FEEDER_SCHEMAS["devices"])
-    files[LIMITS_FILE] = encode_feeder_rows(["", *names], limits, LIMITS_SCHEMA)
+    with ThreadPoolExecutor(1) as executor:
+        # This file takes as long as all the rest, and Arrow encodes it without the GIL.
+        ders_file = executor.submit(encode_feeder_rows, names, ders, FEEDER_SCHEMAS["ders"])
+        files = {
+            f"{name}.parquet": encode_columns(columns, TRANSMISSION_SCHEMAS[name])
+            for name, columns in build_transmission_tables(header, solution).items()
+        }
+        tables = decode_transmission_tables(files)
+        checks = [result.check for result in feeder_results]
+        objective, kkt_residual = float(statistics.objective), float(statistics.kkt_residual)
+        report, binding_limits = verify_grid(
+            header, network, tables, checks, objective=objective, kkt_residual=kkt_residual
+        )
+        if not report.passed:
+            raise VerificationError(_describe_failure(report.violations))
+
+        limits = [pack_columns(binding_limits, LIMITS_SCHEMA), *(result.binding_limits for result in feeder_results)]
+        files["devices.parquet"] = encode_feeder_rows(names, devices, FEEDER_SCHEMAS["devices"])
+        files[LIMITS_FILE] = encode_feeder_rows(["", *names], limits, LIMITS_SCHEMA)
+        node_footer = encode_node_footer(layouts)
+    files["ders.parquet"] = ders_file.result()
     if initial_state is not None:
         files[INITIAL_STATE_FILE] = initial_state
 
@@ -178,8 +183,7 @@ def assemble_result(
     }
     summary["digest"] = compute_result_digest(summary, tables, (result.digest for result in feeder_results))
     files[SUMMARY_FILE] = msgspec.json.format(msgspec.json.encode(summary), indent=2) + b"\n"
-    layouts = [result.node_layout for result in feeder_results]
-    return AssembledResult(summary, files, encode_node_footer(layouts), tuple(layout.byte_count for layout in layouts))
+    return AssembledResult(summary, files, node_footer, tuple(layout.byte_count for layout in layouts))
 
 
 def _describe_failure(violations: Sequence[Violation]) -> str:

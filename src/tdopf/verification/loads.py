@@ -15,7 +15,7 @@ from tdopf.model.circuit import Loads
 # Within this distance of an edge where a model jumps, any power between the two sides satisfies the model.
 EDGE_WIDTH_PU = 1e-4
 
-_GROUND_VOLTAGE = np.zeros(1)
+_GROUND_VOLTAGE = np.zeros(1, np.complex128)
 _DIFFERENCE_STEP_PU = 1e-7
 _SMALLEST_RELATIVE_JUMP = 1e-12
 _BELOW_VLOW, _BELOW_VMIN, _IN_BAND, _ABOVE_VMAX = range(4)
@@ -114,7 +114,7 @@ def _evaluate_ports(
 
 def compute_port_voltages(port: IndexArray, voltage_pu: ComplexArray) -> ComplexArray:
     """Return the voltage across each port."""
-    ends = np.concatenate((voltage_pu, _GROUND_VOLTAGE)).take(port)  # GROUND is index -1.
+    ends: ComplexArray = np.concatenate((voltage_pu, _GROUND_VOLTAGE)).take(port)  # GROUND is index -1.
     return ends[:, 0] - ends[:, 1]
 
 
