@@ -30,6 +30,7 @@ from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_o
 from tdopf.model.grid import Grid
 from tdopf.model.islands import resolve_islands
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
+from tdopf.model.transmission import TransmissionNetwork
 
 _THREAD_COUNT = 8
 _COLUMNS = (
@@ -59,6 +60,12 @@ def compute_forecast_digest(data: bytes) -> str:
 
 def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem."""
+    network, values = validate_forecast(data, index, source)
+    return Forecast(network, _split_by_feeder(values, index))
+
+
+def validate_forecast(data: bytes, index: GridIndex, source: str) -> tuple[TransmissionNetwork, dict[str, FloatArray]]:
+    """Raise as ``parse_forecast`` does, or return the network and each column's value per target of ``index``."""
     header, problems = index.header, ProblemList(source)
     pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     table = parse_table(data, source, _COLUMNS).data
@@ -80,7 +87,7 @@ def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> F
     problems.raise_if_any()
     if "in_service" in values:
         network = resolve_islands(network, source, header.feeder_bus_numbers)
-    return Forecast(network, _split_by_feeder(values, index))
+    return network, values
 
 
 @njit(cache=True, nogil=True)

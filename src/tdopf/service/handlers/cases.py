@@ -15,7 +15,7 @@ from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.formats.forecast import parse_forecast
+from tdopf.formats.forecast import validate_forecast
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.access import Access
@@ -198,7 +198,7 @@ async def _validate_and_store(
     storing = asyncio.create_task(store_table())
     try:
         model = await gateway.inputs.load_model(grid.name, grid.model)
-        await asyncio.to_thread(parse_forecast, table, model.index, file_name)
+        await asyncio.to_thread(validate_forecast, table, model.index, file_name)
         return await storing
     finally:
         await cancel_tasks([storing])
