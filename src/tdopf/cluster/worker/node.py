@@ -7,6 +7,8 @@ import uuid
 from contextlib import suppress
 from typing import Any
 
+from msgspec import Struct
+
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
@@ -33,6 +35,13 @@ from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10
 _WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # In the Linux scheduler.
+
+
+class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # Run under SCHED_IDLE, which halves the p99 of `latest` during a solve. Off because a busy process of the same
+    # scheduling group then leaves a worker 0.3% of a core, and `grid add` 17%; turn it on for a machine that runs only
+    # tdopf and has many readers. See journal/gateway.md.
+    use_idle_policy: bool = False
 
 
 class _GridState:
@@ -123,8 +132,9 @@ def _lower_cpu_priority(context: NodeContext) -> None:
     # However many workers there are, together they have the weight of one process at _BASE_NICENESS per core.
     os.nice(_BASE_NICENESS + round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))
     # A batch process preempts no other on waking, so a coordinator can finish sending its round.
+    policy = os.SCHED_IDLE if context.config.get_settings("worker", WorkerSettings).use_idle_policy else os.SCHED_BATCH
     with suppress(OSError):  # Some container runtimes support only the default policy.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.sched_setscheduler(0, policy, os.sched_param(0))
 
 
 async def run_worker(context: NodeContext) -> None:
