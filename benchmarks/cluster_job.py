@@ -8,18 +8,17 @@ import tempfile
 import threading
 import time
 import tomllib
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 import psutil
 
-from tdopf.api.types import Case
 from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid
@@ -34,7 +33,9 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--feeders", type=int, default=2400)
     parser.add_argument("--workers", type=int, help="default: one per core")
     parser.add_argument("--failure-domains", type=int)
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a coordinator setting")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="[SECTION.]KEY=VALUE", help="default SECTION: coordinator"
+    )
     parser.add_argument(
         "--work-dir", type=Path, help="keep generated grids and the cluster's data here, and reuse them"
     )
@@ -57,13 +58,27 @@ def prepare_grid(options: argparse.Namespace, work_directory: Path, seed: int) -
 
 @contextmanager
 def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[RunningCluster]:
-    settings = {"coordinator": dict(setting.split("=", 1) for setting in options.set)}
+    settings: dict[str, dict[str, str]] = defaultdict(dict)
+    for key, value in (setting.split("=", 1) for setting in options.set):
+        section, _, name = key.rpartition(".")
+        settings[section or "coordinator"][name] = value
     cluster = RunningCluster(directory)
     try:
         cluster.start(worker_count=options.workers, failure_domain_count=options.failure_domains, settings=settings)
         yield cluster
     finally:
         cluster.stop()
+
+
+@contextmanager
+def open_new_cluster(options: argparse.Namespace, work_directory: Path) -> Iterator[RunningCluster]:
+    """Run a cluster without history. Any two solve the same forecasts with bit-identical iterates."""
+    work_directory.mkdir(parents=True, exist_ok=True)
+    with (
+        tempfile.TemporaryDirectory(dir=work_directory) as path,
+        open_cluster(options, Path(path, "cluster")) as cluster,
+    ):
+        yield cluster
 
 
 @dataclass
@@ -112,14 +127,8 @@ class GridJob:
 
     def time_forecast(self, forecast_time: str, table: bytes, on_accepted: Callable[[], None] = lambda: None) -> Sample:
         """Time one forecast, from the first byte of its submission to the first read of its result as ``latest``."""
-        return self._time_case(partial(self.client.submit_forecast, self.name, table, forecast_time), on_accepted)
-
-    def time_study(self, forecast_time: str, table: bytes) -> Sample:
-        return self._time_case(partial(self.client.submit_study, self.name, table, forecast_time), lambda: None)
-
-    def _time_case(self, submit_case: Callable[[], Case], on_accepted: Callable[[], None]) -> Sample:
         started = time.perf_counter()
-        case = submit_case()
+        case = self.client.submit_forecast(self.name, table, forecast_time)
         accepted = time.perf_counter()
         on_accepted()
         case = self.client.wait_for_case(case)
@@ -127,7 +136,7 @@ class GridJob:
         if case.status == "published":
             latest = self.client.get_latest(self.name)
             sample.latency_seconds = time.perf_counter() - started
-            if case.kind == "forecast" and latest.forecast_time != case.forecast_time:
+            if latest.forecast_time != case.forecast_time:
                 raise AssertionError(f"latest is {latest.forecast_time} after {case.case_id} was published")
             info = self.client.get_result(self.name, case.case_id).info
             sample.objective, sample.counters = info.summary.objective, info.counters

@@ -1,12 +1,13 @@
-"""The latency that each fault adds to the fault-free median, with readers running.
+"""The latency that each fault adds to a forecast, with readers running.
 
     python -m benchmarks.faults
     python -m benchmarks.faults --compare standby_mode=replay,mirror,checkpoint --faults straggler machine-lost
     python -m benchmarks.faults --workers 1000 --failure-domains 16 --compare use_relays=false,true
 
-Each forecast is first solved without a fault as a study case, which has the same warm start and so does the same work.
-The row "none" shows the noise and bias of that pairing. A fault starts at a random moment of the solve and lasts until
-the result is read. A lost machine is a failure domain whose processes are all stopped, so that no connection is reset.
+Two new clusters solve the same forecasts in turn, and so do the same work. Each forecast has its fault on one of them,
+alternately the first and the second, so that neither the order nor a cache biases the differences; the row "none" shows
+their noise. A fault starts at a random moment of the solve and lasts until the result is read. A lost machine is a
+failure domain whose processes are all stopped, so that no connection is reset.
 """
 
 import random
@@ -80,20 +81,18 @@ def choose_victims(job: GridJob, role: Role, is_whole_domain: bool, generator: r
     return job.cluster.get_node_names(failure_domain=victim.failure_domain) if is_whole_domain else [victim.name]
 
 
-def measure_fault(job: GridJob, fault: str, generator: random.Random) -> Pair:
+def measure_fault(job: GridJob, fault: str, max_start_seconds: float, generator: random.Random) -> Sample:
     forecast = job.take_forecast()
-    reference = job.time_study(*forecast)
     print(f"{fault}: ", end="", file=sys.stderr)
-    if fault in FAULTS:
-        return Pair(reference, time_with_process_fault(job, forecast, fault, reference, generator))
     with update_settings(job.cluster, injected_reply_delay_seconds=2.0 if fault == "straggler" else 0.0):
-        return Pair(reference, job.measure_submission(*forecast))
+        if fault in FAULTS:
+            return time_with_process_fault(job, forecast, fault, max_start_seconds, generator)
+        return job.measure_submission(*forecast)
 
 
 def time_with_process_fault(
-    job: GridJob, forecast: tuple[str, bytes], fault: str, reference: Sample, generator: random.Random
+    job: GridJob, forecast: tuple[str, bytes], fault: str, max_start_seconds: float, generator: random.Random
 ) -> Sample:
-    solve_seconds = sum(reference.phase_seconds.get(phase, 0.0) for phase in ("feeders", "master"))
     role, is_whole_domain, apply_fault = FAULTS[fault]
     victims = choose_victims(job, role, is_whole_domain, generator)
     processes, config = find_processes(job.cluster, victims), job.cluster.config
@@ -104,7 +103,7 @@ def time_with_process_fault(
     with ExitStack() as active_fault:
 
         def start_fault() -> None:
-            time.sleep(generator.uniform(0, solve_seconds))
+            time.sleep(generator.uniform(0, max_start_seconds))
             active_fault.enter_context(apply_fault(processes))
 
         sample = job.time_forecast(*forecast, start_fault)
@@ -112,6 +111,19 @@ def time_with_process_fault(
     job.cluster.wait_until_ready(*victims)
     wait_until_replicated(job.cluster, job.name)
     return sample
+
+
+def measure_sequence(job: GridJob, setting: str, steps: list[tuple[str, str]], seed: int) -> list[Sample]:
+    """Solve one forecast for each (value of ``setting``, fault) of ``steps``."""
+    generator, fault_free, samples = random.Random(seed), [job.measure_forecast()], []
+    for variant, fault in steps:
+        # A fault must start before the result is read, so it starts within the shortest solve so far.
+        solve_seconds = min(sample.phase_seconds["feeders"] + sample.phase_seconds["master"] for sample in fault_free)
+        with update_settings(job.cluster, **{setting: variant}):
+            samples.append(measure_fault(job, fault, solve_seconds, generator))
+        if fault == NO_FAULT and samples[-1].status == "published":
+            fault_free.append(samples[-1])
+    return samples
 
 
 def summarize_fault(pairs: list[Pair]) -> dict[str, float]:
@@ -132,23 +144,31 @@ def main() -> None:
     options = parser.parse_args()
     faults = ["straggler", *FAULTS] if options.faults is None else options.faults
     setting, _, variants = options.compare.partition("=")
-    generator = random.Random(options.seed)
+    # Each row is a variant, its fault, and the index of the cluster that has the fault.
+    schedule = [
+        (variant, fault, (repeat + index) % 2)
+        for repeat in range(options.repeats)
+        for variant in variants.split(",")
+        for index, fault in enumerate((NO_FAULT, *faults))
+    ]
+
+    sequences, reads = [], []
+    with cluster_job.open_work_directory(options) as work_directory:
+        directory = cluster_job.prepare_grid(options, work_directory, options.seed)
+        for cluster_index in range(2):
+            steps = [(variant, fault if index == cluster_index else NO_FAULT) for variant, fault, index in schedule]
+            with cluster_job.open_new_cluster(options, work_directory) as cluster:
+                job = GridJob(cluster, directory)
+                job.add_grid()
+                wait_until_replicated(cluster, job.name)
+                job.measure_forecast()
+                with run_readers(job, options.readers) as cluster_reads:
+                    sequences.append(measure_sequence(job, setting, steps, options.seed + cluster_index))
+                reads += cluster_reads
 
     samples: dict[str, dict[str, list[Pair]]] = defaultdict(lambda: defaultdict(list))
-    with ExitStack() as stack:
-        work_directory = stack.enter_context(cluster_job.open_work_directory(options))
-        directory = cluster_job.prepare_grid(options, work_directory, options.seed)
-        cluster = stack.enter_context(cluster_job.open_cluster(options, work_directory / f"seed-{options.seed}"))
-        job = GridJob(cluster, directory)
-        job.add_grid()
-        wait_until_replicated(cluster, job.name)
-        job.measure_forecast()
-        reads = stack.enter_context(run_readers(job, options.readers))
-        for variant in variants.split(",") * options.repeats:
-            with update_settings(cluster, **{setting: variant}):
-                for fault in (NO_FAULT, *faults):
-                    samples[variant][fault].append(measure_fault(job, fault, generator))
-
+    for (variant, fault, index), *both in zip(schedule, *sequences, strict=True):
+        samples[variant][fault].append(Pair(both[1 - index], both[index]))
     report = {}
     for variant, by_fault in samples.items():
         prefix, fault_free = f"{setting}={variant}:", by_fault[NO_FAULT]
