@@ -24,6 +24,7 @@ class FakeMembership:
         }
         self.reachable_workers = set(self.workers)
         self.changed_at = 0.0
+        self.change_events = set()
         self.loading_count = self.max_loading_count = 0
 
     def get_incarnation(self, worker):

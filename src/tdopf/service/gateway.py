@@ -15,7 +15,6 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
-_PREFETCH_POLL_SECONDS = 0.5
 # While a thread runs Python code, the event loop waits this long for the GIL after each system call (default: 5 ms).
 _GIL_SWITCH_SECONDS = 0.0002
 
@@ -45,12 +44,11 @@ async def run_gateway(context: NodeContext) -> None:
 async def _prefetch_models(gateway: Gateway) -> None:
     """Load the name index of each new model version, so that its first submission does not wait for it."""
     attempted: set[tuple[str, ModelVersion]] = set()
-    while True:
-        current = {(grid.name, grid.model) for grid in gateway.catalog.watched_grids.values()}
+    async for grids in gateway.catalog.watch_grids():
+        current = {(grid.name, grid.model) for grid in grids.values()}
         for name, model in current - attempted:
             try:
                 await gateway.inputs.load_model(name, model)
             except Exception as error:
                 logger.warning("cannot prefetch a model", extra={"grid": name, "error": repr(error)})
         attempted = current
-        await asyncio.sleep(_PREFETCH_POLL_SECONDS)

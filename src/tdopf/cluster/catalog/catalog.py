@@ -5,6 +5,7 @@ import logging
 import time
 import uuid
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
@@ -59,6 +60,15 @@ class Catalog(ManifestReader):
                     self.watched_grids[grid.name] = grid
                 async with self._changed:
                     self._changed.notify_all()
+
+    async def watch_grids(self) -> AsyncIterator[dict[str, GridRecord]]:
+        """Yield a copy of ``watched_grids`` after each change. A slow consumer skips to the newest state."""
+        grids: dict[str, GridRecord] = {}
+        while True:
+            async with self._changed:
+                while self.watched_grids == grids:
+                    await self._changed.wait()
+            yield (grids := dict(self.watched_grids))
 
     def get_change_count(self, grid: str) -> int:
         return self._change_counts.get(grid, 0)

@@ -73,12 +73,12 @@ class _GridLeader:
     async def report_health(self) -> None:
         reported_revision = reported_health = None
         while True:
-            if (revision := self._replicator.get_revision()) != reported_revision:
-                health = self._replicator.get_health(self._services.node_name)
-                with suppress(EtcdError):
-                    if health != reported_health:
-                        await put_health(self._services.etcd, self._leadership, health)
-                    reported_revision, reported_health = revision, health
+            revision = await self._replicator.wait_for_revision(reported_revision)
+            health = self._replicator.get_health(self._services.node_name)
+            with suppress(EtcdError):
+                if health != reported_health:
+                    await put_health(self._services.etcd, self._leadership, health)
+                reported_revision, reported_health = revision, health
             await asyncio.sleep(_HEALTH_INTERVAL_SECONDS)
 
     async def _run_next_case(self) -> None:

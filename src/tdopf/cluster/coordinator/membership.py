@@ -3,14 +3,14 @@
 import asyncio
 import logging
 from collections import Counter
-from contextlib import suppress
 from typing import Any
+from weakref import WeakSet
 
 from tdopf.cluster.config.schema import Address, NodeConfig, Role
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.method import Method, Reply, Request, RpcError, UnavailableError
-from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.cluster.transport.tasks import cancel_tasks, wait_for_event
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +58,7 @@ class Membership:
         self.reachable_workers: set[str] = set()
         self.reachable_relays: dict[str, str] = {}  # By failure domain.
         self.changed_at = self._loop.time()
+        self.change_events: WeakSet[asyncio.Event] = WeakSet()  # Each is set whenever changed_at is.
 
     async def monitor_nodes(self) -> None:
         """Run until cancelled: follow the configuration, and probe each worker and relay in it."""
@@ -76,7 +77,7 @@ class Membership:
                         if name not in probes:
                             probes[name] = asyncio.create_task(self._probe_member(self._members[name]))
                     self.workers = {node.name: node for node in config.get_nodes(Role.WORKER)}
-                    self.changed_at = self._loop.time()
+                    self._record_change()
                 for member in self._members.values():
                     member.check_unanswered_calls()
                 await asyncio.sleep(_POLL_SECONDS)
@@ -119,6 +120,11 @@ class Membership:
                 logger.warning("demoting a slow worker", extra={"worker": name, "seconds": demotion_seconds})
                 self._demoted_until[name] = self._loop.time() + demotion_seconds
 
+    def _record_change(self) -> None:
+        self.changed_at = self._loop.time()
+        for event in self.change_events:
+            event.set()
+
     def _is_reachable(self, node: NodeConfig) -> bool:
         return node.name in self.reachable_workers or self.reachable_relays.get(node.failure_domain) == node.name
 
@@ -133,9 +139,7 @@ class Membership:
                 member.is_suspected.set()
             interval = max(_HEARTBEAT_INTERVAL_SECONDS, len(self.workers) / _MAX_HEARTBEATS_PER_SECOND)
             await asyncio.sleep(interval / _EARLY_PROBES_PER_INTERVAL)
-            with suppress(TimeoutError):
-                async with asyncio.timeout(interval):
-                    await member.is_suspected.wait()
+            await wait_for_event(member.is_suspected, interval)
 
     def _mark_reachable(self, member: _Member, incarnation: str | None) -> None:
         node = member.node
@@ -144,7 +148,7 @@ class Membership:
         elif node.name not in self.reachable_workers or incarnation != member.incarnation:
             self.reachable_workers.add(node.name)
             member.incarnation = incarnation
-            self.changed_at = self._loop.time()
+            self._record_change()
 
     def _mark_unreachable(self, member: _Member, reason: str) -> None:
         node = member.node
@@ -154,7 +158,7 @@ class Membership:
         if node.role is Role.RELAY:
             del self.reachable_relays[node.failure_domain]
         self.reachable_workers.discard(node.name)
-        self.changed_at = self._loop.time()
+        self._record_change()
         for call in member.calls:
             if not call.done():
                 call.set_exception(UnavailableError(f"{node.name} is unreachable: {reason}"))

@@ -30,7 +30,6 @@ logger = logging.getLogger(__name__)
 _MIN_LEASE_SECONDS = 2
 # A burst of one message per worker delays the renewal, so a large cluster needs a longer lease.
 _WORKERS_PER_LEASE_SECOND = 250
-_NEW_GRID_POLL_SECONDS = 0.25
 _CAMPAIGN_DELAY_SECONDS = 0.2
 # After losing a grid, a coordinator lets the others campaign first.
 _RESIGNATION_SECONDS = 1.0
@@ -56,11 +55,10 @@ class _Coordinator:
 
     async def campaign_for_grids(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            while True:
-                for grid in self._services.catalog.watched_grids.keys() - self._inputs.keys():
+            async for grids in self._services.catalog.watch_grids():
+                for grid in grids.keys() - self._inputs.keys():
                     self._inputs[grid] = CaseInputs(self._services.catalog, self._services.blobs)
                     tasks.create_task(self._campaign_for_grid(grid))
-                await asyncio.sleep(_NEW_GRID_POLL_SECONDS)
 
     async def prefetch_forecasts(self) -> None:
         """Fetch and parse each announced forecast while its gateway is still validating it."""

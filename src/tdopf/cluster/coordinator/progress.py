@@ -10,6 +10,7 @@ from tdopf.cluster.catalog.monitoring import put_progress
 from tdopf.cluster.catalog.records import IterationRecord, Progress
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.transport.tasks import wait_for_event
 from tdopf.solver.interface import IterationReport
 
 _REPORT_INTERVAL_SECONDS = 0.25
@@ -57,5 +58,4 @@ class ProgressTracker:
                 await put_progress(self._etcd, self._leadership, progress)
             if is_final_report:
                 return
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_finished.wait(), _REPORT_INTERVAL_SECONDS)
+            await wait_for_event(self._is_finished, _REPORT_INTERVAL_SECONDS)

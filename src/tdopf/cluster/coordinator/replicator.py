@@ -15,10 +15,12 @@ from tdopf.cluster.coordinator.replica_directory import ReplicaDirectory, Worker
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, GET_INVENTORY, Assignment, GridVersion, Inventory
 from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.protocol.work import WORK_TIMEOUT_SECONDS
+from tdopf.cluster.transport.tasks import wait_for_event
 
 logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 0.1
+_SETTLED_POLL_SECONDS = 5.0  # Bounds the time to notice the end of a demotion, which has no event.
 # Workers start and fail in groups. Planning for each one in turn would move feeders only to move them back.
 _SETTLE_SECONDS = 1.0
 _MAX_SETTLE_SECONDS = 5.0
@@ -59,17 +61,30 @@ class Replicator:
         self._placement_inputs: Hashable = None
         self._plan_inputs: Hashable = None
         self._last_settled_at = self._loop.time()
+        self._has_new_inputs = asyncio.Event()
+        self._is_reconciled = asyncio.Event()
+        membership.change_events.add(self._has_new_inputs)
+
+    @property
+    def is_settled(self) -> bool:
+        return not self._calls and self._plan_inputs == self._get_plan_inputs()
 
     def set_target(self, target: ReplicationTarget) -> None:
         self._model, published_id, self._costs = target
         self._version = GridVersion(self._version.grid, self._version.epoch, published_id)
         self._query_inventories()
+        self._has_new_inputs.set()
 
     async def replicate_forever(self) -> None:
         try:
             while True:
+                self._has_new_inputs.clear()
                 self._reconcile()
+                self._is_reconciled.set()
                 await asyncio.sleep(_POLL_SECONDS)
+                if self.is_settled:
+                    await wait_for_event(self._has_new_inputs, _SETTLED_POLL_SECONDS)
+                    self._last_settled_at = self._loop.time()
         finally:
             for call in self._calls.values():
                 call.future.cancel()
@@ -110,12 +125,15 @@ class Replicator:
             warm_feeder_count=warm_counts[0],
             replicated_feeder_count=warm_counts[1],
             published_id=self._version.published_id,
-            is_settled=not self._calls and self._plan_inputs == self._get_plan_inputs(),
+            is_settled=self.is_settled,
         )
 
-    def get_revision(self) -> Hashable:
-        """Return a value that changes whenever ``get_health`` may."""
-        return self._plan_inputs, self._get_plan_inputs()
+    async def wait_for_revision(self, since: Hashable) -> Hashable:
+        """Return the revision once it differs from ``since``. It changes whenever ``get_health`` may."""
+        while (revision := (self._plan_inputs, self._get_plan_inputs())) == since:
+            self._is_reconciled.clear()
+            await self._is_reconciled.wait()
+        return revision
 
     def _get_plan_inputs(self) -> Hashable:
         target = (self._model.version, self._version)
@@ -218,3 +236,4 @@ class Replicator:
         if self._calls.get(worker) is call:
             del self._calls[worker]
             self._finished_call_count += 1
+            self._has_new_inputs.set()

@@ -23,7 +23,7 @@ from tdopf.cluster.storage.messages import (
 )
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RpcError
-from tdopf.cluster.transport.tasks import map_concurrently
+from tdopf.cluster.transport.tasks import map_concurrently, wait_for_event
 
 logger = logging.getLogger(__name__)
 
@@ -93,9 +93,7 @@ class Repairer:
                     logger.info("repair pass finished", extra=counts)
             except OSError as error:
                 logger.error("repair pass failed", extra={"error": str(error)})
-            with suppress(TimeoutError):
-                async with asyncio.timeout(interval_seconds):
-                    await self._is_requested.wait()
+            await wait_for_event(self._is_requested, interval_seconds)
 
     async def run_scrub(self, interval_seconds: float, bytes_per_second: float) -> None:
         """Verify every stored blob, in random bucket order so that frequent restarts still cover all of them."""

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -48,6 +49,13 @@ async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
+    """Return when ``event`` is set, or after ``timeout_seconds``."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
 
 
 async def map_concurrently(function: Callable[[Item], Awaitable[T]], items: Iterable[Item], limit: int) -> list[T]:
