@@ -265,5 +265,10 @@ def test_simulation_detects_a_standby_that_skips_the_replay(monkeypatch):
         return replay_steps(self, request, [steps[0], steps[-1]], priority)
 
     monkeypatch.setattr(session.Session, "_replay_steps", replay_first_and_last_step)
-    with pytest.raises(AssertionError, match="another state"):
-        run_in_virtual_time(run_fault_campaign(0))
+    detection_count = 0
+    for seed in range(15):
+        try:
+            run_in_virtual_time(run_fault_campaign(seed))
+        except AssertionError as error:
+            detection_count += "another state" in str(error)
+    assert detection_count >= 12  # A campaign can end without using any reply that follows a replay.
