@@ -113,21 +113,20 @@ def _eliminate_static(_: Any, matrix: Any, shift: Any, right: Any) -> Any:
                 relative = builder.fmul(row, _make_unit_row(row_type, k, _RELATIVE_SHIFT), flags=FUSED)
                 added = builder.fadd(relative, _make_unit_row(row_type, k, _ABSOLUTE_SHIFT), flags=FUSED)
             rows[k] = builder.fadd(row, added)
-        reciprocals, upper, scaled = row_type(None), [], []
+        ones = row_type([1.0] * row_type.count)
+        pivots, upper, scaled = ones, [], []
         for k in range(len(rows)):
-            # Dividing the row itself keeps the reciprocal off the dependency chain between pivots.
             pivot = broadcast_lane(builder, rows[k], k)
             multipliers = builder.fdiv(rows[k], pivot)
-            reciprocal = builder.fdiv(row_type([1.0] * row_type.count), pivot)
-            reciprocals = blend_lanes(builder, reciprocals, reciprocal, [k])
+            pivots = blend_lanes(builder, pivots, rows[k], [k])
             upper.append(blend_lanes(builder, multipliers, row_type(None), range(k)))
-            scaled.append(builder.fmul(solved[k], reciprocal))
+            scaled.append(builder.fdiv(solved[k], pivot))
             for block, pivot_row in ((rows, multipliers), (solved, scaled[k])):
                 for row in range(k + 1, len(rows)):
                     update = scale_by_lane(builder, pivot_row, rows[k], row)
                     block[row] = builder.fsub(block[row], update, flags=FUSED)
-        blocks = [pack_rows(builder, block) for block in ([reciprocals], upper, solved, scaled)]
-        return context.make_tuple(builder, result, [*blocks, _count_negative_lanes(builder, reciprocals)])
+        blocks = [pack_rows(builder, block) for block in ([builder.fdiv(ones, pivots)], upper, solved, scaled)]
+        return context.make_tuple(builder, result, [*blocks, _count_negative_lanes(builder, pivots)])
 
     return result(matrix, shift, right), generate
 

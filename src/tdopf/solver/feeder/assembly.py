@@ -75,7 +75,7 @@ def assemble_current_limits(arrays: PackedArrays) -> None:
                     at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
                     add_complex(blocks, at_residual, scale_complex(multiplier, by_limit))
             for side in range(2):
-                for column in range(0, size, VECTOR_LENGTH):
+                for column in range(side * 2 * cluster.carried_count, size, VECTOR_LENGTH):
                     entry = 3 * side * length + column
                     real = -scale * multiplier * load_static(rows, entry, 0, ONE, VECTOR)
                     imaginary = -scale * multiplier * load_static(rows, entry + length, 0, ONE, VECTOR)
@@ -83,6 +83,8 @@ def assemble_current_limits(arrays: PackedArrays) -> None:
                     for row in range(2 * size):
                         keep_loop_rolled()
                         at_row = row if row < size else 3 * length + row - size
+                        if not (rows.flat[at_row] or rows.flat[at_row + length]):  # As for most carried copies.
+                            continue
                         target = block + (LIMIT_C if side else LIMIT_P) * area + row * stride + column
                         total = load_static(blocks, target, 0, ONE, VECTOR) + rows.flat[at_row + 2 * length] * outer
                         total = total + rows.flat[at_row] * real + rows.flat[at_row + length] * imaginary

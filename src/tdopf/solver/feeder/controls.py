@@ -1,5 +1,7 @@
 """Condensation of the controls into their clusters, and recovery of their steps."""
 
+from tdopf.solver.feeder.prefetch import prefetch_range
+from tdopf.solver.feeder.primitives import prefetch_element
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.feeder.layout import (
@@ -37,6 +39,8 @@ from tdopf.solver.static_blocks import (
     store_static,
 )
 
+_PREFETCH_DISTANCE = 3
+
 
 @compile_inline
 def get_bound_gradient(controls: RecordArray, terms: FloatArray, term: int, index: int) -> float:
@@ -63,7 +67,7 @@ def condense_control(work: Workspace, index: int, block: int, size: int) -> None
     at_voltage, at_multiplier = 2 * index * couplings.shape[2], (2 * index + 1) * couplings.shape[2]
     inverse, area = pivots[index, INVERSE_PIVOT], size * stride
     set_complex(couplings, at_voltage + size, complex(pivots[index, NEWTON], pivots[index, BY_BARRIER]))
-    for column in range(0, size + 2, len(FOUR)):
+    for column in range(0, size + 2 if inverse else 0, len(FOUR)):  # A fixed control has no effect.
         by_voltage = inverse * load_static(couplings, at_voltage + column, 0, ONE, FOUR)
         by_multiplier = -inverse * load_static(couplings, at_multiplier + column, 0, ONE, FOUR)
         for row in range(size):
@@ -87,6 +91,20 @@ def recover_control(work: Workspace, index: int, block: int, size: int) -> Block
     return -work.pivots[index, INVERSE_PIVOT] * total
 
 
+@compile_inline
+def _prefetch_der(arrays: PackedArrays, position: int) -> None:
+    """Prefetch the data of a DER that ``assemble_ders`` reaches shortly after the one at ``position``."""
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    der = mark_nonnegative(network.der_order[max(position - _PREFETCH_DISTANCE, 0)])
+    prefetch_element(network.der_ports, network.der_offset[der])
+    prefetch_element(iterate.control, 2 * der)
+    for index in range(2 * der, 2 * der + 3):
+        prefetch_element(problem.controls, index)
+    prefetch_element(work.pivots, 2 * der * work.pivots.shape[1])
+    prefetch_range(work.terms, 2 * der * INEQUALITIES_PER_CONTROL * TERM_COUNT, 2 * INEQUALITIES_PER_CONTROL * TERM_COUNT)
+    prefetch_range(work.couplings, 4 * der * work.couplings.shape[2], 4 * VECTOR_LENGTH)
+
+
 @compile_subroutine
 def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: float) -> tuple[float, float]:
     """Add and condense a chunk's DERs; return their cost and their stationarity residuals, weighted by range."""
@@ -95,7 +113,8 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
     point, control = iterate.point, iterate.control
     terms, couplings, pivots, blocks = work.terms, work.couplings, work.pivots, work.blocks
     cost, dual_error, length = 0.0, 0.0, couplings.shape[2]
-    for position in range(start, end):
+    for position in range(end - 1, start - 1, -1):
+        _prefetch_der(arrays, position)
         der = mark_nonnegative(network.der_order[position])
         p, q, first_port = 2 * der, 2 * der + 1, read_port(ports, offset[der])
         share = 1 / (offset[der + 1] - offset[der])

@@ -40,7 +40,7 @@ _ROW_COUNT, _ROW_LENGTH = 5, 8
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
 _EDGE_RANGE_PU = 0.01
-_PREFETCH_DISTANCE = 8
+_PREFETCH_DISTANCE = 12
 
 
 @lru_cache(maxsize=4096)
@@ -128,8 +128,12 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
     for index in range(len(ports)):
         ahead, at_edges = mark_nonnegative(min(index + _PREFETCH_DISTANCE, len(ports) - 1)), _STATE_COUNT * index
         prefetch_element(loads, index + 4 * _PREFETCH_DISTANCE)
-        for row in (IN_BAND, _EDGES):
-            prefetch_element(shapes, (loads[ahead]["shape"] * _ROW_COUNT + row) * _ROW_LENGTH)
+        for offset in (IN_BAND * _ROW_LENGTH, (IN_BAND + 1) * _ROW_LENGTH, _EDGES * _ROW_LENGTH, _EDGES * _ROW_LENGTH + 3):
+            prefetch_element(shapes, loads[ahead]["shape"] * _ROW_COUNT * _ROW_LENGTH + offset)
+        for state in (PREVIOUS, PRESENT):
+            prefetch_element(iterate.load_edges, _STATE_COUNT * (state * len(ports) + index + 4 * _PREFETCH_DISTANCE))
+        prefetch_element(admittances, 6 * (index + 4 * _PREFETCH_DISTANCE))
+        prefetch_element(point, VOLTAGE * point.shape[1] + ports[ahead].slot)
         port, load = read_port(ports, index), loads[index]
         voltage = get_port_value(point, VOLTAGE, port)
         squared = compute_dot(voltage, voltage) + 1e-30

@@ -133,18 +133,33 @@ def scale_complex(_: Any, factor: Any, value: Any) -> Any:
     return types.complex128(types.float64, types.complex128), generate
 
 
+def _emit_complex_product(builder: Any, left: Any, right: Any) -> Any:
+    imaginary = builder.fmul(shuffle_lanes(builder, left, left, [1, 1]), _PAIR([-1.0, 1.0]))
+    crossed = builder.fmul(imaginary, shuffle_lanes(builder, right, right, [1, 0]), flags=FUSED)
+    return builder.fadd(scale_by_lane(builder, right, left, 0), crossed, flags=FUSED)
+
+
 @intrinsic
 def multiply_complex(_: Any, factor: Any, value: Any) -> Any:
     """Multiply in three SIMD instructions, once ``factor`` has been broadcast."""
 
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        left, right = (_convert_to_pair(builder, argument) for argument in arguments)
-        imaginary = builder.fmul(shuffle_lanes(builder, left, left, [1, 1]), _PAIR([-1.0, 1.0]))
-        crossed = builder.fmul(imaginary, shuffle_lanes(builder, right, right, [1, 0]), flags=FUSED)
-        product = builder.fadd(scale_by_lane(builder, right, left, 0), crossed, flags=FUSED)
+        product = _emit_complex_product(builder, *(_convert_to_pair(builder, argument) for argument in arguments))
         return _convert_to_complex(context, builder, product)
 
     return types.complex128(types.complex128, types.complex128), generate
+
+
+@intrinsic
+def subtract_product(_: Any, total: Any, factor: Any, value: Any) -> Any:
+    """Return ``total - multiply_complex(factor, value)``, whose subtraction Numba would split into its parts."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        first, *factors = (_convert_to_pair(builder, argument) for argument in arguments)
+        difference = builder.fsub(first, _emit_complex_product(builder, *factors), flags=FUSED)
+        return _convert_to_complex(context, builder, difference)
+
+    return types.complex128(*[types.complex128] * 3), generate
 
 
 @intrinsic

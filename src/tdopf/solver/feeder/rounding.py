@@ -23,7 +23,9 @@ _ACCEPTED_VIOLATION = 1e-5
 
 
 def count_relaxed_devices(subproblem: Subproblem) -> int:
-    return sum(ratio["lower"] < ratio["upper"] for ratio in subproblem.problem.controls[subproblem.first_ratio :])
+    controls = subproblem.problem.controls
+    indices = range(subproblem.first_ratio, len(controls))
+    return sum(controls[index]["lower"] < controls[index]["upper"] for index in indices)
 
 
 def _fix_control(subproblem: Subproblem, index: int, value: float) -> None:

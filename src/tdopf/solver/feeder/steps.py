@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from tdopf.solver.feeder.primitives import subtract_product
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.feeder.layout import COLUMN_COUNT, CURRENT, MULTIPLIER, VOLTAGE, Record, RecordArray, unpack_arrays
@@ -54,10 +55,11 @@ def _subtract_drop(
     """Set ``count`` voltages from row ``own`` to minus the branch's drop, plus the parent's if it is an identity."""
     slot, matrix, is_identity = cluster.slot + own, cluster.matrix, cluster.is_identity
     for row in range(count):
+        keep_loop_rolled()
         voltage = get_complex(point, upstream + own + 2 * row) if is_identity else 0j
         for column in range(count):
             current = get_complex(point, CURRENT * point.shape[1] + slot + 2 * column)
-            voltage -= multiply_complex(current, get_complex(matrices, matrix + row * count + column))
+            voltage = subtract_product(voltage, current, get_complex(matrices, matrix + row * count + column))
         set_complex(point, slot + 2 * row, voltage)
 
 
@@ -109,9 +111,8 @@ def set_boundary(arrays: PackedArrays, voltage: float, marginal: complex) -> Non
             keep_loop_rolled()
             transfer = transfers[entry]
             factor = get_coefficient(transfer, get_ratio_change(arrays, cluster))
-            add_complex(
-                point, cluster.slot + transfer.own, factor * get_complex(point, upstream_slot + transfer.upstream)
-            )
+            value = multiply_complex(factor, get_complex(point, upstream_slot + transfer.upstream))
+            add_complex(point, cluster.slot + transfer.own, value)
 
 
 @compile_in_place
