@@ -7,6 +7,7 @@ from tdopf.solver.compilation import compile_inline, compile_kernel
 
 # A step may leave a product no smaller than this fraction of its value on the straight path to the barrier.
 _SMALLEST_RELATIVE_PRODUCT = 0.5
+_CHUNK_LENGTH = 128
 
 
 @compile_inline
@@ -31,18 +32,33 @@ def step_pairs(
     Only that pair's residuals change, so a few blocking inequalities need not shorten the step of all the others.
     """
     length = max(primal_length, dual_length)
-    for index in range(len(slack)):
-        s, z = slack[index], dual[index]
-        new_s, new_z = s + primal_length * slack_step[index], z + dual_length * dual_step[index]
+    slacks, duals, slack_steps, dual_steps = slack.flat, dual.flat, slack_step.flat, dual_step.flat
+
+    def propose_pair(index: int) -> tuple[float, float, float, bool | np.bool_]:
+        s, z = slacks[index], duals[index]
+        new_s, new_z = s + primal_length * slack_steps[index], z + dual_length * dual_steps[index]
         smallest = _SMALLEST_RELATIVE_PRODUCT * ((1 - length) * s * z + length * barrier)
-        if new_s * new_z < smallest or new_s < 0:
-            if new_z * s > new_s * z:
+        return new_s, new_z, smallest, (new_s * new_z < smallest) | (new_s < 0)
+
+    # A vectorized loop computes both branches, so only the chunks that need the correction run it.
+    for start in range(0, len(slack), _CHUNK_LENGTH):
+        end, blocked_count = min(start + _CHUNK_LENGTH, len(slack)), 0
+        for index in range(start, end):
+            blocked_count += int(propose_pair(index)[3])
+        if not blocked_count:
+            for index in range(start, end):
+                slacks[index], duals[index], _, _ = propose_pair(index)
+            continue
+        for index in range(start, end):
+            s, z = slacks[index], duals[index]
+            new_s, new_z, smallest, is_blocked = propose_pair(index)
+            if is_blocked and new_z * s > new_s * z:
                 slack_ratio, dual_ratio = _shift_to_product(new_s / s, new_z / z, smallest / (s * z))
                 new_s, new_z = slack_ratio * s, dual_ratio * z
-            else:
+            elif is_blocked:
                 new_s = max(new_s, np.sqrt(smallest * s / z))
                 new_z = smallest / new_s
-        slack[index], dual[index] = new_s, new_z
+            slacks[index], duals[index] = new_s, new_z
 
 
 @compile_kernel

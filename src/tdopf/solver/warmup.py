@@ -12,8 +12,9 @@ from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
 from tdopf.solver.compilation import is_cached
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import deferral, kkt, newton, steps
+from tdopf.solver.feeder import deferral, newton, steps
 from tdopf.solver.feeder.layout import COLUMN_COUNT
+from tdopf.solver.feeder.linearization import linearize_system
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.feeder.sweeps import SWEEP_KERNELS
 from tdopf.solver.serial_pool import SerialPool
@@ -29,11 +30,9 @@ def _list_specializations() -> list[Callable[[], None]]:
     """Return a function that compiles each kernel specialization that a feeder may need, slowest first."""
     arrays, addresses, weights = np.empty(0, np.int64), np.empty((0, 0), np.intp), (0.0,) * COLUMN_COUNT
     calls: list[tuple[Any, ...]] = [
-        (kkt.factor_system, arrays, addresses, 0.0),
-        (newton.evaluate_terms, arrays, 0.0, 0.0, (0.0, 0.0), 0.0, False),
-        (kkt.solve_sensitivities, arrays, addresses, 0.0, 0j),
+        (linearize_system, arrays, addresses, False, 0.0, 0j, *[0.0] * 4, False, *[0.0] * 4),
         (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
-        (newton.take_step, arrays, weights, 0.0, 0.0),
+        (newton.take_step, arrays, weights, 0.0, 0.0, 0.0, 0j),
         (steps.set_boundary, arrays, 0.0, 0j),
         (newton.evaluate_limits, arrays),
         (newton.project_controls, arrays),
@@ -41,7 +40,8 @@ def _list_specializations() -> list[Callable[[], None]]:
         (center_pairs, np.empty(0), np.empty(0), 1.0, 1.0),
     ]
     sweeps = [partial(kernel.compile, signature) for kernel, signature in SWEEP_KERNELS]
-    return sweeps + [partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls]
+    slowest, *others = (partial(kernel.compile, tuple(map(typeof, arguments))) for kernel, *arguments in calls)
+    return [slowest, *sweeps, *others]
 
 
 def _run_task(index: int) -> None:
@@ -57,10 +57,7 @@ def _list_tasks() -> list[Callable[[], None]]:
 def load_kernels() -> None:
     """Load every kernel, first filling the disk cache in parallel if it is empty. Leaves no thread running."""
     tasks = _list_tasks()
-    if (
-        not all(map(is_cached, (kkt.factor_system, newton.evaluate_terms)))
-        and not multiprocessing.current_process().daemon
-    ):
+    if not is_cached(linearize_system) and not multiprocessing.current_process().daemon:
         with multiprocessing.get_context("fork").Pool(min(len(tasks), count_cores())) as pool:
             pool.map(_run_task, range(len(tasks)), chunksize=1)
     for task in tasks:

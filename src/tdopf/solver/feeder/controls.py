@@ -1,7 +1,5 @@
 """Condensation of the controls into their clusters, and recovery of their steps."""
 
-from tdopf.solver.feeder.prefetch import prefetch_range
-from tdopf.solver.feeder.primitives import prefetch_element
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.feeder.layout import (
@@ -26,7 +24,15 @@ from tdopf.solver.feeder.layout import (
 )
 from tdopf.solver.feeder.packing import PackedArrays
 from tdopf.solver.feeder.ports import add_port_current, get_port_value, read_port
-from tdopf.solver.feeder.primitives import add_complex, clear_range, mark_nonnegative, scale_complex, set_complex
+from tdopf.solver.feeder.prefetch import prefetch_range
+from tdopf.solver.feeder.primitives import (
+    add_complex,
+    clear_range,
+    mark_nonnegative,
+    prefetch_element,
+    scale_complex,
+    set_complex,
+)
 from tdopf.solver.static_blocks import (
     FOUR,
     ONE,
@@ -101,7 +107,9 @@ def _prefetch_der(arrays: PackedArrays, position: int) -> None:
     for index in range(2 * der, 2 * der + 3):
         prefetch_element(problem.controls, index)
     prefetch_element(work.pivots, 2 * der * work.pivots.shape[1])
-    prefetch_range(work.terms, 2 * der * INEQUALITIES_PER_CONTROL * TERM_COUNT, 2 * INEQUALITIES_PER_CONTROL * TERM_COUNT)
+    prefetch_range(
+        work.terms, 2 * der * INEQUALITIES_PER_CONTROL * TERM_COUNT, 2 * INEQUALITIES_PER_CONTROL * TERM_COUNT
+    )
     prefetch_range(work.couplings, 4 * der * work.couplings.shape[2], 4 * VECTOR_LENGTH)
 
 

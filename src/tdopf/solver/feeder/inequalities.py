@@ -8,7 +8,7 @@ the curvature that an active limit adds, and leaves the solution unchanged.
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
+from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.feeder.layout import (
     BLOCK_P,
     CHANGE,
@@ -147,7 +147,7 @@ def combine_limit_changes(arrays: PackedArrays, weights: Weights) -> None:
         lower[index], upper[index] = upper[index], -upper[index]
 
 
-@compile_in_place
+@compile_subroutine
 def mark_loaded_clusters(arrays: PackedArrays, loading: float, range_fraction: float) -> int:
     """Set ``is_monitored`` where a current may exceed ``loading`` times its rating; return the count of new ones."""
     network, _, iterate, _, work = unpack_arrays(arrays)

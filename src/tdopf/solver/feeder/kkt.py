@@ -4,8 +4,8 @@ A chunk's terms are assembled just before its elimination, and the results that 
 after its substitution, so its blocks never leave the L1 cache.
 """
 
-from tdopf.solver.compilation import compile_in_place
-from tdopf.solver.feeder.assembly import close_source, recover_current_limits
+from tdopf.solver.compilation import compile_subroutine
+from tdopf.solver.feeder.assembly import assemble_current_limits, close_source, recover_current_limits
 from tdopf.solver.feeder.controls import assemble_ders, recover_ders
 from tdopf.solver.feeder.inequalities import assemble_voltage_limits, recover_voltage_limits
 from tdopf.solver.feeder.layout import unpack_arrays
@@ -16,15 +16,16 @@ from tdopf.solver.feeder.sweeps import KernelAddresses, eliminate_chunk, substit
 from tdopf.solver.feeder.transfers import condense_ratio, recover_ratio
 
 
-@compile_in_place
+@compile_subroutine
 def factor_system(
     arrays: PackedArrays, addresses: KernelAddresses, regularization: float
 ) -> tuple[bool, float, float, float]:
-    """Sweep up, after ``newton.evaluate_terms``.
+    """Sweep up, after ``condense_inequalities`` and ``evaluate_loads``.
 
     Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, and the DERs' cost.
     """
     network, _, _, _, work = unpack_arrays(arrays)
+    assemble_current_limits(arrays)
     clear_range(work.blocks, 0, len(work.blocks))
     negative_count, balance_error, dual_error, der_cost = 0, 0.0, 0.0, 0.0
     for index in range(len(network.chunks) - 1, 0, -1):
@@ -42,7 +43,7 @@ def factor_system(
     return negative_count <= 0, balance_error, dual_error, der_cost
 
 
-@compile_in_place
+@compile_subroutine
 def solve_sensitivities(arrays: PackedArrays, addresses: KernelAddresses, voltage: float, marginal: complex) -> None:
     """Sweep down, after ``factor_system``. Write the sensitivity columns and ``Workspace.response``."""
     network = unpack_arrays(arrays)[0]

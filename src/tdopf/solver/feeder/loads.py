@@ -128,7 +128,12 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
     for index in range(len(ports)):
         ahead, at_edges = mark_nonnegative(min(index + _PREFETCH_DISTANCE, len(ports) - 1)), _STATE_COUNT * index
         prefetch_element(loads, index + 4 * _PREFETCH_DISTANCE)
-        for offset in (IN_BAND * _ROW_LENGTH, (IN_BAND + 1) * _ROW_LENGTH, _EDGES * _ROW_LENGTH, _EDGES * _ROW_LENGTH + 3):
+        for offset in (
+            IN_BAND * _ROW_LENGTH,
+            (IN_BAND + 1) * _ROW_LENGTH,
+            _EDGES * _ROW_LENGTH,
+            _EDGES * _ROW_LENGTH + 3,
+        ):
             prefetch_element(shapes, loads[ahead]["shape"] * _ROW_COUNT * _ROW_LENGTH + offset)
         for state in (PREVIOUS, PRESENT):
             prefetch_element(iterate.load_edges, _STATE_COUNT * (state * len(ports) + index + 4 * _PREFETCH_DISTANCE))

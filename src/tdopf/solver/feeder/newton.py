@@ -1,15 +1,13 @@
-"""The stages of a Newton iteration that do not depend on cluster sizes, each as one compiled call."""
+"""The computation and application of a Newton step, each as one compiled call."""
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_in_place, compile_inline
 from tdopf.solver.complementarity import step_pairs
-from tdopf.solver.feeder.assembly import assemble_current_limits
 from tdopf.solver.feeder.inequalities import (
     combine_control_changes,
     combine_limit_changes,
-    condense_inequalities,
     evaluate_inequalities,
     recover_inequalities,
 )
@@ -23,10 +21,10 @@ from tdopf.solver.feeder.layout import (
     RecordArray,
     unpack_arrays,
 )
-from tdopf.solver.feeder.loads import PRESENT, PREVIOUS, evaluate_loads
+from tdopf.solver.feeder.loads import PRESENT, PREVIOUS
 from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import copy_array, select_larger
-from tdopf.solver.feeder.steps import Weights, add_scaled, find_largest_magnitude, write_combination
+from tdopf.solver.feeder.primitives import copy_array
+from tdopf.solver.feeder.steps import Weights, add_scaled, find_largest_magnitude, set_boundary, write_combination
 from tdopf.solver.messages import PRICE_SCALE
 
 Damping = tuple[float, float]  # See inequalities.py.
@@ -35,33 +33,6 @@ Damping = tuple[float, float]  # See inequalities.py.
 @compile_in_place
 def evaluate_limits(arrays: PackedArrays) -> None:
     evaluate_inequalities(arrays)
-
-
-@compile_in_place
-def evaluate_terms(
-    arrays: PackedArrays,
-    barrier: float,
-    softness: float,
-    damping_factors: Damping,
-    edge_width: float,
-    lifts_jumps: bool,
-) -> tuple[Damping, float, float, float, float, float]:
-    """Write the terms of the inequalities and the loads that ``kkt.factor_system`` assembles.
-
-    Return the damping, then the results of ``condense_inequalities`` and of ``evaluate_loads``.
-    """
-    _, problem, _, linearization, _ = unpack_arrays(arrays)
-    evaluate_inequalities(arrays)
-    # Neighbouring nodes have almost parallel limits. Undamped, those that a step has violated together would get
-    # huge duals of opposite signs.
-    excess, values = 0.0, linearization.values[INEQUALITIES_PER_CONTROL * len(problem.controls) :]
-    for index in range(len(values)):
-        excess = select_larger(excess, -values[index])
-    damping = (damping_factors[0] * barrier, damping_factors[1] * excess)
-    violation, gap, lagrangian = condense_inequalities(arrays, barrier, softness, damping)
-    assemble_current_limits(arrays)
-    jump_distance, kink_error = evaluate_loads(arrays, edge_width, lifts_jumps)
-    return damping, select_larger(violation, excess), gap, lagrangian, jump_distance, kink_error
 
 
 @compile_in_place
@@ -87,10 +58,15 @@ def _clip_controls(controls: RecordArray, values: FloatArray) -> None:
 
 
 @compile_in_place
-def take_step(arrays: PackedArrays, weights: Weights, barrier: float, length: float) -> float:
-    """Take the fraction ``length`` of the step just computed; return the largest change of a limited voltage in pu."""
+def take_step(
+    arrays: PackedArrays, weights: Weights, barrier: float, length: float, voltage: float, marginal: complex
+) -> float:
+    """Take the fraction ``length`` of the step just computed, which ends at the boundary values given.
+
+    Return the largest change of a limited voltage in pu.
+    """
     network, problem, iterate, linearization, work = unpack_arrays(arrays)
-    start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to steps.set_boundary.
+    start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to set_boundary.
     step = work.slot_step
     write_combination(step[start:], linearization.currents[start:], weights)
     add_scaled(iterate.point[CURRENT, start:], length, step[start:])
@@ -105,6 +81,7 @@ def take_step(arrays: PackedArrays, weights: Weights, barrier: float, length: fl
     if barrier:
         step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
     copy_array(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT])
+    set_boundary(arrays, voltage, marginal)
     first = INEQUALITIES_PER_CONTROL * len(problem.controls)
     return length * find_largest_magnitude(work.steps[CHANGE, first : first + len(network.voltage_ports)])
 

@@ -4,7 +4,6 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.solver.feeder.primitives import subtract_product
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.solver.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.feeder.layout import COLUMN_COUNT, CURRENT, MULTIPLIER, VOLTAGE, Record, RecordArray, unpack_arrays
@@ -17,6 +16,7 @@ from tdopf.solver.feeder.primitives import (
     prefetch_element,
     select_larger,
     set_complex,
+    subtract_product,
 )
 from tdopf.solver.feeder.transfers import get_coefficient, get_ratio_change
 

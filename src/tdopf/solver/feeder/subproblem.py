@@ -7,7 +7,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import inequalities, kkt, loads, newton, steps
+from tdopf.solver.feeder import loads, newton, steps
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import (
     COLUMN_COUNT,
@@ -18,24 +18,17 @@ from tdopf.solver.feeder.layout import (
     Problem,
     store_arrays,
 )
+from tdopf.solver.feeder.linearization import linearize_system
 from tdopf.solver.feeder.packing import PackedArrays
 from tdopf.solver.feeder.sweeps import load_sweep_addresses
 from tdopf.solver.feeder.workspace import create_workspace
-from tdopf.solver.messages import PRICE_SCALE
 from tdopf.solver.static_blocks import VECTOR_LENGTH
 
-# A cluster's current limits become inequalities once this fraction of the DERs' range could load it this heavily.
-_MONITORED_LOADING = 0.9
-_MONITORED_RANGE_FRACTION = 0.25
 _SMALLEST_NEW_SLACK = 1e-2
 # By this barrier the voltages have settled, and several iterations remain. See loads.evaluate_loads.
 _JUMP_LIFT_BARRIER = 2e-5
-_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION = 1e-7, 0.1
+_DAMPING_PER_BARRIER = 1e-7
 _CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
-_VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
-_LARGEST_CURRENT_ERROR = 1e-5  # That bound is pessimistic, and matters only to the stopping test.
-_CURRENT_ERROR_SHARE = 0.02  # At the primal tolerance, a current is then right to half the release tolerance.
-_LARGEST_REGULARIZATION = 1e8
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
 _EDGE_WIDTH_RANGE_PU = (1e-5, 3e-3)
@@ -82,9 +75,7 @@ class Subproblem:
         )
         self.iterate.load_edges[:, :, loads.WIDTH] = 0.0
         self._arrays = np.empty(PACKED_LENGTH, np.int64)
-        # Converts a balance residual to the error it can cause in a voltage, or in the most limited current.
-        current_weight = _CURRENT_ERROR_SHARE * formulation.largest_loading_gain / problem.ampacity_scale
-        self._balance_weights = (_VOLTAGE_DROP_PU / self.size_mva, current_weight)
+        self._loading_gain = formulation.largest_loading_gain
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.response = [[0.0]]  # See assembly.close_source.
@@ -121,55 +112,47 @@ class Subproblem:
         newton.evaluate_limits(self.pack_arrays())
         return self._linearization.values
 
-    def monitor_currents(self) -> None:
+    def _add_marked_limits(self) -> None:
         """Add the current limits that could bind. The others provably hold at the iterate."""
-        iterate, clusters = self.iterate, self.network.clusters
-        loading = _MONITORED_LOADING * self.problem.ampacity_scale
-        is_monitored = self.work.is_monitored
-        if inequalities.mark_loaded_clusters(self.pack_arrays(), loading, _MONITORED_RANGE_FRACTION):
-            is_added = is_monitored.copy()
-            is_added[iterate.monitored] = False
-            added = is_added.nonzero()[0].astype(np.int32)
-            first, padding = len(iterate.slack), np.ones(clusters["limit_count"][added].sum())
-            slack, dual = np.append(iterate.slack, padding), np.append(iterate.dual, padding)
-            self.iterate = iterate._replace(slack=slack, dual=dual, monitored=np.append(iterate.monitored, added))
-            slack[first:] = np.maximum(abs(self.evaluate_limits()[first:]), _SMALLEST_NEW_SLACK)
-            dual[first:] = self.barrier / slack[first:]
+        iterate, is_added = self.iterate, self.work.is_monitored.copy()
+        is_added[iterate.monitored] = False
+        added = is_added.nonzero()[0].astype(np.int32)
+        first, padding = len(iterate.slack), np.ones(self.network.clusters["limit_count"][added].sum())
+        slack, dual = np.append(iterate.slack, padding), np.append(iterate.dual, padding)
+        self.iterate = iterate._replace(slack=slack, dual=dual, monitored=np.append(iterate.monitored, added))
+        slack[first:] = np.maximum(abs(self.evaluate_limits()[first:]), _SMALLEST_NEW_SLACK)
+        dual[first:] = self.barrier / slack[first:]
 
-    def _factor(self, regularization: float) -> bool:
-        """Assemble and eliminate; return whether the reduced Hessian is positive definite."""
-        arrays, factors = self.pack_arrays(), (_DAMPING_PER_BARRIER, _DAMPING_PER_VIOLATION)
-        self.damping, violation, gap, lagrangian, jump_distance, kink_error = newton.evaluate_terms(
-            arrays, self.barrier, self.softness, factors, self.edge_width, bool(self.lifts_jumps)
+    def _linearize_from(self, regularization: float, *, is_adaptive: bool = False) -> float:
+        """Call ``linearize_system``; return the final regularization."""
+        count, regularization, self.damping, residuals = linearize_system(
+            self.pack_arrays(),
+            load_sweep_addresses(),
+            is_adaptive,
+            self.voltage,
+            self.marginal,
+            self.barrier,
+            self.softness,
+            _DAMPING_PER_BARRIER,
+            self.edge_width,
+            bool(self.lifts_jumps),
+            regularization,
+            self.size_mva,
+            self._loading_gain,
+            self.response[0][-1],
         )
-        is_convex, balance_error, dual_error, der_cost = kkt.factor_system(
-            arrays, load_sweep_addresses(), regularization
-        )
-        voltage_error, current_error = (balance_error * weight for weight in self._balance_weights)
-        primal = max(voltage_error, min(current_error, _LARGEST_CURRENT_ERROR), jump_distance / 100)
-        price = max(
-            PRICE_SCALE, math.hypot(self.marginal.real, self.marginal.imag), abs(self.response[0][-1]) / self.size_mva
-        )
-        dual = (kink_error + dual_error) / (self.size_mva * price)
-        self.residuals = Residuals(
-            primal, dual, gap / (self.size_mva * price), violation, der_cost, der_cost + lagrangian
-        )
-        self.factorization_count += 1
-        return is_convex
-
-    def _substitute(self) -> None:
-        kkt.solve_sensitivities(self.pack_arrays(), load_sweep_addresses(), self.voltage, self.marginal)
-        self.response = self.work.response.tolist()
+        if not count:
+            self._add_marked_limits()
+            return self._linearize_from(regularization, is_adaptive=True)
+        self.factorization_count += count
+        self.residuals, self.response = Residuals._make(residuals), self.work.response.tolist()
+        return regularization
 
     def linearize(self) -> None:
         """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
-        self.monitor_currents()
         # The floor limits steps along directions that are almost flat, as between two DERs of equal cost.
         regularization = max(min(self.regularization, 1e3) / 4, math.sqrt(self.barrier), self.regularization_floor)
-        while not self._factor(regularization) and regularization < _LARGEST_REGULARIZATION:
-            regularization *= 8
-        self.regularization = regularization
-        self._substitute()
+        self.regularization = self._linearize_from(regularization, is_adaptive=True)
 
     def compute_step(
         self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0
@@ -183,11 +166,11 @@ class Subproblem:
     def take_step(self, barrier: float, length: float) -> None:
         """Take a fraction of the step that was just computed."""
         _, voltage_step, p_step, q_step = self.weights
-        rise = newton.take_step(self.pack_arrays(), (1.0, *self.weights), barrier, length)
+        self.voltage += length * voltage_step
+        self.marginal += length * complex(p_step, q_step)
+        rise = newton.take_step(self.pack_arrays(), (1.0, *self.weights), barrier, length, self.voltage, self.marginal)
         self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
         self.lifts_jumps, self.barrier = barrier <= _JUMP_LIFT_BARRIER < self.barrier, barrier
-        marginal = self.marginal + length * complex(p_step, q_step)
-        self.set_boundary(self.voltage + length * voltage_step, marginal)
 
     def start_cold(self, voltage: float, marginal: complex, barrier: float) -> None:
         """Solve the power flow with every control inside its bounds, and centre the inequalities there."""
@@ -200,8 +183,7 @@ class Subproblem:
         self.iterate.control[:] = (lower + np.minimum(bounds["upper"], lower + bounds["scale"])) / 2
         self.set_boundary(voltage, marginal)
         for _ in range(_POWER_FLOW_ITERATION_LIMIT):
-            self._factor(_FROZEN_REGULARIZATION)
-            self._substitute()
+            self._linearize_from(_FROZEN_REGULARIZATION)
             self.compute_step(0.0, voltage, 0j)
             self.take_step(0.0, 1.0)
             self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
@@ -225,5 +207,4 @@ class Subproblem:
 
     def restore_linearization(self) -> None:
         """Repeat the last ``linearize`` of an imported iterate."""
-        self._factor(self.regularization)
-        self._substitute()
+        self._linearize_from(self.regularization)
