@@ -16,7 +16,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled
+from tdopf.solver.compilation import compile_inline, compile_subroutine, keep_loop_rolled, prevent_inlining
 from tdopf.solver.feeder.layout import MULTIPLIER, VOLTAGE, compute_dot, unpack_arrays
 from tdopf.solver.feeder.packing import PackedArrays
 from tdopf.solver.feeder.ports import add_port_current, get_port_value, read_port
@@ -111,6 +111,56 @@ def _get_edge(shapes: FloatArray, shape: int, column: int) -> float:
 
 
 @compile_subroutine
+def _evaluate_near_edge(
+    arrays: PackedArrays, index: int, u: float, step_size: float, lifts_jumps: bool
+) -> tuple[complex, complex, complex, float, float]:
+    """Write the state of a port that may be near or beyond an edge.
+
+    Return what ``_evaluate_power`` does, then the port's share of the results of ``evaluate_loads``.
+    """
+    prevent_inlining()
+    network, problem, iterate, _, _ = unpack_arrays(arrays)
+    index = mark_nonnegative(index)
+    load, shapes, jump_distance, kink_error = problem.loads[index], problem.load_shapes, 0.0, 0.0
+    shape, previous, present = load["shape"], iterate.load_edges[PREVIOUS, index], iterate.load_edges[PRESENT, index]
+    vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
+    below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
+    side = int(previous[SIDE])
+    if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
+        side = below + (distance > 0) if u > vlow else BELOW_VLOW
+    power, slope, curvature = _evaluate_power(shapes, shape, side, load.conjugate_power, u)
+    # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
+    blend, width = float(below + (distance > 0)), 0.0
+    if abs(distance) < _EDGE_RANGE_PU and u > vlow:
+        fraction = previous[BLEND] - below + distance / (previous[WIDTH] or step_size)
+        is_lifted = lifts_jumps and side == below
+        if 0 < fraction < 1 or is_lifted:
+            lower = _evaluate_power(shapes, shape, below, load.conjugate_power, u - distance)
+            upper = _evaluate_power(shapes, shape, below + 1, load.conjugate_power, u - distance)
+            port = read_port(network.load_ports, index)
+            voltage = get_port_value(iterate.point, VOLTAGE, port)
+            multiplier = get_port_value(iterate.point, MULTIPLIER, port)
+            jump, kink = upper[0] - lower[0], upper[1] - lower[1]
+            rise = (jump.real - jump.imag) * (abs(jump) > 1e-9 * abs(load.conjugate_power))
+            if is_lifted and rise < 0:
+                power += jump
+            # A jump up leaves a range of conditions with no solution on either side. A minimum lies on a kink
+            # only if the kink is convex in the Lagrangian.
+            elif 0 < fraction < 1 and (rise > 0 or compute_dot(multiplier, kink * voltage) > 0):
+                blend, width = below + fraction, max(step_size, 2 * abs(distance))
+                weight = blend + distance / width - side
+                slope += scale_complex(weight, kink)
+                curvature += scale_complex(1 / width, kink) if rise <= 0 else 0.0
+                if rise > 0:
+                    power += scale_complex(weight, jump)
+                    slope += scale_complex(1 / width, jump)
+                    jump_distance = abs(distance)
+                kink_error = abs(compute_dot(multiplier, kink * voltage) * distance)
+    present[BLEND], present[SIDE], present[WIDTH] = blend, side, width
+    return power, slope, curvature, jump_distance, kink_error
+
+
+@compile_subroutine
 def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) -> tuple[float, float]:
     """Write ``Workspace.admittances`` and update ``Iterate.load_edges``.
 
@@ -123,8 +173,7 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
     network, problem, iterate, _, work = unpack_arrays(arrays)
     ports, loads, shapes = network.load_ports, problem.loads, problem.load_shapes
     point, admittances = iterate.point, work.admittances
-    previous, present = iterate.load_edges[PREVIOUS].flat, iterate.load_edges[PRESENT].flat
-    jump_distance, kink_error = 0.0, 0.0
+    present, jump_distance, kink_error = iterate.load_edges[PRESENT].flat, 0.0, 0.0
     for index in range(len(ports)):
         ahead, at_edges = mark_nonnegative(min(index + _PREFETCH_DISTANCE, len(ports) - 1)), _STATE_COUNT * index
         prefetch_element(loads, index + 4 * _PREFETCH_DISTANCE)
@@ -135,8 +184,6 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
             _EDGES * _ROW_LENGTH + 3,
         ):
             prefetch_element(shapes, loads[ahead]["shape"] * _ROW_COUNT * _ROW_LENGTH + offset)
-        for state in (PREVIOUS, PRESENT):
-            prefetch_element(iterate.load_edges, _STATE_COUNT * (state * len(ports) + index + 4 * _PREFETCH_DISTANCE))
         prefetch_element(admittances, 6 * (index + 4 * _PREFETCH_DISTANCE))
         prefetch_element(point, VOLTAGE * point.shape[1] + ports[ahead].slot)
         port, load = read_port(ports, index), loads[index]
@@ -145,37 +192,12 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
         u = np.sqrt(squared) * load.inverse_rated_voltage
         shape = load["shape"]
         vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
-        below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
-        side = int(previous[at_edges + SIDE])
-        if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
-            side = below + (distance > 0) if u > vlow else BELOW_VLOW
-        power, slope, curvature = _evaluate_power(shapes, shape, side, load.conjugate_power, u)
-        # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
-        blend, width = float(below + (distance > 0)), 0.0
-        if abs(distance) < _EDGE_RANGE_PU and u > vlow:
-            fraction = previous[at_edges + BLEND] - below + distance / (previous[at_edges + WIDTH] or step_size)
-            is_lifted = lifts_jumps and side == below
-            if 0 < fraction < 1 or is_lifted:
-                lower = _evaluate_power(shapes, shape, below, load.conjugate_power, u - distance)
-                upper = _evaluate_power(shapes, shape, below + 1, load.conjugate_power, u - distance)
-                multiplier = get_port_value(point, MULTIPLIER, port)
-                jump, kink = upper[0] - lower[0], upper[1] - lower[1]
-                rise = (jump.real - jump.imag) * (abs(jump) > 1e-9 * abs(load.conjugate_power))
-                if is_lifted and rise < 0:
-                    power += jump
-                # A jump up leaves a range of conditions with no solution on either side. A minimum lies on a kink
-                # only if the kink is convex in the Lagrangian.
-                elif 0 < fraction < 1 and (rise > 0 or compute_dot(multiplier, kink * voltage) > 0):
-                    blend, width = below + fraction, max(step_size, 2 * abs(distance))
-                    weight = blend + distance / width - side
-                    slope += scale_complex(weight, kink)
-                    curvature += scale_complex(1 / width, kink) if rise <= 0 else 0.0
-                    if rise > 0:
-                        power += scale_complex(weight, jump)
-                        slope += scale_complex(1 / width, jump)
-                        jump_distance = max(jump_distance, abs(distance))
-                    kink_error += abs(compute_dot(multiplier, kink * voltage) * distance)
-        present[at_edges + BLEND], present[at_edges + SIDE], present[at_edges + WIDTH] = blend, side, width
+        if max(vlow, vmin + _EDGE_RANGE_PU) < u < vmax - _EDGE_RANGE_PU:
+            power, slope, curvature = _evaluate_power(shapes, shape, IN_BAND, load.conjugate_power, u)
+            present[at_edges + BLEND], present[at_edges + SIDE], present[at_edges + WIDTH] = IN_BAND, IN_BAND, 0.0
+        else:
+            power, slope, curvature, distance, error = _evaluate_near_edge(arrays, index, u, step_size, lifts_jumps)
+            jump_distance, kink_error = max(jump_distance, distance), kink_error + error
         inverse = 1 / squared
         slope, curvature = scale_complex(u, slope), scale_complex(u * u, curvature)
         admittance = (

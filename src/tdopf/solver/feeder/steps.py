@@ -18,7 +18,7 @@ from tdopf.solver.feeder.primitives import (
     set_complex,
     subtract_product,
 )
-from tdopf.solver.feeder.transfers import get_coefficient, get_ratio_change
+from tdopf.solver.feeder.transfers import get_coefficient, get_ratio_change, list_transfers
 
 Weights = tuple[Any, ...]  # One per sensitivity column.
 # How far ahead set_boundary prefetches, in elements of each array.
@@ -107,7 +107,7 @@ def set_boundary(arrays: PackedArrays, voltage: float, marginal: complex) -> Non
             _subtract_drop(cluster, own, 3, upstream_slot, matrices, point)
         else:
             _subtract_drop(cluster, 0, cluster.conductor_count + 0, upstream_slot, matrices, point)
-        for entry in range(cluster.transfer_start, cluster.transfer_end):
+        for entry in list_transfers(cluster):
             keep_loop_rolled()
             transfer = transfers[entry]
             factor = get_coefficient(transfer, get_ratio_change(arrays, cluster))

@@ -23,7 +23,14 @@ from tdopf.solver.feeder.layout import (
     unpack_arrays,
 )
 from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import add_complex, clear_range, get_complex, multiply_complex, scale_complex
+from tdopf.solver.feeder.primitives import (
+    add_complex,
+    clear_range,
+    get_complex,
+    mark_nonnegative,
+    multiply_complex,
+    scale_complex,
+)
 from tdopf.solver.static_blocks import ONE, VECTOR, VECTOR_LENGTH, Block, load_static, store_static
 
 
@@ -31,6 +38,11 @@ from tdopf.solver.static_blocks import ONE, VECTOR, VECTOR_LENGTH, Block, load_s
 def get_ratio_change(arrays: PackedArrays, cluster: Record) -> float:
     network, _, iterate, _, _ = unpack_arrays(arrays)
     return iterate.control.flat[2 * len(network.der_order) + cluster.device] if cluster.device >= 0 else 0.0
+
+
+@compile_inline
+def list_transfers(cluster: Record) -> range:
+    return range(mark_nonnegative(cluster.transfer_start), cluster.transfer_end)
 
 
 @compile_inline
@@ -72,7 +84,7 @@ def transfer_multipliers(arrays: PackedArrays, cluster: Record, size: int, paren
         get_ratio_change(arrays, cluster),
     )
     clear_range(rows, 0, size)
-    for index in range(cluster.transfer_start, cluster.transfer_end):
+    for index in list_transfers(cluster):
         keep_loop_rolled()
         transfer = transfers[index]
         value = get_complex(point, MULTIPLIER * point.shape[1] + parent.slot + transfer.upstream)
@@ -87,7 +99,7 @@ def transfer_to_parent(arrays: PackedArrays, cluster: Record, size: int, parent:
     parent_size, parent_block, has_control = 2 * parent.conductor_count, parent.block, cluster.has_control
     stride, parent_stride = compute_stride(size), compute_stride(parent_size)
     area, parent_area = size * stride, parent_size * parent_stride
-    for index in range(cluster.transfer_start, cluster.transfer_end):
+    for index in list_transfers(cluster):
         row, left = transfers[index], get_coefficient(transfers[index], ratio_change)
         own_row, upstream_row = SCRATCH_BLOCK + row.own * stride, parent_block + row.upstream * parent_stride
         for matrix, factor in ((BLOCK_P, left.conjugate()), (BLOCK_A, left)):
@@ -97,7 +109,7 @@ def transfer_to_parent(arrays: PackedArrays, cluster: Record, size: int, parent:
             own, upstream = own_row + matrix * area + size, upstream_row + matrix * parent_area + parent_size
             first, second = get_complex(blocks, own), get_complex(blocks, own + stride)
             _add_product(blocks, (upstream, parent_stride), factor, first, second)
-        for other in range(cluster.transfer_start, cluster.transfer_end):
+        for other in list_transfers(cluster):
             keep_loop_rolled()
             column, right = transfers[other], get_coefficient(transfers[other], ratio_change)
             own, upstream = own_row + column.own, upstream_row + column.upstream
@@ -120,7 +132,7 @@ def transfer_from_parent(arrays: PackedArrays, cluster: Record, size: int, paren
     block, parent_block, parent_size = cluster.block, parent.block, 2 * parent.conductor_count
     if cluster.device < 0:
         clear_range(blocks, block, 2 * size * VECTOR_LENGTH)
-    for index in range(cluster.transfer_start, cluster.transfer_end):
+    for index in list_transfers(cluster):
         keep_loop_rolled()
         transfer, coefficient = transfers[index], get_coefficient(transfers[index], ratio_change)
         for side, factor in enumerate((coefficient, coefficient.conjugate())):
@@ -144,7 +156,7 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
     # their products with the stage's matrices.
     clear_range(rows, 0, rows.size)
     clear_range(couplings, 2 * index * couplings.shape[2], 2 * couplings.shape[2])
-    for entry in range(cluster.transfer_start, cluster.transfer_end):
+    for entry in list_transfers(cluster):
         keep_loop_rolled()
         transfer = transfers[entry]
         for side, row in enumerate((VOLTAGE, MULTIPLIER)):
@@ -166,7 +178,7 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
         for term in (NEWTON, BY_BARRIER):
             pivots[index, term] += voltage * entries[p + entry + term] + multiplier * entries[a + entry + term]
         pivots[index, RESIDUAL] += voltage * entries[residuals + row] + multiplier * entries[residuals + stride + row]
-    for entry in range(cluster.transfer_start, cluster.transfer_end):
+    for entry in list_transfers(cluster):
         keep_loop_rolled()
         transfer, coefficient = transfers[entry], get_coefficient(transfers[entry], iterate.control[index])
         for side, factor in enumerate((coefficient.conjugate(), coefficient)):
@@ -191,7 +203,7 @@ def recover_ratio(arrays: PackedArrays, cluster: Record) -> None:
     columns = recover_control(work, index, parent.block + 0, 2 * parent.conductor_count)
     store_static(linearization.controls, index * VECTOR_LENGTH, 0, columns)
     clear_range(blocks, cluster.block, 2 * size * VECTOR_LENGTH)
-    for entry in range(cluster.transfer_start, cluster.transfer_end):
+    for entry in list_transfers(cluster):
         keep_loop_rolled()
         transfer = network.transfers[entry]
         for side, row in enumerate((VOLTAGE, MULTIPLIER)):
