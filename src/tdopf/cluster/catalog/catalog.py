@@ -5,7 +5,7 @@ import logging
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
@@ -61,8 +61,8 @@ class Catalog(ManifestReader):
                 async with self._changed:
                     self._changed.notify_all()
 
-    async def watch_grids(self) -> AsyncIterator[dict[str, GridRecord]]:
-        """Yield a copy of ``watched_grids`` after each change. A slow consumer skips to the newest state."""
+    async def watch_grids(self) -> AsyncGenerator[dict[str, GridRecord], None]:
+        """Yield ``watched_grids`` once it has a grid, and after each change. A slow consumer skips to the newest."""
         grids: dict[str, GridRecord] = {}
         while True:
             async with self._changed:

@@ -17,6 +17,7 @@ from tdopf.cluster.coordinator.attempt import Attempt
 from tdopf.cluster.coordinator.case_inputs import CaseInputs, LoadedModel, WarmState
 from tdopf.cluster.coordinator.feeder_pool import ClusterFeederPool, ReleasedBatch, WorkersUnavailableError
 from tdopf.cluster.coordinator.placement import update_costs
+from tdopf.cluster.coordinator.priority import is_priority_case, pause_for_priority_cases
 from tdopf.cluster.coordinator.progress import ProgressTracker
 from tdopf.cluster.coordinator.replicator import Replicator
 from tdopf.cluster.coordinator.result_storage import store_files
@@ -36,9 +37,6 @@ from tdopf.solver.two_stage import solve_two_stage
 logger = logging.getLogger(__name__)
 
 _ROUTING_TIMEOUT_SECONDS = 8.0
-# While a priority forecast is pending, other cases pause this long per iteration. See journal/priority.md.
-_YIELD_SECONDS = 1.0
-_YIELD_POLL_SECONDS = 0.02
 
 
 class CaseRunner:
@@ -59,7 +57,7 @@ class CaseRunner:
         self._attempt_numbers = attempt_numbers
         self._grid = grid
         self._case = case
-        self._is_priority = _is_priority_case(grid, case)
+        self._is_priority = is_priority_case(grid, case)
         self._progress = ProgressTracker(services.etcd, leadership, case.case_id)
 
     async def publish_case(self) -> None:
@@ -72,6 +70,8 @@ class CaseRunner:
 
     async def _run_phases(self) -> None:
         case, progress, blobs = self._case, self._progress, self._services.blobs
+        if not self._is_priority:
+            await pause_for_priority_cases(self._services.catalog, case)
         model, loaded, warm_state, initial_state = await asyncio.gather(
             self._inputs.load_model(case.model),
             self._inputs.load_forecast(case.model, case.forecast),
@@ -170,15 +170,8 @@ class CaseRunner:
         """Record ``report`` on the solver thread, and yield to priority forecasts while the deadline allows it."""
         self._progress.record_iteration(report)
         pool.check_open()
-        if self._is_priority or time.time() - self._case.received_at > self._case.deadline_seconds / 2:
-            return
-        yield_until = time.monotonic() + _YIELD_SECONDS
-        while time.monotonic() < yield_until and self._is_priority_case_pending():
-            time.sleep(_YIELD_POLL_SECONDS)
-
-    def _is_priority_case_pending(self) -> bool:
-        grids = list(self._services.catalog.watched_grids.values())
-        return any(_is_priority_case(grid, case) for grid in grids for case in grid.pending)
+        if not self._is_priority:
+            pool.run_on_loop(pause_for_priority_cases(self._services.catalog, self._case))
 
     async def _store_warm_state(
         self, model: LoadedModel, previous: WarmState, master: MasterResult, batches: list[ReleasedBatch]
@@ -233,7 +226,3 @@ class CaseRunner:
         await self._services.catalog.store.update_grid(self._grid.name, publish_case, self._leadership)
         details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
         logger.info("case published", extra=details | manifest.counters)
-
-
-def _is_priority_case(grid: GridRecord, case: CaseRecord) -> bool:
-    return grid.policy.is_priority and case.kind is CaseKind.FORECAST

@@ -37,7 +37,7 @@ class ReleasedBatch:
 
 
 class ClusterFeederPool:
-    """``exchange`` and ``describe_violations`` block their calling thread; the other methods run on the event loop.
+    """``exchange``, ``describe_violations`` and ``run_on_loop`` block their thread; the rest run on the event loop.
 
     ``create_attempt`` routes the feeders afresh; the pool calls it when every replica of some feeder is lost.
     """
@@ -52,10 +52,10 @@ class ClusterFeederPool:
         self._state_rows = np.empty((0, 0))
 
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
-        return self._run_on_loop(self.exchange_async(command, rows))
+        return self.run_on_loop(self.exchange_async(command, rows))
 
     def describe_violations(self, feeder_indices: list[int]) -> list[str]:
-        return self._run_on_loop(self._describe_violations(feeder_indices))
+        return self.run_on_loop(self._describe_violations(feeder_indices))
 
     async def release_feeders(self, task: Release, bus_voltage_pu: FloatArray) -> list[ReleasedBatch]:
         """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
@@ -76,7 +76,7 @@ class ClusterFeederPool:
         self._is_closed = True
         self.attempts[-1].close()
 
-    def _run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
+    def run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     async def exchange_async(self, command: FeederCommand, rows: FloatArray) -> FloatArray:

@@ -14,6 +14,7 @@ from tdopf.cluster.catalog.garbage import collect_garbage
 from tdopf.cluster.catalog.grid_store import acquire_leadership
 from tdopf.cluster.coordinator.case_inputs import CaseInputs
 from tdopf.cluster.coordinator.grid_leader import lead_grid
+from tdopf.cluster.coordinator.priority import has_priority_case
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import NodeContext
@@ -86,8 +87,10 @@ class _Coordinator:
                     logger.warning("garbage collection failed", extra={"error": repr(error)})
 
     async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
-        with suppress(InputError, StorageError):
-            await self._inputs[grid].load_forecast(self._services.catalog.watched_grids[grid].model, forecast)
+        grids = self._services.catalog.watched_grids
+        if grids[grid].policy.is_priority or not has_priority_case(grids):
+            with suppress(InputError, StorageError):
+                await self._inputs[grid].load_forecast(grids[grid].model, forecast)
 
     async def _campaign_for_grid(self, grid: str) -> None:
         while True:

@@ -1,0 +1,31 @@
+"""Makes other cases wait for the priority grids' forecasts. See journal/priority.md."""
+
+import asyncio
+import time
+from contextlib import aclosing, suppress
+
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, GridRecord
+
+# Longer than most solves at full scale, so that a case pauses once per priority forecast.
+_MAX_PAUSE_SECONDS = 5.0
+
+
+def is_priority_case(grid: GridRecord, case: CaseRecord) -> bool:
+    return grid.policy.is_priority and case.kind is CaseKind.FORECAST
+
+
+def has_priority_case(grids: dict[str, GridRecord]) -> bool:
+    return any(is_priority_case(grid, case) for grid in grids.values() for case in grid.pending)
+
+
+async def pause_for_priority_cases(catalog: Catalog, case: CaseRecord) -> None:
+    """Return when no priority forecast is pending, after ``_MAX_PAUSE_SECONDS``, or at half of ``case``'s deadline."""
+    if not has_priority_case(catalog.watched_grids):
+        return
+    timeout_seconds = min(_MAX_PAUSE_SECONDS, case.received_at + case.deadline_seconds / 2 - time.time())
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds), aclosing(catalog.watch_grids()) as snapshots:
+            async for grids in snapshots:
+                if not has_priority_case(grids):
+                    return
