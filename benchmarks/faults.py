@@ -81,15 +81,6 @@ def choose_victims(job: GridJob, role: Role, is_whole_domain: bool, generator: r
     return job.cluster.get_node_names(failure_domain=victim.failure_domain) if is_whole_domain else [victim.name]
 
 
-def measure_fault(job: GridJob, fault: str, max_start_seconds: float, generator: random.Random) -> Sample:
-    forecast = job.take_forecast()
-    print(f"{fault}: ", end="", file=sys.stderr)
-    with update_settings(job.cluster, injected_reply_delay_seconds=2.0 if fault == "straggler" else 0.0):
-        if fault in FAULTS:
-            return time_with_process_fault(job, forecast, fault, max_start_seconds, generator)
-        return job.measure_submission(*forecast)
-
-
 def time_with_process_fault(
     job: GridJob, forecast: tuple[str, bytes], fault: str, max_start_seconds: float, generator: random.Random
 ) -> Sample:
@@ -119,8 +110,13 @@ def measure_sequence(job: GridJob, setting: str, steps: list[tuple[str, str]], s
     for variant, fault in steps:
         # A fault must start before the result is read, so it starts within the shortest solve so far.
         solve_seconds = min(sample.phase_seconds["feeders"] + sample.phase_seconds["master"] for sample in fault_free)
-        with update_settings(job.cluster, **{setting: variant}):
-            samples.append(measure_fault(job, fault, solve_seconds, generator))
+        forecast, delay_seconds = job.take_forecast(), 2.0 if fault == "straggler" else 0.0
+        print(f"{fault}: ", end="", file=sys.stderr)
+        with update_settings(job.cluster, injected_reply_delay_seconds=delay_seconds, **{setting: variant}):
+            if fault in FAULTS:
+                samples.append(time_with_process_fault(job, forecast, fault, solve_seconds, generator))
+            else:
+                samples.append(job.measure_submission(*forecast))
         if fault == NO_FAULT and samples[-1].status == "published":
             fault_free.append(samples[-1])
     return samples
