@@ -68,19 +68,46 @@ process. The import process went from niceness 10 to 19, to stay below the worke
 A second run, at niceness 10 and with etcd's backend batch interval at 5 s (transport.md), gave p99 41, 33 and 33 ms with
 an etcd timer slack of 0.05, 10 (chosen) and 25 ms. The target is still not met.
 
-Not tried, in order of effort:
+At full scale on eight cores, with 200 readers at two requests a second and one solve per row in one running cluster:
 
-1. Read over gRPC, which avoids the JSON gateway.
-2. Have each writer durably mark, on a majority of storage nodes, the revision that it is about to replace. A reader could
-   then validate a cached record with the 0.4 ms majority read. It adds an fsync to every commit and changes the protocol
-   that the promises rest on.
+| Setting | p50, ms | p99, ms |
+|---|---|---|
+| Niceness 10 (the default), first and last | 8.1, 8.8 | 34, 41 |
+| And a 0.1 ms scheduler slice for etcd and the gateways; for the workers too | 8.3; 8.7 | 39; 40 |
+| That slice, and no timer slack for etcd | 11.0 | 44 |
+| `SCHED_IDLE` | 5.5 | 17 |
+| `SCHED_IDLE` and that slice | 6.4 | 18 |
+
+Only `SCHED_IDLE` helps, probably because the scheduler then counts a worker's core as idle when it places a waking
+thread. It is the switch `worker.use_idle_policy`, off by default for the reason above: a process cannot leave that policy
+again, and a starved solve misses its deadline, whereas a slow read is only slow.
+
+Reading over gRPC gains 0.4 ms (interval-cost.md). Not tried: have each writer durably mark, on a majority of storage
+nodes, the revision that it is about to replace. A reader could then validate a cached record with the 0.4 ms majority
+read. It adds an fsync to every commit and changes the protocol that the promises rest on.
 
 ## Submission
 
-Validation and the majority write run together, and the stored forecast is announced to the leader at once, so that its
-parse overlaps the gateway's. A full-scale forecast that names every load (4 MB as Parquet) was accepted in 0.49-0.82 s in
+At first, validation and the majority write ran together, and the stored forecast was announced to the leader, so that its
+parse overlapped the gateway's. A full-scale forecast that names every load (4 MB as Parquet) was accepted in 0.49-0.82 s in
 six runs at a load average of 32. The gain of the overlap alone was not measured. Meanwhile the slowest 15 of 1,700
 `/healthz` requests took 26-53 ms.
+
+With a solve of 2 s, those reads alone exceed the 1% that the p99 allows: 17 per submission took over 20 ms. No call
+holds the GIL for long, but the parse's threads take it so often that a handler of 1 ms needs 2-8 ms, for about 45 ms.
+The event loop also spends 25 ms sending the table to the storage nodes.
+
+| Option | Reads over 20 ms per submission |
+|---|---|
+| Unchanged | 17 |
+| A GIL switch interval of 0.02 ms instead of 0.2 ms | 18 |
+| And send batches of 256 KiB | 24 |
+| And the parse's threads at niceness 5 | 22 |
+| A parsing process per gateway | Not built: it needs its own copy of each name index, and supervision |
+| **The leader's parse is the validation** | Chosen; see priority.md |
+
+The gateway still parses a table that the leader refuses or has not confirmed within 0.5 s, so a submission needs no
+coordinator, and every error message comes from the gateway.
 
 A repeated submission is compared by digest and not validated again. Otherwise a retry after a model change could be
 refused although its case exists.

@@ -40,6 +40,23 @@ from the same warm start; the table has not been measured again that way.
 The straggler target is missed regardless: each iteration pays about 0.75 of a round, roughly 170 ms at present, or 3.5 s
 a solve. That shrinks with the round time.
 
+## Uneven rounds
+
+With deferred feeder steps, a round takes 10-100 ms, and a worker whose feeders need more steps can exceed the threshold
+without being slow. Its standbys would have to replay the whole solve to repeat that work. So the leader asks a worker that
+is about to be late for its CPU time in this round, which then replaces the median. A paused, throttled or cut-off worker
+reports little or nothing, and is hedged as before. The report is capped at the solve's longest median, for a core that is
+itself slow. Nine consecutive fault-free solves at full scale sent no hedge; the rule was not timed against its absence.
+
+## An unbiased comparison
+
+The study that served as a forecast's reference always ran first, and left its parsed table in the leader's cache. With
+no fault at all, the forecast was 0.5 and 1.3 s faster. Two studies would be symmetric, but are not the main job; twin grids
+double the memory. Solves are deterministic, so two new clusters now solve the same forecasts in turn, and each forecast has
+its fault on one of them, alternately. `many_users` does the same with its load.
+
+FAULT_TABLE
+
 ## Heartbeats
 
 Both coordinators probed every worker each second, and an idle cluster of 32 workers used 79 core-seconds per five minutes.

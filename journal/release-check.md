@@ -16,7 +16,7 @@ drop) to 2e8 pu (ckt5), so one error of 2e-6 pu is a mismatch of anything from 1
 | **One Newton step with our own 2x2-block LU** | 0.96 ms (median 1.46), ordering and analysis included. Chosen. |
 
 Times are for 16 generated feeders on a machine with a load average near 20. Reverse breadth-first order leaves 4,600
-off-diagonal entries in L, so nothing is prepared or cached per feeder. Fused multiply-add and LLVM-level inlining changed nothing measurable.
+off-diagonal entries in L. Workers now keep that analysis per feeder (interval-cost.md). Fused multiply-add and LLVM-level inlining changed nothing measurable.
 The whole feeder check takes 2.1 ms (median 2.6) against a goal of 1 ms. The arithmetic needs under 0.1 ms; the rest is
 linked lists over 15,000 entries and NumPy call overhead. A bus-block recursion should be faster, but it is the solver's own
 method, and a different method is worth more here than 40 ms per worker.
