@@ -62,6 +62,28 @@ async def test_fault_free_solve_is_warm_and_sends_no_hedge():
     assert sum(audit.hedged_request_count for audit in second.audits) == 0
 
 
+@pytest.mark.parametrize(("solve_seconds", "is_moved_during_solve"), [(3.0, False), (8.0, True)])
+@simulate
+async def test_feeders_of_a_lost_worker_move_after_a_short_solve_or_during_a_long_one(
+    solve_seconds, is_moved_during_solve
+):
+    cluster, leader, _ = await start_warm_cluster()
+    placement = leader.placement
+
+    async def lose_worker(round_index):
+        if round_index == 0:
+            await cluster.kill_worker("worker-0")
+        elif round_index == 8:
+            await asyncio.sleep(solve_seconds)
+            assert (leader.placement != placement) == is_moved_during_solve
+            assert leader.replicator.is_settled == is_moved_during_solve
+
+    await leader.solve_case(before_round=lose_worker, publishes=False)
+    await asyncio.sleep(1)
+    health = leader.replicator.get_health("leader")
+    assert health.is_settled and health.replicated_feeder_count == health.feeder_count
+
+
 @pytest.mark.parametrize("standby_mode", StandbyMode)
 @pytest.mark.parametrize("round_index", [0, 5, 8])
 @pytest.mark.parametrize("fault", ["kill", "pause", "hold", "pause domain"])

@@ -240,10 +240,11 @@ class SimulatedLeader:
         pool = ClusterFeederPool(await self._create_attempt(), self._create_attempt)
         try:
             pool.attempts[0].scatter_setups()
-            replies = await self._iterate_with_restarts(pool, iteration_count, before_round)
-            if before_round:
-                await before_round(iteration_count)
-            batches = await pool.release_feeders(Release(100.0, keeps_warm_start=True), np.ones(len(replies)))
+            with self.replicator.hold_placement():
+                replies = await self._iterate_with_restarts(pool, iteration_count, before_round)
+                if before_round:
+                    await before_round(iteration_count)
+                batches = await pool.release_feeders(Release(100.0, keeps_warm_start=True), np.ones(len(replies)))
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
         finally:
             pool.close()

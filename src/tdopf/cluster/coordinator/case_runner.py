@@ -87,10 +87,11 @@ class CaseRunner:
         pool = ClusterFeederPool(await create_attempt(), create_attempt)
         try:
             progress.start_phase("solve")
-            master = await self._solve_case(model, forecast, warm_state, pool)
-            progress.start_phase("verify")
-            release = Release(forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST)
-            batches = await pool.release_feeders(release, master.solution.voltage_pu[model.feeder_bus_indices])
+            with self._replicator.hold_placement():
+                master = await self._solve_case(model, forecast, warm_state, pool)
+                progress.start_phase("verify")
+                release = Release(forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST)
+                batches = await pool.release_feeders(release, master.solution.voltage_pu[model.feeder_bus_indices])
             demotion_seconds = self._services.get_settings().demotion_seconds
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
         finally:

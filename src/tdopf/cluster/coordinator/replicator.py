@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
 
@@ -24,6 +25,7 @@ _SETTLED_POLL_SECONDS = 5.0  # Bounds the time to notice the end of a demotion, 
 # Workers start and fail in groups. Planning for each one in turn would move feeders only to move them back.
 _SETTLE_SECONDS = 1.0
 _MAX_SETTLE_SECONDS = 5.0
+_MAX_HOLD_SECONDS = 5.0  # Longer than most solves at full scale.
 _INVENTORY_TIMEOUT_SECONDS = 5.0
 # How long a case waits for the last inventories, once half have arrived.
 _INVENTORY_STRAGGLER_SECONDS = 0.3
@@ -58,7 +60,9 @@ class Replicator:
         self._has_deferred_assignments = False
         self._sequence_numbers = itertools.count()
         self._last_inventory_at = 0.0
-        self._placement_inputs: Hashable = None
+        self._placement_inputs: tuple[Hashable, Hashable] = (None, None)  # The target and the workers.
+        self._held_until = 0.0
+        self._has_deferred_placement = False
         self._plan_inputs: Hashable = None
         self._last_settled_at = self._loop.time()
         self._has_new_inputs = asyncio.Event()
@@ -67,7 +71,7 @@ class Replicator:
 
     @property
     def is_settled(self) -> bool:
-        return not self._calls and self._plan_inputs == self._get_plan_inputs()
+        return not (self._calls or self._has_deferred_placement) and self._plan_inputs == self._get_plan_inputs()
 
     def set_target(self, target: ReplicationTarget) -> None:
         self._model, published_id, self._costs = target
@@ -88,6 +92,18 @@ class Replicator:
         finally:
             for call in self._calls.values():
                 call.future.cancel()
+
+    @contextmanager
+    def hold_placement(self) -> Iterator[None]:
+        """Move no feeder for a lost or joining worker during a solve, for up to ``_MAX_HOLD_SECONDS``.
+
+        Loading models would delay the rounds, and a new standby would replay the solve again. See journal/hedging.md.
+        """
+        self._held_until = self._loop.time() + _MAX_HOLD_SECONDS
+        try:
+            yield
+        finally:
+            self._held_until = 0.0
 
     async def wait_until_routable(self) -> None:
         """Return when the directory is current enough to route a case: it then knows who has the warm starts."""
@@ -137,15 +153,19 @@ class Replicator:
 
     def _get_plan_inputs(self) -> Hashable:
         target = (self._model.version, self._version)
-        return target, self._placement_inputs, self._finished_call_count, self._membership.changed_at
+        placement = (self._placement_inputs, self._has_deferred_placement)
+        return target, placement, self._finished_call_count, self._membership.changed_at
 
     def _reconcile(self) -> None:
         self._query_inventories()
         if not (self._has_inventories() and self._is_membership_settled()):
             return
         failure_domains = self._select_workers()
-        placement_inputs = (self._model.version, self._version, tuple(failure_domains.items()))
-        if placement_inputs != self._placement_inputs:
+        target = (self._model.version, self._version)
+        placement_inputs = (target, tuple(failure_domains.items()))
+        is_held = target == self._placement_inputs[0] and self._loop.time() < self._held_until
+        self._has_deferred_placement = is_held and placement_inputs != self._placement_inputs
+        if not is_held and placement_inputs != self._placement_inputs:
             self._placement_inputs = placement_inputs
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
             self.directory.update_placement(costs, failure_domains)
