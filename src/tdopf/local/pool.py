@@ -1,5 +1,6 @@
 """Feeders spread over forked processes of one machine."""
 
+import gc
 import multiprocessing
 from collections.abc import Sequence
 from multiprocessing.connection import Connection
@@ -27,6 +28,7 @@ class ProcessLostError(SolveError):
 def _serve_shard(connection: Connection, inherited: Sequence[Connection], grid: Grid, indices: list[int]) -> None:
     for parent_end in inherited:
         parent_end.close()
+    gc.freeze()  # A full collection would otherwise traverse every inherited object during a solve.
     try:
         shard = FeederShard([grid.feeders[index] for index in indices], grid.header.settings)
         while True:

@@ -120,7 +120,7 @@ class Network(NamedTuple):
     load_ports: _Ports
     der_ports: _Ports
     der_offset: _Indices
-    voltage_ports: _Ports  # Sorted by chunk.
+    voltage_ports: _Ports  # Sorted by slot.
     voltage_scale: _Vector  # Multiplies the squared voltage of a limited port between two nodes.
     # The indices of the load ports and the DERs, sorted by chunk.
     load_order: _Indices

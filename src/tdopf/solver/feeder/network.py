@@ -201,30 +201,32 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     chunks["cluster"] = chunk_starts
     node_chunk = np.searchsorted(chunk_starts, bus_cluster[node_bus], "right") - 1
 
-    def sort_by_chunk(field: str, nodes: IndexArray) -> IndexArray:
-        """Set the chunks' ``field``. Within a chunk, ports to ground come first, which makes branches predictable."""
-        order = np.lexsort((nodes[:, 1] != GROUND, node_chunk[nodes[:, 0]]))
+    def sort_by_chunk(field: str, nodes: IndexArray, key: Any) -> IndexArray:
+        """Return the order of the ports ``nodes`` by chunk and then by ``key``, and set the chunks' ``field``."""
+        order = np.lexsort((key, node_chunk[nodes[:, 0]]))
         chunks[field] = np.searchsorted(node_chunk[nodes[order, 0]], np.arange(len(chunks)))
         return order.astype(np.int32)
 
-    # Loads of one model are evaluated consecutively, which also makes branches predictable.
+    # Grouping loads by model and by connection to ground makes branches predictable. Stored iterates depend on the
+    # order of the voltage limits, so it follows the slots, whatever the chunks are.
     loads, limits = circuit.loads, circuit.voltage_limits
     port_load = np.repeat(np.arange(len(loads.model), dtype=np.int32), np.diff(loads.offset))
     by_model = np.lexsort((loads.port[:, 1] != GROUND, loads.model[port_load]))
-    voltage_order = sort_by_chunk("voltage", limits.port)
+    voltage_order = sort_by_chunk("voltage", limits.port, node_slot[limits.port[:, 0]])
+    load_nodes, der_nodes = loads.port[by_model], circuit.ders.port[circuit.ders.offset[:-1]]
     network = Network(
         clusters=clusters,
         chunks=chunks,
         transfers=transfers,
         matrices=matrices,
         limit_matrices=limit_matrices,
-        load_ports=build_ports(loads.port[by_model]),
+        load_ports=build_ports(load_nodes),
         der_ports=build_ports(circuit.ders.port),
         der_offset=circuit.ders.offset.astype(np.int32),
         voltage_ports=build_ports(limits.port[voltage_order]),
         voltage_scale=np.where(limits.is_line_to_line[voltage_order], 1 / 3, 1.0),
-        load_order=sort_by_chunk("load", loads.port[by_model]),
-        der_order=sort_by_chunk("der", circuit.ders.port[circuit.ders.offset[:-1]]),
+        load_order=sort_by_chunk("load", load_nodes, load_nodes[:, 1] != GROUND),
+        der_order=sort_by_chunk("der", der_nodes, der_nodes[:, 1] != GROUND),
     )
     return CompiledNetwork(
         network,
