@@ -4,8 +4,8 @@
 
 One 1,700-node feeder repeated in cache took about 0.6 ms per Newton step. With 75-100 feeders per process, a round of
 PROBE and ADVANCE (1.25 factorizations) took about 2 ms per feeder. The budget for that round is 0.6 ms.
-**The budget is not met:** the changes below bring the round from 1.86 ms to 1.45 ms on a fully loaded machine.
-The section "Warm solves" records a second series of changes; the figures before it predate them.
+Three series of changes follow, in order. The first brought that round from 1.86 ms to 1.45 ms on a fully loaded machine,
+and the second ("Warm solves") gained a further 9%. The third ("Chunks and borders") halved what remained.
 
 ## Design
 
@@ -15,8 +15,9 @@ The section "Warm solves" records a second series of changes; the figures before
   loops for sizes that have no static kernel.
 - **Loops as carried copies.** A cluster carries copies of the earlier buses that a loop still needs, so a meshed feeder
   is a tree with larger blocks along its loops, and one recursion serves both.
-- **Runs driven from Python.** The first version dispatched on the size inside one kernel and took 200 s to compile.
-  Clusters are now sorted into about four runs of one size each, whose kernels compile in parallel.
+- **One kernel per size, called by address.** The first version dispatched on the size inside one kernel and took 200 s
+  to compile. The second called each size's kernel from Python. They now compile in parallel, and one compiled call
+  reaches them through a table of addresses.
 - **P is symmetrized** at every cluster with a control in its subtree. Without that, balance residuals stalled at 1e-6
   to 1e-4 with active limits. With it they reach 1e-14.
 
@@ -125,12 +126,62 @@ What gained nothing:
 - **Denormals:** none occur in the blocks, vectors, sensitivities or iterate after the last round.
 - **Page faults:** the operating system takes 0.5% of a repeated START, because the allocator reuses the freed memory.
 
+## Chunks and borders
+
+Each version runs in its own process, which holds 100 feeders of a generated grid and replays a warm solve. The
+versions alternate after every command, at a load average of 10-30 on 32 vCPUs. The same code took 0.62 to 1.04 ms per
+factorization as other work came and went, so only ratios within one run are comparable.
+
+The totals are for 200 feeders, seed 7: one START and 14 rounds of PROBE and ADVANCE, with 20.3 factorizations per
+feeder in both versions. They come from four simultaneous runs, one per core, and predate the last row of the next table.
+
+| Microseconds per feeder | Before | After | Ratio |
+|---|---|---|---:|
+| All commands, per factorization | 624-778 | 326-401 | 1.91-1.97 |
+| START | 771-923 | 413-520 | 1.66-1.87 |
+| Round, 91 radial feeders | 638-782 | 372-448 | 1.71-1.77 |
+| Round, 9 looped feeders | 3,000-3,970 | 1,160-1,520 | 2.57-2.75 |
+| Round, the slowest feeder (12 conductors) | 7,090-9,790 | 3,130-4,360 | 2.22-2.41 |
+
+Repeated in cache, one step of IEEE 8500 fell from 2.18 to 0.93 ms, and one of IEEE 13 from 60 to 11 us.
+Compiling every kernel on four cores takes 27 s instead of 31 s (one run each).
+
+| Change, relative to the row above | Per factorization |
+|---|---:|
+| Assembly and elimination by chunks, with reused blocks that stay in L1; one packed argument; float32 currents and multipliers; no static six-conductor kernel | -18% to -22% |
+| Copies as a border of 6x6 tiles (`border.py`); voltage limits sorted, with vectorized terms and float32 columns; current limits as rank-three row updates; P and Q of a load in two lanes; prefetching; shorter pivot chains (measured together) | -29% |
+| Linearization in one call; the correction in `step_pairs` only for chunks that need it | -4% |
+| A short path for loads far from their edges | -1.5% |
+| Recentring in one call; cached workspace views (START -7%) | -1% |
+
+The border is the same recursion with the zero rows of Z left out. It needs the copies' multipliers to equal the upstream
+ones, which `set_boundary` enforces. Only buses of more than three conductors still use dynamic blocks.
+
+**Single precision** for the stored columns gains 3.4%. Residuals of the public feeders still reach 1e-13, because each step corrects
+the previous one's rounding. Its effect on convergence is small, but was unfavourable in both series:
+
+| Iterations, and factorizations per feeder | float64 | float32 |
+|---|---|---|
+| 30 forecasts, 200 feeders (before the series: 419 and 621.8) | 420 and 621.8 | 427 and 628.6 |
+| 20 forecasts, 400 feeders with deferred steps | 345 and 338.2 | 348 and 339.8 |
+
+Rounding alone moves single solves as much: one took 13 iterations before the series and 18 after it, in float64.
+
+What gained nothing, within a noise of about 2%:
+
+- **Hiding latency:** factoring D next to the inversion, spreading the prefetches, prefetching loads' and DERs' data.
+  A feeder repeated in cache is only 18% faster than a cold one, so instruction count matters more than memory.
+- **Chunks** of 1,024 or 4,096 elements instead of 2,048.
+- **Broadcasting 4x4 operands from the stack**, as the 6x6 products do.
+- **A scalar `step_pairs`**, which was slower than computing both branches in vectors.
+- **Huge pages** through `glibc.malloc.hugetlb=1`.
+
 ## Remaining options
 
-1. The workspace (1.25 MB) and the feeder's own data (1 MB) exceed the 1 MB L2 cache, and each assembly pass traverses
-   the blocks again. Sorting the ports by cluster and assembling inside the upward sweep would touch each block once.
-2. The sweeps still take three calls per run. A Numba `StructRef` as the only argument takes 1.6 instead of 4.2 us
-   per fused call, which is about 1.5% of a round.
-3. A feeder with nine-conductor clusters still takes four times as long as an ordinary one. Carried copies have no
-   impedance, so most of Z is zero there, and the products could skip those rows and columns.
-4. Construction is mostly SciPy's overhead on about 110 small sparse matrices in `build_branch_form`.
+The shares are from a sampling profile of the 400-feeder grid.
+
+1. The elimination takes 33%. One cluster per lane would suit the one- and two-conductor laterals (16% with their
+   substitution), whose trees are wide, but needs a second layout for every term.
+2. Python takes 20%, now mostly in `solver.py`, `barrier_problem.py` and `reply.py`.
+3. Loads take 7%, one port at a time.
+4. Construction takes 15 ms per feeder, mostly SciPy's overhead on about 110 small sparse matrices in `build_branch_form`.

@@ -35,7 +35,7 @@ def _list_specializations() -> list[Callable[[], None]]:
         (newton.take_step, arrays, weights, 0.0, 0.0, 0.0, 0j),
         (steps.set_boundary, arrays, 0.0, 0j),
         (newton.evaluate_limits, arrays),
-        (newton.project_controls, arrays),
+        (newton.recenter_iterate, arrays, 0.0, 0.0, 0j),
         (deferral.measure_step, arrays),
         (center_pairs, np.empty(0), np.empty(0), 1.0, 1.0),
     ]

@@ -82,6 +82,12 @@ def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
     return np.array(shapes).reshape(-1, _ROW_COUNT, _ROW_LENGTH), index.astype(np.int32)
 
 
+def create_edge_states(port_count: int) -> FloatArray:
+    states = np.full((2, port_count, _STATE_COUNT), float(IN_BAND))
+    states[:, :, WIDTH] = 0.0
+    return states
+
+
 @compile_inline
 def _evaluate_power(
     shapes: FloatArray, shape: int, region: int, nominal: complex, u: float

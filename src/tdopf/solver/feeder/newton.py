@@ -4,7 +4,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.compilation import compile_in_place, compile_inline
-from tdopf.solver.complementarity import step_pairs
+from tdopf.solver.complementarity import center_pairs, step_pairs
 from tdopf.solver.feeder.inequalities import (
     combine_control_changes,
     combine_limit_changes,
@@ -23,11 +23,13 @@ from tdopf.solver.feeder.layout import (
 )
 from tdopf.solver.feeder.loads import PRESENT, PREVIOUS
 from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import copy_array
+from tdopf.solver.feeder.primitives import copy_array, select_larger
 from tdopf.solver.feeder.steps import Weights, add_scaled, find_largest_magnitude, set_boundary, write_combination
 from tdopf.solver.messages import PRICE_SCALE
 
 Damping = tuple[float, float]  # See inequalities.py.
+
+_CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 
 
 @compile_in_place
@@ -86,8 +88,8 @@ def take_step(
     return length * find_largest_magnitude(work.steps[CHANGE, first : first + len(network.voltage_ports)])
 
 
-@compile_in_place
-def project_controls(arrays: PackedArrays) -> None:
+@compile_inline
+def _project_controls(arrays: PackedArrays) -> None:
     """Move the controls into new bounds. One that was at a bound follows it, as PV follows its available power."""
     _, problem, iterate, _, _ = unpack_arrays(arrays)
     for index, control in enumerate(problem.controls):
@@ -96,3 +98,18 @@ def project_controls(arrays: PackedArrays) -> None:
             if iterate.dual[inequality] > iterate.slack[inequality] and np.isfinite(bound):
                 value = bound
         iterate.control[index] = value
+
+
+@compile_in_place
+def recenter_iterate(arrays: PackedArrays, barrier: float, voltage: float, marginal: complex) -> None:
+    """Adapt the controls to their bounds, and move the slacks and duals to the central path at ``barrier``."""
+    _, problem, iterate, linearization, _ = unpack_arrays(arrays)
+    _project_controls(arrays)
+    set_boundary(arrays, voltage, marginal)
+    evaluate_inequalities(arrays)
+    slack, dual, values = iterate.slack, iterate.dual, linearization.values
+    for index in range(len(slack)):
+        slack[index] = select_larger(values[index], 0.0)
+    hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
+    center_pairs(slack[:hard_count], dual[:hard_count], barrier, _CONTROL_DUAL_PER_SLACK)
+    center_pairs(slack[hard_count:], dual[hard_count:], barrier, _LIMIT_DUAL_PER_SLACK)

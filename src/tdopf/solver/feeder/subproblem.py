@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.complementarity import center_pairs
 from tdopf.solver.feeder import loads, newton, steps
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import (
@@ -28,7 +27,6 @@ _SMALLEST_NEW_SLACK = 1e-2
 # By this barrier the voltages have settled, and several iterations remain. See loads.evaluate_loads.
 _JUMP_LIFT_BARRIER = 2e-5
 _DAMPING_PER_BARRIER = 1e-7
-_CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 _FROZEN_REGULARIZATION = 1e30
 _POWER_FLOW_ITERATION_LIMIT = 8
 _EDGE_WIDTH_RANGE_PU = (1e-5, 3e-3)
@@ -70,10 +68,9 @@ class Subproblem:
             control=np.zeros(control_count),
             slack=np.ones(self.permanent_count),
             dual=np.zeros(self.permanent_count),
-            load_edges=np.full((2, len(problem.loads), 3), float(loads.IN_BAND)),
+            load_edges=loads.create_edge_states(len(problem.loads)),
             monitored=np.zeros(0, np.int32),
         )
-        self.iterate.load_edges[:, :, loads.WIDTH] = 0.0
         self._arrays = np.empty(PACKED_LENGTH, np.int64)
         self._loading_gain = formulation.largest_loading_gain
         self.voltage = 1.0
@@ -195,14 +192,7 @@ class Subproblem:
 
     def start_warm(self, barrier: float) -> None:
         """Adapt an imported solution of another case to this one's bounds, and centre its inequalities."""
-        iterate = self.iterate
-        newton.project_controls(self.pack_arrays())
-        self.set_boundary(self.voltage, self.marginal)
-        np.maximum(self.evaluate_limits(), 0.0, out=iterate.slack)
-        center_pairs(
-            iterate.slack[: self.hard_count], iterate.dual[: self.hard_count], barrier, _CONTROL_DUAL_PER_SLACK
-        )
-        center_pairs(iterate.slack[self.hard_count :], iterate.dual[self.hard_count :], barrier, _LIMIT_DUAL_PER_SLACK)
+        newton.recenter_iterate(self.pack_arrays(), barrier, self.voltage, self.marginal)
         self.barrier, self.regularization, self.regularization_floor = barrier, 0.0, 0.0
 
     def restore_linearization(self) -> None:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.model.arrays import FloatArray
 from tdopf.solver.dynamic_blocks import compute_arena_length
 from tdopf.solver.feeder.layout import (
     COLUMN_COUNT,
@@ -30,6 +31,7 @@ class WorkspaceLayout(NamedTuple):
     views: dict[str, tuple[tuple[int, ...], int]]  # Each array's shape and byte offset in the buffer.
     length: int
     cluster_count: int
+    cached_views: list[FloatArray]  # Into the buffer that was last used with this layout.
 
 
 def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceLayout:
@@ -58,7 +60,7 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
     for name, shape in shapes.items():
         views[name] = shape, length * np.float64().itemsize
         length += _round_to_cache_lines(math.prod(shape))
-    return WorkspaceLayout(views, length, len(sizes))
+    return WorkspaceLayout(views, length, len(sizes), [])
 
 
 def create_workspace(layout: WorkspaceLayout) -> Workspace:
@@ -66,13 +68,11 @@ def create_workspace(layout: WorkspaceLayout) -> Workspace:
     if len(getattr(_thread_state, "buffer", ())) < layout.length:
         memory = np.zeros(max(layout.length, _MINIMUM_BUFFER_LENGTH) + _CACHE_LINE_LENGTH)
         _thread_state.buffer = memory[-memory.ctypes.data // memory.itemsize % _CACHE_LINE_LENGTH :]
-    buffer = _thread_state.buffer
-    views = {name: np.ndarray(shape, np.float64, buffer, offset) for name, (shape, offset) in layout.views.items()}
-    return Workspace(
-        **views,
-        limit_offsets=np.empty(layout.cluster_count, np.int32),
-        is_monitored=np.zeros(layout.cluster_count, np.bool_),
-    )
+    buffer, views = _thread_state.buffer, layout.cached_views
+    if not views or views[0].base is not buffer.base:
+        arrays = {name: np.ndarray(shape, np.float64, buffer, offset) for name, (shape, offset) in layout.views.items()}
+        views[:] = (arrays[name] for name in Workspace._fields if name in arrays)
+    return Workspace._make([*views, np.empty(layout.cluster_count, np.int32), np.zeros(layout.cluster_count, np.bool_)])
 
 
 def _round_to_cache_lines(length: int) -> int:
