@@ -88,8 +88,8 @@ read. It adds an fsync to every commit and changes the protocol that the promise
 
 ## Submission
 
-At first, validation and the majority write ran together, and the stored forecast was announced to the leader, so that its
-parse overlapped the gateway's. A full-scale forecast that names every load (4 MB as Parquet) was accepted in 0.49-0.82 s in
+Validation and the majority write run together, and the stored forecast is announced to the leader at once, so that its
+parse overlaps the gateway's. A full-scale forecast that names every load (4 MB as Parquet) was accepted in 0.49-0.82 s in
 six runs at a load average of 32. The gain of the overlap alone was not measured. Meanwhile the slowest 15 of 1,700
 `/healthz` requests took 26-53 ms.
 
@@ -104,10 +104,12 @@ The event loop also spends 25 ms sending the table to the storage nodes.
 | And send batches of 256 KiB | 24 |
 | And the parse's threads at niceness 5 | 22 |
 | A parsing process per gateway | Not built: it needs its own copy of each name index, and supervision |
-| **The leader's parse is the validation** | Chosen; see priority.md |
+| The leader's parse is the validation, and the gateway parses only after a refusal or 0.5 s | Built and reverted |
 
-The gateway still parses a table that the leader refuses or has not confirmed within 0.5 s, so a submission needs no
-coordinator, and every error message comes from the gateway.
+That last option was measured in the many-users setting on a busy machine, two or three solves per version and policy.
+Under `SCHED_IDLE`, 10 and 11 reads were slow during the ingest before, and 8 and 17 after. Under the default policy,
+ingest and load took 0.27-0.39 s before and 0.36-0.80 s after: twice the leader missed the timeout, probably because its
+parse competed with a study's master, which pauses only once the forecast is accepted. A parsing process is the next step.
 
 A repeated submission is compared by digest and not validated again. Otherwise a retry after a model change could be
 refused although its case exists.

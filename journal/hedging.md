@@ -55,7 +55,25 @@ no fault at all, the forecast was 0.5 and 1.3 s faster. Two studies would be sym
 double the memory. Solves are deterministic, so two new clusters now solve the same forecasts in turn, and each forecast has
 its fault on one of them, alternately. `many_users` does the same with its load.
 
-FAULT_TABLE
+`faults --workers 8 --failure-domains 8 --repeats 2 --readers 50` on eight cores, with 600 feeders and 3,000 buses, which
+is the full-scale load per worker. A fault-free solve took 1.5-1.6 s, and every objective was identical:
+
+| Fault | Added latency, s |
+|---|---|
+| None | -0.07, 0.15 |
+| Worker killed | 1.01, 1.15 |
+| Worker paused | -0.08, 0.14 |
+| Worker ten times slower | 0.34, 0.46 |
+| Straggler in every iteration | 1.05, 2.35 |
+| Machine lost | 0.14, 0.37 |
+| Leader's machine lost | 3.96, 4.07 |
+| Storage node lost | -0.13, -0.03 |
+| etcd member lost | -0.11, 0.04 |
+
+A killed worker cost far more than a paused one, because it restarts within the solve. The leader then moved feeders, each
+model that a worker loaded delayed a request by up to 80 ms, and each new standby replayed the solve. Now a change of
+the workers moves nothing during the first 5 s of a solve. The same five forecasts with a kill took 1.91, 2.15, 1.78, 3.77
+and 1.60 s before, and 1.52, 1.63, 1.35, 2.13 and 1.42 s after. In exchange, a lost worker's feeders have one copy for up to 5 s longer.
 
 ## Heartbeats
 

@@ -3,7 +3,7 @@
 **Problem.** Two study grids that share the workers equally would triple the priority grid's latency; the target is 25%.
 
 Workers run priority requests first, one feeder at a time. That leaves the studies' master problems competing for the
-coordinators, so a case without priority also pauses for up to a second per iteration while a priority forecast is
+coordinators, so a case without priority also pauses between iterations while a priority forecast is
 pending. Stopping it altogether was rejected, because forecasts in quick succession would starve it. For the same reason
 it stops pausing once half of its deadline has passed.
 
@@ -18,4 +18,16 @@ Three grids of 200 feeders, 200 readers, on a machine shared with other jobs:
 | Priority grid under load | 8 | 3.36 (+5%) | 8.38 |
 | Study grids | 16 | 6.38 | 20.4 |
 
-Not measured: full scale, `--equal-priority`, and each of the two mechanisms alone.
+That pause lasted at most a second. At full scale the slowdown was 33%: each study still ran a round every second, and
+parsed and scattered its next forecast. A case now pauses for up to 5 s, longer than most solves, and also before it loads.
+
+| Setting, on a machine with a load average of 23-35 from other jobs | Alone, s | Under load, s |
+|---|---|---|
+| Full scale, 32 workers, 200 readers, pause of 1 s; consecutive forecasts | 3.18, 3.42 | 4.87, 3.65 |
+| The same with the pause of 5 s | 2.48, 2.77, 3.13 | 2.85, 3.17, 2.97 |
+| `many_users --workers 8 --readers 50` with 600 feeders on eight cores, with the leader's validation (gateway.md) | 1.72, 1.40, 1.54, 1.50, 1.47, 1.75 | 2.01, 2.16, 1.71, 1.68, 1.94, 1.95 |
+
+The p99 of `latest` during those three full-scale solves was 32, 32 and 42 ms, and 21 and 22 ms in two more with
+`worker.use_idle_policy`. The noise is as large as the target, so these figures do not confirm it.
+
+Not measured: `--equal-priority`, and each of the two mechanisms alone.

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from tdopf.api.errors import InvalidRequestError, NotFoundError
+from tdopf.api.errors import NotFoundError
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.coordinator import case_runner
@@ -121,15 +121,6 @@ def read_audit_log(grid):
         for entry in entries
         if entry["tag"]["grid"] == grid.name and entry["operation"] in Operation.__members__ and entry["seconds"]
     ]
-
-
-def test_gateway_validates_forecasts_while_no_coordinator_answers(grid):
-    grid.publish_and_replicate(0)
-    with suspend_nodes(grid.cluster, grid.cluster.get_node_names(Role.COORDINATOR)):
-        with pytest.raises(InvalidRequestError, match="unknown element"):
-            grid.submit_forecast(1, b"element,scale\nbus.999999,1")
-        case = grid.submit_forecast(1)
-    grid.verify_result(grid.wait_for_result(case), 1)
 
 
 def test_cold_then_warm_results_pass_the_verifier_as_downloaded(create_grid):

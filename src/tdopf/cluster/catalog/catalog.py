@@ -126,6 +126,10 @@ class Catalog(ManifestReader):
                 current.revision, transitions.miss_deadlines(record, record.pending, time.time())
             )
 
+    async def announce_forecast(self, grid: str, forecast: BlobRef) -> None:
+        """Let the grid's leader fetch and parse a stored forecast that is still being validated."""
+        await self._etcd.put(keys.ANNOUNCEMENTS + grid, json.encode(forecast))
+
     async def accept_forecast(
         self,
         grid: str,

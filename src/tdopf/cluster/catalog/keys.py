@@ -11,6 +11,7 @@ ROOT = "tdopf/v1/"
 
 GRIDS = ROOT + "grids/"  # {grid}: GridRecord
 LEADERS = ROOT + "leaders/"  # {grid}: the coordinator's name, under its lease
+ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: the BlobRef of the forecast that was stored last
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
 

@@ -6,6 +6,8 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+from msgspec import json
+
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.garbage import collect_garbage
@@ -15,11 +17,9 @@ from tdopf.cluster.coordinator.grid_leader import lead_grid
 from tdopf.cluster.coordinator.priority import has_priority_case
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.protocol.forecasts import LOAD_FORECAST, LoadForecastRequest
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
-from tdopf.cluster.transport.method import RefusedError
-from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.forecast import load_forecast_kernels
 from tdopf.local.release import load_release_kernels
@@ -61,16 +61,17 @@ class _Coordinator:
                     self._inputs[grid] = CaseInputs(self._services.catalog, self._services.blobs)
                     tasks.create_task(self._campaign_for_grid(grid))
 
-    async def load_forecast(self, request: LoadForecastRequest) -> None:
-        grids = self._services.catalog.watched_grids
-        if request.grid not in self.led_grids:
-            raise RefusedError(f"this coordinator does not lead grid {request.grid!r}")
-        if has_priority_case(grids) and not grids[request.grid].policy.is_priority:
-            raise RefusedError(f"grid {request.grid!r} has no priority, and a priority forecast is pending")
-        try:
-            await self._inputs[request.grid].load_forecast(request.model, request.forecast)
-        except InputError as error:
-            raise RefusedError(f"forecast {request.forecast.digest} is invalid") from error
+    async def prefetch_forecasts(self) -> None:
+        """Fetch and parse each announced forecast while its gateway is still validating it."""
+        revisions: dict[str, int] = {}
+        async for snapshot in self._services.etcd.watch_prefix(keys.ANNOUNCEMENTS):
+            for key, item in snapshot.items():
+                grid = key.removeprefix(keys.ANNOUNCEMENTS)
+                if grid in self.led_grids and revisions.get(grid) != item.mod_revision:
+                    self._services.background.start(
+                        self._prefetch_forecast(grid, json.decode(item.value, type=BlobRef))
+                    )
+                revisions[grid] = item.mod_revision
 
     async def collect_garbage_periodically(self) -> None:
         services = self._services
@@ -84,6 +85,12 @@ class _Coordinator:
                     logger.info("garbage collected", extra={"blob_count": blob_count})
                 except (CatalogError, EtcdError, StorageError) as error:
                     logger.warning("garbage collection failed", extra={"error": repr(error)})
+
+    async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
+        grids = self._services.catalog.watched_grids
+        if grids[grid].policy.is_priority or not has_priority_case(grids):
+            with suppress(InputError, StorageError):
+                await self._inputs[grid].load_forecast(grids[grid].model, forecast)
 
     async def _campaign_for_grid(self, grid: str) -> None:
         while True:
@@ -125,14 +132,14 @@ async def run_coordinator(context: NodeContext) -> None:
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     services = Services(context)
     coordinator = _Coordinator(services)
-    handlers: Handlers = {LOAD_FORECAST: coordinator.load_forecast}
     try:
         await run_until_first_completes(
-            context.serve(handlers, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
+            context.serve({}, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
             services.catalog.follow_grids(),
             services.membership.monitor_nodes(),
             coordinator.watch_leaders(),
             coordinator.campaign_for_grids(),
+            coordinator.prefetch_forecasts(),
             coordinator.collect_garbage_periodically(),
         )
     finally:

@@ -1,1 +1,1 @@
-"""The messages between gateways, coordinators, relays and workers."""
+"""The messages between coordinators, relays and workers."""

@@ -12,12 +12,14 @@ from msgspec import Meta
 
 from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
-from tdopf.cluster.storage.digest import compute_blob_ref
+from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
+from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.formats.forecast import validate_forecast
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
-from tdopf.service.ingest import store_valid_table
 from tdopf.service.limits import iterate_body
 from tdopf.service.long_poll import poll_until
 from tdopf.service.responses import send_file
@@ -64,7 +66,7 @@ async def submit_forecast(
             if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
                 raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
             return describe_case(await gateway.catalog.get_case(grid, case_id))
-        forecast = await store_valid_table(gateway, record, table, file_name, asks_leader=True)
+        forecast = await _validate_and_store(gateway, record, table, file_name, is_announced=True)
     case = await gateway.catalog.accept_forecast(
         grid, forecast_time, forecast, model=record.model, received_at=received_at, deadline_seconds=deadline
     )
@@ -147,7 +149,7 @@ async def submit_study(
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
     async with _receive_table(gateway, request) as table:
-        forecast = await store_valid_table(gateway, record, table, file_name, asks_leader=False)
+        forecast = await _validate_and_store(gateway, record, table, file_name, is_announced=False)
     case = await gateway.catalog.accept_study(
         grid,
         forecast_time,
@@ -180,3 +182,23 @@ async def _receive_table(gateway: Gateway, request: web.Request) -> AsyncIterato
         table = await asyncio.to_thread(b"".join, chunks)
         chunks.clear()
         yield table
+
+
+async def _validate_and_store(
+    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, *, is_announced: bool
+) -> BlobRef:
+    """Validate ``table`` during its majority write. An invalid table leaves only an unreferenced blob."""
+
+    async def store_table() -> BlobRef:
+        forecast = await gateway.context.blobs.put(table)
+        if is_announced:
+            await gateway.catalog.announce_forecast(grid.name, forecast)
+        return forecast
+
+    storing = asyncio.create_task(store_table())
+    try:
+        model = await gateway.inputs.load_model(grid.name, grid.model)
+        await asyncio.to_thread(validate_forecast, table, model.index, file_name)
+        return await storing
+    finally:
+        await cancel_tasks([storing])
