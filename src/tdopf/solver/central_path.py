@@ -17,7 +17,7 @@ DUAL_TOLERANCE = 1e-6
 # Iterations are cheap on a small grid, where the part of the cost that the DERs can change may also be tiny.
 _RELATIVE_GAP_PER_FEEDER, _RELATIVE_GAP_RANGE = 1e-8, (5e-9, 3e-7)
 _FINAL_BARRIER_RANGE = (1e-9, 3e-6)
-_CLOSING_WEIGHT_RANGE = (0.1, 10.0)
+_CLOSING_WEIGHT_RANGE = (0.1, 1e4)
 _ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-4, 3e-3  # Discrete devices are rounded at the first, returning to the second.
 # Of a feeder's prediction; see feeder/deferral.py. Within _FLUSH_ERROR of the tolerances, every feeder takes its step.
 _DEFERRAL_TOLERANCE, _FINAL_DEFERRAL_TOLERANCE, _FLUSH_ERROR = 1.0, 0.1, 300.0

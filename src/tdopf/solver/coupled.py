@@ -17,6 +17,7 @@ from tdopf.solver.messages import (
     Request,
     StartParameters,
 )
+from tdopf.solver.proximal import ProximalWeights
 from tdopf.solver.strategy import SMALL_GRID_FEEDER_COUNT, Strategy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.newton import NewtonSystem
@@ -32,8 +33,6 @@ _COLD_PRICE = 0.3 * PRICE_SCALE
 _BALANCE_SOFTNESS_PER_BARRIER = 1e-5  # Stops the multipliers from growing without bound when steps jam.
 _EXACT_BALANCE_BARRIER = 1e-4
 _BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
-_PROXIMAL_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
-_NONLINEAR_ERROR_PER_BARRIER = 100.0
 _CLOSING_FACTOR = 3.0  # The master's closing weight over the feeders'.
 _SETTLED_MISMATCH = 1e-5  # Below this, a closing solve keeps its windows, whose jitter would delay it.
 _STATIONARITY_WEIGHT = 20.0  # The master has about this many variables per unit of scaled cost.
@@ -82,7 +81,7 @@ class CoupledIterate:
         """Begin an attempt. ``softness`` turns the master's constraints and the feeders' limits into penalties."""
         problem, bus_index = self.problem, self.attachment.bus_index
         self.barrier, self.length, self._regularization, self._softness = barrier, 0.0, 0.0, softness[0]
-        self._proximal_weight = 0.0
+        self._proximal = ProximalWeights(problem.bus_count, bus_index)
         price = _COLD_PRICE * (problem.cost_scale > 0)
         if warm is None:
             buses = problem.network.buses
@@ -119,19 +118,25 @@ class CoupledIterate:
     ) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
-        proximal_weight = max(self._proximal_weight, closing_weight * _CLOSING_FACTOR)
+        curvature, slope, compliance = models.compute_matrix_terms()
         system = NewtonSystem(
             self.point,
-            *models.compute_matrix_terms(),
+            curvature + self._proximal.voltage_weight,
+            slope,
+            compliance,
             previous_regularization=self._regularization,
-            proximal_weight=proximal_weight,
+            proximal_weight=max(self._proximal.weight, closing_weight * _CLOSING_FACTOR),
         )
         self._regularization = system.regularization or self._regularization
         barrier = max(barrier, min(self.barrier, _BARRIER_PER_REGULARIZATION * system.regularization))
         # A feeder's cost is comparable between two points only at one barrier.
         searches_line, self.barrier = strategy.searches_line and barrier == self.barrier, barrier
         direction, length, dual_length = compute_corrected_direction(
-            system, barrier, *models.compute_right_hand_sides(barrier), fraction=0.99 + strategy.overshoot
+            system,
+            barrier,
+            *models.compute_right_hand_sides(barrier),
+            fraction=0.99 + strategy.overshoot,
+            margin=strategy.margin * barrier**0.5,
         )
         step = models.compute_step(direction)
         action = Action.TRIAL_STEP if searches_line else Action.STEP
@@ -166,19 +171,8 @@ class CoupledIterate:
             if not searches_line or self._compute_merit(weight) <= merit + 1e-9 * abs(merit):
                 break
             action, length, dual_length = Action.RETRY, length / 2, dual_length / 2
-        self._adapt_proximal_weight(system.point.primal_error)
-
-    def _adapt_proximal_weight(self, previous_error: float) -> None:
-        """Act as a trust region: shorten the master's steps while their second-order errors undo their progress.
-
-        That happens where prices are near zero, because the objective then has no curvature to limit a step.
-        """
-        expected_error = max((1 - self.length / 2) * previous_error, _NONLINEAR_ERROR_PER_BARRIER * self.barrier)
-        if self.point.primal_error > expected_error and self.problem.cost_scale:
-            smallest, largest = (weight * self.barrier**0.5 for weight in _PROXIMAL_WEIGHT_RANGE)
-            self._proximal_weight = min(max(4 * self._proximal_weight, smallest), largest)
-        else:
-            self._proximal_weight /= 2
+        if self.problem.cost_scale:
+            self._proximal.adapt_weights(system.point, self.point, self.length, barrier)
 
     def compute_objective(self) -> float:
         """Return the cost of generators and DERs in $/h."""

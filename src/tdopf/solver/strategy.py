@@ -13,6 +13,8 @@ _SMALL_GRID_QUANTILE = 0.1
 class Strategy:
     # How far a step may cross a limit, from 0 (never: a classical interior-point step) to 1.
     overshoot: float = 1.0
+    # The master may overshoot by this times the barrier's square root more, so that one tiny slack cannot block it.
+    margin: float = 0.0
     # The master's step is no longer than this quantile of the feeders' lengths. None: feeders are not asked.
     length_quantile: float | None = None
     # Newton steps that a feeder may take on its barrier problem after following the master's step.
@@ -38,6 +40,7 @@ def make_cautious(strategy: Strategy) -> Strategy:
     return replace(
         strategy,
         overshoot=strategy.overshoot / 2,
+        margin=strategy.margin / 2,
         length_quantile=(strategy.length_quantile or _SMALL_GRID_QUANTILE) / 4,
         defers_steps=False,
         barrier_ratio=strategy.barrier_ratio**0.7,
@@ -55,7 +58,7 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
     if feeder_count >= SMALL_GRID_FEEDER_COUNT:
-        default = Strategy(defers_steps=True)
+        default = Strategy(margin=0.1, defers_steps=True)
     elif feeder_count:
         default = Strategy(length_quantile=_SMALL_GRID_QUANTILE)
     else:

@@ -18,7 +18,7 @@ _VOLTAGE_COMPLIANCE = 1e-4
 _POWER_COMPLIANCE = 1.0
 _OVERREACH_COMPLIANCE = 0.01
 # The voltage yields once its gradient exceeds this multiple of the previous one, plus this much per MVA.
-_GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 3.0, 200.0
+_GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 2.0, 100.0
 # A level is solved when the residuals are within this multiple of the barrier, and the next Newton step would change
 # no slack or dual by more than this multiple of its value.
 _LEVEL_TOLERANCE, _LARGEST_DECREASE = 1e4, 2.0
@@ -27,6 +27,7 @@ _OVERSHOOT_HALVING_STEPS = (3, 4)
 _REGULARIZATION_STEP = 6
 _LARGEST_REGULARIZATION_FLOOR = 0.3
 _REGULARIZATION_DECAY = 0.7  # Per round.
+_BALANCING_STEP_LIMIT = 3
 
 
 class Boundary(NamedTuple):
@@ -58,7 +59,8 @@ class Boundary(NamedTuple):
             power,
             subproblem.marginal + step,
             radius,
-            (min(present, predicted), max(present, predicted)),
+            # The range includes zero: a feeder whose limit is released must not yield toward that limit.
+            (min(present, predicted, 0.0), max(present, predicted, 0.0)),
             stiffness,
             step * (stiffness / radius) if radius else 0j,
         )
@@ -127,4 +129,14 @@ def solve_barrier_problem(
         ):
             return
         subproblem.take_step(barrier, length)
+        subproblem.linearize()
+
+
+def reduce_primal_residual(subproblem: Subproblem, tolerance: float, overshoot: float) -> None:
+    """Take a few Newton steps at the present voltage and marginal values, each of which would cost a round later."""
+    for _ in range(_BALANCING_STEP_LIMIT):
+        if subproblem.residuals.primal <= tolerance:
+            return
+        length = subproblem.compute_step(subproblem.barrier, subproblem.voltage, 0j, overshoot)[0]
+        subproblem.take_step(subproblem.barrier, length)
         subproblem.linearize()

@@ -5,7 +5,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
-from tdopf.solver.feeder.barrier_problem import Boundary, solve_barrier_problem
+from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
 from tdopf.solver.feeder.deferral import estimate_prediction_error, is_step_negligible, predict_reply
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import VOLTAGE
@@ -15,7 +15,7 @@ from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.violations import compute_admitting_limits, describe_worst_limit
 from tdopf.solver.interface import FeederCommand, Operation
-from tdopf.solver.messages import Action, AdvanceParameters, Reply, Request, StartParameters
+from tdopf.solver.messages import PRIMAL_TOLERANCE, Action, AdvanceParameters, Reply, Request, StartParameters
 
 
 class FeederSolver:
@@ -168,4 +168,6 @@ class FeederSolver:
         subproblem.take_step(barrier, min(length, master_length))
         subproblem.linearize()
         solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_closing=closing_weight > 0)
+        if closing_weight:
+            reduce_primal_residual(subproblem, PRIMAL_TOLERANCE * (100 if tolerance else 0.5), overshoot)
         return None

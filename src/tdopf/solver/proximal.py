@@ -1,0 +1,48 @@
+"""Proximal terms of the master's Newton step, which act as trust regions; see journal/convergence.md."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.solver.messages import PRICE_SCALE
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.problem import MasterPoint
+
+_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
+_NONLINEAR_ERROR_PER_BARRIER = 100.0
+# A voltage oscillates if a step undoes this fraction of the previous one, which was not negligible.
+_REVERSED_FRACTION, _NEGLIGIBLE_STEP_PU = 0.5, 1e-6
+# Losses curve the cost in proportion to the price, and so does the first weight of an oscillating bus.
+_VOLTAGE_WEIGHT_PER_PRICE, _PRICE_RANGE = 3.3, (1e-3 * PRICE_SCALE, 0.3 * PRICE_SCALE)
+_VOLTAGE_WEIGHT_GROWTH, _VOLTAGE_WEIGHT_DECAY = 10.0, 3.0
+
+
+class ProximalWeights:
+    """``weight`` applies to every variable, and ``voltage_weight`` to each bus's voltage."""
+
+    def __init__(self, bus_count: int, feeder_bus_index: IntegerArray) -> None:
+        self.weight = 0.0
+        self.voltage_weight: FloatArray = np.zeros(bus_count)
+        self._buses = np.unique(feeder_bus_index)
+        self._voltage_step = np.zeros(len(self._buses))
+
+    def adapt_weights(self, start: MasterPoint, end: MasterPoint, length: float, barrier: float) -> None:
+        """Update the weights after a step of ``length`` from ``start`` to ``end``."""
+        # Shorten the steps while their second-order errors undo their progress. That happens where prices are near
+        # zero, because the objective then has no curvature to limit a step.
+        if end.primal_error > max((1 - length / 2) * start.primal_error, _NONLINEAR_ERROR_PER_BARRIER * barrier):
+            smallest, largest = (weight * barrier**0.5 for weight in _WEIGHT_RANGE)
+            self.weight = min(max(4 * self.weight, smallest), largest)
+        else:
+            self.weight /= 2
+        self._damp_oscillations(start.iterate, end.iterate)
+
+    def _damp_oscillations(self, start: MasterIterate, end: MasterIterate) -> None:
+        """Newton's method can cycle across a kink of a feeder's cost, since neither side's model shows the other."""
+        buses, previous = self._buses, self._voltage_step
+        self._voltage_step = step = end.voltage[buses] - start.voltage[buses]
+        is_reversed = (step * previous < -_REVERSED_FRACTION * previous**2) & (abs(previous) > _NEGLIGIBLE_STEP_PU)
+        first_weight = _VOLTAGE_WEIGHT_PER_PRICE * np.clip(abs(start.y[buses, 0]), *_PRICE_RANGE)
+        weight = self.voltage_weight[buses]
+        self.voltage_weight[buses] = np.where(
+            is_reversed, np.maximum(_VOLTAGE_WEIGHT_GROWTH * weight, first_weight), weight / _VOLTAGE_WEIGHT_DECAY
+        )
