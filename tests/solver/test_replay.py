@@ -1,5 +1,7 @@
 """A feeder's state is a deterministic function of its requests, which standbys and hedging rely on."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -7,15 +9,16 @@ from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Coupling, Operation
 from tdopf.solver.serial_pool import SerialPool
 from tests.support.discrete_controls import enable_discrete_controls
-from tests.support.solving import RecordingPool
+from tests.support.solving import RecordingPool, use_large_grid_strategy
 
 
-@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "line search"])
+@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "line search", "deferral"])
 def recording(request, grid):
     """Return a function that creates the solvers of a case, and the exchanges of its solve."""
     grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
     pool, warm_starts = RecordingPool(grid), [None] * len(grid.feeders)
-    result = pool.solve_grid(coupling=Coupling.EXACT if request.param == "line search" else Coupling.DEFAULT)
+    with use_large_grid_strategy() if request.param == "deferral" else nullcontext():
+        result = pool.solve_grid(coupling=Coupling.EXACT if request.param == "line search" else Coupling.DEFAULT)
 
     def create_solvers():
         solvers = [FeederSolver(feeder) for feeder in grid.feeders]

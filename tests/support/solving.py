@@ -1,6 +1,7 @@
 """In-process solves of a grid, and changed copies of it."""
 
 from dataclasses import replace
+from unittest import mock
 
 from tdopf.model.grid import Grid
 from tdopf.solver.feeder.solver import FeederSolver
@@ -24,6 +25,11 @@ class RecordingPool(SerialPool):
     def solve_grid(self, **options):
         header = self._header
         return solve_two_stage(header.transmission, header.feeder_names, header.feeder_bus_numbers, self, **options)
+
+
+def use_large_grid_strategy():
+    """Return a context in which any grid with feeders is solved by the rules for a large one."""
+    return mock.patch("tdopf.solver.strategy.SMALL_GRID_FEEDER_COUNT", 1)
 
 
 def select_feeder(grid, name):

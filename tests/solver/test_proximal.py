@@ -1,0 +1,35 @@
+from itertools import pairwise
+from types import SimpleNamespace
+
+import numpy as np
+
+from tdopf.solver.proximal import ProximalWeights
+from tdopf.solver.transmission.iterate import MasterIterate
+
+
+def create_point(voltages):
+    x = np.column_stack([np.zeros(len(voltages)), voltages]).ravel()
+    iterate = MasterIterate(x, np.full((len(voltages), 2), 30.0), np.ones(1), np.ones(1))
+    return SimpleNamespace(iterate=iterate, primal_error=0.0)
+
+
+def follow_voltages(weights, path):
+    points = list(map(create_point, path))
+    for start, end in pairwise(points):
+        weights.adapt_weights(start, end, 1.0, 1e-6)
+    return weights.voltage_weight.copy()
+
+
+def test_only_an_oscillating_feeder_bus_is_damped():
+    weights = ProximalWeights(3, np.array([0, 1, 1]))
+    weight = follow_voltages(weights, [[1.0, 1.0, 1.0], [1.01, 1.01, 1.01], [1.0, 1.02, 1.0]])
+    assert weight[0] > 0
+    assert not weight[1:].any()
+
+
+def test_damping_grows_with_each_reversal_and_then_decays():
+    weights = ProximalWeights(1, np.array([0]))
+    first = follow_voltages(weights, [[1.0], [1.01], [1.0]])
+    second = follow_voltages(weights, [[1.0], [1.01]])
+    third = follow_voltages(weights, [[1.01], [1.02], [1.03], [1.04], [1.05]])
+    assert third < first < second
