@@ -53,7 +53,14 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
     # Both alternatives to the default are slower and less reliable, and are for comparison; see journal/coupling.md.
     if coupling == Coupling.EXACT:
         return (
-            Strategy(1.0, None, 50, 10.0, searches_line=True, level_tolerance=100, stall_limit=30, iteration_limit=300),
+            Strategy(
+                feeder_step_limit=50,
+                boundary_stiffness=10.0,
+                searches_line=True,
+                level_tolerance=100,
+                stall_limit=30,
+                iteration_limit=300,
+            ),
         )
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
