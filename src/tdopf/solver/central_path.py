@@ -8,7 +8,7 @@ import numpy as np
 from tdopf.solver.coupled import CoupledIterate
 from tdopf.solver.interface import ConvergenceError, IterationReport
 from tdopf.solver.messages import PRIMAL_TOLERANCE, Reply
-from tdopf.solver.strategy import Strategy, make_cautious
+from tdopf.solver.strategy import Strategy, choose_recovery_strategy
 
 Observer = Callable[[IterationReport], None]
 
@@ -81,7 +81,7 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
         if stall_count >= strategy.stall_limit:
             if recovery_count == strategy.recovery_limit or residuals.primal > _RECOVERABLE_PRIMAL_ERROR:
                 break
-            best_error, recovery_count, strategy = math.inf, recovery_count + 1, make_cautious(strategy)
+            best_error, recovery_count, strategy = math.inf, recovery_count + 1, choose_recovery_strategy(strategy)
             iterate.recenter(max(_RECOVERY_BARRIER_FACTOR * iterate.barrier, residuals.primal / 30))
         previous_barrier = iterate.barrier
         if previous_barrier <= 1.5 * final_barrier:

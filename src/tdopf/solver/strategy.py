@@ -35,7 +35,7 @@ class Strategy:
     cold_barrier: float = 1.0
 
 
-def make_cautious(strategy: Strategy) -> Strategy:
+def _make_cautious(strategy: Strategy) -> Strategy:
     """Return rules closer to Newton's method on the whole problem, which takes shorter steps."""
     return replace(
         strategy,
@@ -46,6 +46,13 @@ def make_cautious(strategy: Strategy) -> Strategy:
         barrier_ratio=strategy.barrier_ratio**0.7,
         stall_limit=strategy.stall_limit + 4,
     )
+
+
+def choose_recovery_strategy(strategy: Strategy) -> Strategy:
+    """Return the rules after a stall. Among thousands of feeders, some always limit a cautious step to a crawl."""
+    if strategy.defers_steps:
+        return replace(strategy, level_tolerance=strategy.level_tolerance / 3)
+    return _make_cautious(strategy)
 
 
 def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ...]:
@@ -65,13 +72,13 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
     if feeder_count >= SMALL_GRID_FEEDER_COUNT:
-        default = Strategy(margin=0.1, defers_steps=True)
+        default = Strategy(margin=0.1, defers_steps=True, level_tolerance=300)
     elif feeder_count:
         default = Strategy(length_quantile=_SMALL_GRID_QUANTILE)
     else:
         default = Strategy(stall_limit=16, cold_barrier=10.0)
     cautious = replace(
-        make_cautious(default),
+        _make_cautious(default),
         feeder_step_limit=30,
         level_tolerance=100,
         stall_limit=30,
