@@ -19,6 +19,7 @@ _POWER_COMPLIANCE = 1.0
 _OVERREACH_COMPLIANCE = 0.01
 # The voltage yields once its gradient exceeds this multiple of the previous one, plus this much per MVA.
 _GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 2.0, 100.0
+_RELEASE_RADIUS_PER_STEP = 2.0
 # A level is solved when the residuals are within this multiple of the barrier, and the next Newton step would change
 # no slack or dual by more than this multiple of its value.
 _LEVEL_TOLERANCE, _LARGEST_DECREASE = 1e4, 2.0
@@ -38,6 +39,7 @@ class Boundary(NamedTuple):
     gradient_range: tuple[float, float]  # The voltage does not yield while its gradient is in this range.
     stiffness: float = 1.0
     marginal_direction: complex = 0j  # Of the step that led to ``marginal``; a unit vector.
+    release_radius: float = 0.0  # How far the voltage yields to a gradient that is smaller than that range.
 
     @classmethod
     def from_iterate(cls, subproblem: Subproblem) -> Self:
@@ -59,10 +61,10 @@ class Boundary(NamedTuple):
             power,
             subproblem.marginal + step,
             radius,
-            # The range includes zero: a feeder whose limit is released must not yield toward that limit.
-            (min(present, predicted, 0.0), max(present, predicted, 0.0)),
+            (min(present, predicted), max(present, predicted)),
             stiffness,
             step * (stiffness / radius) if radius else 0j,
+            _RELEASE_RADIUS_PER_STEP * abs(voltage - subproblem.voltage),
         )
 
 
@@ -71,8 +73,12 @@ def _compute_boundary_step(subproblem: Subproblem, boundary: Boundary) -> tuple[
     (by_voltage, p, q), size = subproblem.response, subproblem.size_mva
     step, rise = boundary.marginal - subproblem.marginal, boundary.voltage - subproblem.voltage
     gradient = predict_response(by_voltage, 0.0, rise, step.real, step.imag)
-    excess = gradient - min(max(gradient, boundary.gradient_range[0]), boundary.gradient_range[1])
-    rise -= excess / (boundary.stiffness * size / _VOLTAGE_COMPLIANCE + max(by_voltage[BY_VOLTAGE], 0.0))
+    smallest, largest = boundary.gradient_range
+    curvature = boundary.stiffness * size / _VOLTAGE_COMPLIANCE + max(by_voltage[BY_VOLTAGE], 0.0)
+    bounded = min(max(gradient, min(smallest, 0.0)), max(largest, 0.0))
+    # When a limit is released, the feeder yields toward it, but unbounded it could pass the limit by far.
+    release = (bounded - min(max(gradient, smallest), largest)) / curvature
+    rise -= (gradient - bounded) / curvature + min(max(release, -boundary.release_radius), boundary.release_radius)
 
     p_excess = predict_response(p, 0.0, rise, step.real, step.imag) - boundary.power.real
     q_excess = predict_response(q, 0.0, rise, step.real, step.imag) - boundary.power.imag
