@@ -79,9 +79,34 @@ below 400 feeders; larger grids keep 1e-6.
   kink in 20 iterations and was then reset, indefinitely (1 of 128 small grids). The subgradient now has no hysteresis.
   A smallest edge width of 1e-6 to 1e-9 instead of 1e-5 cost 0.6 iterations on average.
 
+## The tail at full scale
+
+With [deferred steps](deferral.md) the remaining cost was a minority of solves with 40-250 iterations. Feeders of 80-300
+nodes show the same failures at a fifth of the cost. **Hard** is the nine worst of 54 such grids (420 feeders, 63 warm
+forecasts), and **small** is 160 seeded random grids. Figures are mean master iterations; one run each, and a change of
+under 2 on hard is noise. A failed solve counts as 60 or 99.
+
+| Change | Evidence | Result |
+|---|---|---|
+| Put a DER that overshoots back on its limit | Violations of 1-2 times the rating lasted ten iterations, and once looked like infeasibility | Two 400-feeder grids: 22.3 to 18.3, and 22.0 to 21.0 |
+| Bound a released feeder's yield by twice the master's step | The master moved 7e-4 pu and a feeder yielded 3e-2, through the limit that it had just left | Hard: 19.3 to 17.6, and no failed cold solve instead of two |
+| Damp each feeder bus whose voltage reverses its step | One bus alternated by ±2e-3 pu at the final barrier, with full steps | Hard: 19.1 to 17.1, 90th percentile 26 to 22. Small: worst 266 to 72 |
+| Closing weight up to 1e4 instead of 10, and balancing steps inside the round | A steady drift held the balances at 3e-7 for 15 iterations | Hard: 21.1 to 18.2, measured together |
+| A margin of 0.1√μ in the master's step length | One window with a slack of 8e-10 cut steps to 0.00 | Two 2,400-feeder grids: about 40 to 36.5, within the noise |
+| Recover without cautious steps, and a level tolerance of 300 | The 2.5th percentile of 2,400 feeders' lengths stayed at 0.25 for 25 iterations | The same grids: 36.5 to 31.9; worst 70 to 46 |
+| A falling cost counts as progress | case13659_pegase at 85% load crawls along a curved valley, with a steady error | Not converged; now 128 iterations |
+
+| Rejected | Result |
+|---|---|
+| No yield at all when a limit is released | As good on hard, but small: 24.0 against 17.9, with four solves near 200 iterations or above |
+| A stiffer voltage coupling (compliance 1e-5), or a wider range without yield | Hard: 39.6, and 30.5-49.7. A softer one (1e-3, 1e-2): 21.2, 30.5 |
+| Solving feeders more exactly (largest decrease 1 instead of 2) | Hard: 23.5. Exact replies show sharper kinks |
+| Resetting a crossed pair with a fixed dual per slack, as a semismooth method does | 26-56 against 22; releasing bounds faster was worse still |
+| Shrinking a feeder's window after it yields | 52 against 39: narrow windows block the master |
+| Remembering curvature after a yield; a private continuation in the barrier; raising the barrier with the error | No gain beyond the noise |
+| Extra feeder steps at a warm start | 26-37 against 18 on a cloudy grid |
+
 ## Open
 
-- Where all prices are near zero (case10000_goc) the objective has no curvature and solves take about 80 iterations or
-  more. An adaptive proximal term in the master keeps them from diverging; it does not make them fast.
-- About seven of a warm solve's iterations come after the final barrier is reached, and serve a handful of feeders.
-  Skipping the others in those rounds was not built.
+Where all prices are near zero (case10000_goc) the objective has no curvature, and solves take two to five times the
+usual iterations. The proximal terms keep them from diverging; they do not make them fast.

@@ -21,6 +21,7 @@ _CLOSING_WEIGHT_RANGE = (0.1, 1e4)
 _ROUNDING_BARRIER, _ROUNDED_BARRIER = 1e-4, 3e-3  # Discrete devices are rounded at the first, returning to the second.
 # Of a feeder's prediction; see feeder/deferral.py. Within _FLUSH_ERROR of the tolerances, every feeder takes its step.
 _DEFERRAL_TOLERANCE, _FINAL_DEFERRAL_TOLERANCE, _FLUSH_ERROR = 1.0, 0.1, 300.0
+_SIGNIFICANT_COST_FRACTION = 1e-4
 _RECOVERY_BARRIER_FACTOR = 30.0
 # A stall with a larger primal residual suggests infeasibility or a lost iterate; a new attempt is then faster.
 _RECOVERABLE_PRIMAL_ERROR = 3e-2
@@ -62,7 +63,7 @@ def choose_barrier(iterate: CoupledIterate, strategy: Strategy, final_barrier: f
 
 def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Observer | None) -> None:
     """Move a started iterate to the optimum, or raise ``ConvergenceError``."""
-    best_error, stall_count, recovery_count = math.inf, 0, 0
+    best_error, best_objective, stall_count, recovery_count = math.inf, math.inf, 0, 0
     closing_weight = 0.0
     for _ in range(strategy.iteration_limit):
         report_iteration(iterate, observe)
@@ -76,8 +77,13 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
         if error <= 1 and iterate.barrier <= 1.5 * final_barrier and not iterate.replies[:, Reply.IS_PREDICTED].any():
             return
 
-        # Progress is a tighter barrier or a smaller error. Both are bounded below, so stalls cannot be postponed.
-        best_error, stall_count = (error, 0) if error < 0.7 * best_error else (best_error, stall_count + 1)
+        # Progress is a tighter barrier, a smaller error or a lower cost. All are bounded below, so stalls cannot be
+        # postponed. Along a curved valley, only the cost falls.
+        objective, stall_count = iterate.compute_objective(), stall_count + 1
+        if error < 0.7 * best_error:
+            best_error, best_objective, stall_count = error, objective, 0
+        elif objective < best_objective - _SIGNIFICANT_COST_FRACTION * abs(objective):
+            best_objective, stall_count = objective, 0
         if stall_count >= strategy.stall_limit:
             if recovery_count == strategy.recovery_limit or residuals.primal > _RECOVERABLE_PRIMAL_ERROR:
                 break

@@ -31,7 +31,7 @@ class Strategy:
     # Without progress for stall_limit iterations, the attempt returns to a larger barrier, recovery_limit times.
     stall_limit: int = 10
     recovery_limit: int = 2
-    iteration_limit: int = 120
+    iteration_limit: int = 200
     cold_barrier: float = 1.0
 
 
@@ -82,7 +82,6 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
         feeder_step_limit=30,
         level_tolerance=100,
         stall_limit=30,
-        iteration_limit=200,
         cold_barrier=10.0,
     )
     return default, cautious, replace(cautious, searches_line=True, length_quantile=1e-9, iteration_limit=300)
