@@ -33,3 +33,11 @@ def test_damping_grows_with_each_reversal_and_then_decays():
     second = follow_voltages(weights, [[1.0], [1.01]])
     third = follow_voltages(weights, [[1.01], [1.02], [1.03], [1.04], [1.05]])
     assert third < first < second
+
+
+def test_long_step_damps_only_the_buses_that_move_far():
+    weights, direction = ProximalWeights(3, np.array([0])), create_point([0.001, -0.05, 0.03]).iterate
+    assert not weights.damp_long_step(direction, 0.06)
+    assert not weights.voltage_weight.any()
+    assert weights.damp_long_step(direction, 0.04)
+    assert (weights.voltage_weight > 0).tolist() == [False, True, True]

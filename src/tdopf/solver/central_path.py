@@ -61,6 +61,14 @@ def choose_barrier(iterate: CoupledIterate, strategy: Strategy, final_barrier: f
     return min(iterate.barrier, max(target, error / strategy.level_tolerance, final_barrier))
 
 
+def _adapt_closing_weight(weight: float, is_stationary: bool) -> float:
+    """The weight falls gradually, because without it the next step can undo what the last ones closed."""
+    smallest, largest = _CLOSING_WEIGHT_RANGE
+    if is_stationary:
+        return min(max(10 * weight, smallest), largest)
+    return weight / 3 if weight > smallest / 10 else 0.0
+
+
 def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Observer | None) -> None:
     """Move a started iterate to the optimum, or raise ``ConvergenceError``."""
     best_error, best_objective, stall_count, recovery_count = math.inf, math.inf, 0, 0
@@ -94,7 +102,7 @@ def follow_central_path(iterate: CoupledIterate, strategy: Strategy, observe: Ob
             # Once the point is stationary, a growing proximal term stops the controls from drifting along directions
             # too flat to matter, so that the balances and the boundaries close.
             is_stationary = residuals.dual <= DUAL_TOLERANCE
-            closing_weight = float(np.clip(10 * closing_weight, *_CLOSING_WEIGHT_RANGE)) if is_stationary else 0.0
+            closing_weight = _adapt_closing_weight(closing_weight, is_stationary)
             tolerance = 0.0 if is_stationary and error <= _FLUSH_ERROR else _FINAL_DEFERRAL_TOLERANCE
             iterate.take_step(previous_barrier, strategy, closing_weight, tolerance)
         else:

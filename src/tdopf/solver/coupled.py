@@ -23,7 +23,7 @@ from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, Softness, compute_max_norm
 from tdopf.solver.transmission.start import build_cold_start
-from tdopf.solver.transmission.steps import compute_corrected_direction
+from tdopf.solver.transmission.steps import Step, compute_corrected_direction
 from tdopf.solver.windows import VoltageWindows
 
 # The weight of the quadratic penalty on a feeder's mismatch in P and Q, per MVA of its size. It keeps the Hessian
@@ -38,6 +38,7 @@ _SETTLED_MISMATCH = 1e-5  # Below this, a closing solve keeps its windows, whose
 _STATIONARITY_WEIGHT = 20.0  # The master has about this many variables per unit of scaled cost.
 _WEIGHTED_BARRIER = 5e-6  # Above every final barrier.
 _BACKTRACK_LIMIT = 8
+_TRUST_REGION_BARRIER, _FACTORIZATION_LIMIT = 0.05, 4  # Above that barrier, long steps are expected.
 
 
 class Residuals(NamedTuple):
@@ -118,26 +119,16 @@ class CoupledIterate:
     ) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
-        curvature, slope, compliance = models.compute_matrix_terms()
-        system = NewtonSystem(
-            self.point,
-            curvature + self._proximal.voltage_weight,
-            slope,
-            compliance,
-            previous_regularization=self._regularization,
-            proximal_weight=max(self._proximal.weight, closing_weight * _CLOSING_FACTOR),
-        )
-        self._regularization = system.regularization or self._regularization
-        barrier = max(barrier, min(self.barrier, _BARRIER_PER_REGULARIZATION * system.regularization))
+        for _ in range(_FACTORIZATION_LIMIT):
+            system, target, (direction, length, dual_length) = self._compute_direction(
+                barrier, strategy, closing_weight
+            )
+            if target > _TRUST_REGION_BARRIER or not self._proximal.damp_long_step(
+                direction, strategy.voltage_radius_pu
+            ):
+                break
         # A feeder's cost is comparable between two points only at one barrier.
-        searches_line, self.barrier = strategy.searches_line and barrier == self.barrier, barrier
-        direction, length, dual_length = compute_corrected_direction(
-            system,
-            barrier,
-            *models.compute_right_hand_sides(barrier),
-            fraction=0.99 + strategy.overshoot,
-            margin=strategy.margin * barrier**0.5,
-        )
+        searches_line, barrier, self.barrier = strategy.searches_line and target == self.barrier, target, target
         step = models.compute_step(direction)
         action = Action.TRIAL_STEP if searches_line else Action.STEP
         parameters = AdvanceParameters(
@@ -173,6 +164,25 @@ class CoupledIterate:
             action, length, dual_length = Action.RETRY, length / 2, dual_length / 2
         if self.problem.cost_scale:
             self._proximal.adapt_weights(system.point, self.point, self.length, barrier)
+
+    def _compute_direction(
+        self, barrier: float, strategy: Strategy, closing_weight: float
+    ) -> tuple[NewtonSystem, float, Step]:
+        """Return the factored system, the barrier that the step aims at, and the step."""
+        curvature, slope, compliance = self._models.compute_matrix_terms()
+        system = NewtonSystem(
+            self.point,
+            curvature + self._proximal.voltage_weight,
+            slope,
+            compliance,
+            previous_regularization=self._regularization,
+            proximal_weight=max(self._proximal.weight, closing_weight * _CLOSING_FACTOR),
+        )
+        self._regularization = system.regularization or self._regularization
+        barrier = max(barrier, min(self.barrier, _BARRIER_PER_REGULARIZATION * system.regularization))
+        draw, gradient = self._models.compute_right_hand_sides(barrier)
+        fraction, margin = 0.99 + strategy.overshoot, strategy.margin * barrier**0.5
+        return system, barrier, compute_corrected_direction(system, barrier, draw, gradient, fraction, margin)
 
     def compute_objective(self) -> float:
         """Return the cost of generators and DERs in $/h."""

@@ -36,6 +36,17 @@ class ProximalWeights:
             self.weight /= 2
         self._damp_oscillations(start.iterate, end.iterate)
 
+    def damp_long_step(self, direction: MasterIterate, radius_pu: float) -> bool:
+        """Return whether a voltage would move by more than ``radius_pu``. If so, damp the buses that move most."""
+        distance = abs(direction.voltage)
+        if distance.max() <= radius_pu:
+            return False
+        is_long, weight = distance > radius_pu / 2, self.voltage_weight
+        weight[is_long] = np.maximum(
+            _VOLTAGE_WEIGHT_GROWTH * weight[is_long], _VOLTAGE_WEIGHT_PER_PRICE * _PRICE_RANGE[0]
+        )
+        return True
+
     def _damp_oscillations(self, start: MasterIterate, end: MasterIterate) -> None:
         """Newton's method can cycle across a kink of a feeder's cost, since neither side's model shows the other."""
         buses, previous = self._buses, self._voltage_step
@@ -43,6 +54,5 @@ class ProximalWeights:
         is_reversed = (step * previous < -_REVERSED_FRACTION * previous**2) & (abs(previous) > _NEGLIGIBLE_STEP_PU)
         first_weight = _VOLTAGE_WEIGHT_PER_PRICE * np.clip(abs(start.y[buses, 0]), *_PRICE_RANGE)
         weight = self.voltage_weight[buses]
-        self.voltage_weight[buses] = np.where(
-            is_reversed, np.maximum(_VOLTAGE_WEIGHT_GROWTH * weight, first_weight), weight / _VOLTAGE_WEIGHT_DECAY
-        )
+        self.voltage_weight /= _VOLTAGE_WEIGHT_DECAY
+        self.voltage_weight[buses[is_reversed]] = np.maximum(_VOLTAGE_WEIGHT_GROWTH * weight, first_weight)[is_reversed]

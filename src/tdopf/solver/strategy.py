@@ -1,5 +1,6 @@
 """The step and barrier rules of one attempt, and the sequence of attempts for each coupling."""
 
+import math
 from dataclasses import dataclass, replace
 
 from tdopf.solver.interface import Coupling
@@ -15,6 +16,8 @@ class Strategy:
     overshoot: float = 1.0
     # The master may overshoot by this times the barrier's square root more, so that one tiny slack cannot block it.
     margin: float = 0.0
+    # A direction that moves a bus's voltage farther is computed again, with a proximal term on such voltages.
+    voltage_radius_pu: float = math.inf
     # The master's step is no longer than this quantile of the feeders' lengths. None: feeders are not asked.
     length_quantile: float | None = None
     # Newton steps that a feeder may take on its barrier problem after following the master's step.
@@ -72,7 +75,7 @@ def list_strategies(coupling: Coupling, feeder_count: int) -> tuple[Strategy, ..
     if coupling == Coupling.SINGLE_STEP:
         return (Strategy(length_quantile=0.05, feeder_step_limit=0, stall_limit=30, iteration_limit=300),)
     if feeder_count >= SMALL_GRID_FEEDER_COUNT:
-        default = Strategy(margin=0.1, defers_steps=True, level_tolerance=300)
+        default = Strategy(margin=0.1, voltage_radius_pu=0.04, defers_steps=True, stall_limit=20)
     elif feeder_count:
         default = Strategy(length_quantile=_SMALL_GRID_QUANTILE)
     else:
