@@ -93,7 +93,9 @@ under 2 on hard is noise. A failed solve counts as 60 or 99.
 | Damp each feeder bus whose voltage reverses its step | One bus alternated by ±2e-3 pu at the final barrier, with full steps | Hard: 19.1 to 17.1, 90th percentile 26 to 22. Small: worst 266 to 72 |
 | Closing weight up to 1e4 instead of 10, and balancing steps inside the round | A steady drift held the balances at 3e-7 for 15 iterations | Hard: 21.1 to 18.2, measured together |
 | A margin of 0.1√μ in the master's step length | One window with a slack of 8e-10 cut steps to 0.00 | Two 2,400-feeder grids: about 40 to 36.5, within the noise |
-| Recover without cautious steps, and a level tolerance of 300 | The 2.5th percentile of 2,400 feeders' lengths stayed at 0.25 for 25 iterations | The same grids: 36.5 to 31.9; worst 70 to 46 |
+| Recover without cautious steps | The 2.5th percentile of 2,400 feeders' lengths stayed at 0.25 for 25 iterations | The same grids: as many iterations, but deferral stays on |
+| Recompute a step that moves a voltage by over 0.04 pu, lower the closing weight gradually, and stall after 20 iterations | On case10000_goc the first warm step moved voltages by 0.1 pu, one nonstationary iterate undid the closing, and recoveries discarded slow progress | Warm: 255-273 iterations, every warm start lost; then 41-66. Measured together |
+| A feeder's level tolerance of 300 times the barrier instead of 1e4 | Feeders stopped at residuals that held the master's barrier up | Hard: 18.9 to 17.4. Small: 17.3 to 17.0 |
 | A falling cost counts as progress | case13659_pegase at 85% load crawls along a curved valley, with a steady error | Not converged; now 128 iterations |
 
 | Rejected | Result |
@@ -104,6 +106,7 @@ under 2 on hard is noise. A failed solve counts as 60 or 99.
 | Resetting a crossed pair with a fixed dual per slack, as a semismooth method does | 26-56 against 22; releasing bounds faster was worse still |
 | Shrinking a feeder's window after it yields | 52 against 39: narrow windows block the master |
 | Remembering curvature after a yield; a private continuation in the barrier; raising the barrier with the error | No gain beyond the noise |
+| A level tolerance of 300 in the master | Better on one hard grid (36.5 to 31.9), worse on case10000_goc (50 to 61) |
 | Extra feeder steps at a warm start | 26-37 against 18 on a cloudy grid |
 
 ## Open

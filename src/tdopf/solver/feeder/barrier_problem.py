@@ -22,7 +22,7 @@ _GRADIENT_GROWTH, _GRADIENT_ALLOWANCE = 2.0, 100.0
 _RELEASE_RADIUS_PER_STEP = 2.0
 # A level is solved when the residuals are within this multiple of the barrier, and the next Newton step would change
 # no slack or dual by more than this multiple of its value.
-_LEVEL_TOLERANCE, _LARGEST_DECREASE = 1e4, 2.0
+_LEVEL_TOLERANCE, _LARGEST_DECREASE = 300.0, 2.0
 # Newton steps that overshoot limits can cycle. A long solve therefore overshoots less, and then gets a proximal term.
 _OVERSHOOT_HALVING_STEPS = (3, 4)
 _REGULARIZATION_STEP = 6
