@@ -5,6 +5,8 @@ import pytest
 
 from tdopf.solver import two_stage
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, Operation
+from tdopf.solver.messages import Reply
+from tests.support.discrete_controls import enable_discrete_controls
 from tests.support.monolithic import solve_monolithic_grid
 from tests.support.solving import RecordingPool
 
@@ -92,6 +94,15 @@ def test_each_fallback_reaches_the_optimum(grid, expected_objective, monkeypatch
     assert len(strategies) == failure_count + 1
     assert not statistics.warm_started
     assert statistics.objective == expected_objective
+
+
+@pytest.mark.parametrize(("failure_count", "optimizes_devices"), [(1, True), (2, False)])
+def test_devices_are_held_only_after_two_early_failures(grid, monkeypatch, failure_count, optimizes_devices):
+    fail_attempts(monkeypatch, failure_count)
+    pool = RecordingPool(enable_discrete_controls(grid))
+    pool.solve_grid()
+    last_start = [replies for command, _, replies in pool.exchanges if command.operation == Operation.START][-1]
+    assert last_start[:, Reply.RELAXED_DEVICE_COUNT].any() == optimizes_devices
 
 
 def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, monkeypatch):

@@ -80,6 +80,10 @@ def _start_warm(iterate: CoupledIterate, warm: MasterIterate) -> None:
         iterate.start(barrier, warm)
 
 
+def _has_relaxed_devices(iterate: CoupledIterate) -> bool:
+    return bool(iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
+
+
 def _run_attempts(
     iterate: CoupledIterate,
     warm: MasterIterate | None,
@@ -89,19 +93,21 @@ def _run_attempts(
 ) -> bool:
     """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
     attempts = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
-    has_devices = False
+    has_devices = holds_devices = False
     for index, (strategy, start) in enumerate(attempts):
         try:
             if start is not None:
                 _start_warm(iterate, start)
             else:
-                # Rounding can make a feasible case infeasible, so later attempts keep the present settings.
-                iterate.start(strategy.cold_barrier, None, holds_devices=has_devices)
-            has_devices |= bool(iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
+                iterate.start(strategy.cold_barrier, None, holds_devices=holds_devices)
+            has_devices = _has_relaxed_devices(iterate)
             follow_central_path(iterate, strategy, observe if index else create_stopping_observer(iterate, observe))
             return start is not None
         except ConvergenceError as error:
             failure = error
+        # Rounding can make a feasible case infeasible, so later attempts keep the present settings. One failure
+        # before the rounding is no evidence of that.
+        holds_devices |= has_devices and (index > 0 or not _has_relaxed_devices(iterate))
         with suppress(ConvergenceError):
             if index == 0 and minimize_violations(iterate, observe):
                 raise InfeasibleError(describe_infeasibility(iterate, feeder_names))
