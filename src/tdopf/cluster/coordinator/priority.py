@@ -19,13 +19,19 @@ def has_priority_case(grids: dict[str, GridRecord]) -> bool:
     return any(is_priority_case(grid, case) for grid in grids.values() for case in grid.pending)
 
 
+def _must_pause(grids: dict[str, GridRecord], case: CaseRecord) -> bool:
+    # The grid of ``case`` can get priority during the solve, and the case would then wait for itself.
+    has_priority = case.grid in grids and is_priority_case(grids[case.grid], case)
+    return not has_priority and has_priority_case(grids)
+
+
 async def pause_for_priority_cases(catalog: Catalog, case: CaseRecord) -> None:
     """Return when no priority forecast is pending, after ``_MAX_PAUSE_SECONDS``, or at half of ``case``'s deadline."""
-    if not has_priority_case(catalog.watched_grids):
+    if not _must_pause(catalog.watched_grids, case):
         return
     timeout_seconds = min(_MAX_PAUSE_SECONDS, case.received_at + case.deadline_seconds / 2 - time.time())
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds), aclosing(catalog.watch_grids()) as snapshots:
             async for grids in snapshots:
-                if not has_priority_case(grids):
+                if not _must_pause(grids, case):
                     return
