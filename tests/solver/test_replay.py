@@ -5,6 +5,7 @@ from contextlib import nullcontext
 import numpy as np
 import pytest
 
+from tdopf.solver.feeder import workspace
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Coupling, Operation
 from tdopf.solver.serial_pool import SerialPool
@@ -39,6 +40,14 @@ def test_replay_of_one_feeder_without_probes_gives_identical_replies(recording):
         for command, rows, expected in exchanges:
             if command.operation != Operation.PROBE:
                 np.testing.assert_array_equal(solver.execute_command(command, rows[index]), expected[index])
+
+
+def test_replies_do_not_depend_on_what_other_feeders_leave_in_the_workspace(recording):
+    create_solvers, exchanges = recording
+    for index, solver in enumerate(create_solvers()):
+        for command, rows, expected in exchanges:
+            workspace._thread_state.buffer[: solver._formulation.workspace_layout.length] = np.nan
+            np.testing.assert_array_equal(solver.execute_command(command, rows[index]), expected[index])
 
 
 def test_checkpoint_after_any_exchange_gives_identical_replies(recording):

@@ -8,6 +8,7 @@ from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
 
 _WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
+_WEIGHT_GROWTH, _WEIGHT_DECAY = 4.0, 2.0
 _NONLINEAR_ERROR_PER_BARRIER = 100.0
 # A voltage oscillates if a step undoes this fraction of the previous one, which was not negligible.
 _REVERSED_FRACTION, _NEGLIGIBLE_STEP_PU = 0.5, 1e-6
@@ -31,9 +32,9 @@ class ProximalWeights:
         # zero, because the objective then has no curvature to limit a step.
         if end.primal_error > max((1 - length / 2) * start.primal_error, _NONLINEAR_ERROR_PER_BARRIER * barrier):
             smallest, largest = (weight * barrier**0.5 for weight in _WEIGHT_RANGE)
-            self.weight = min(max(4 * self.weight, smallest), largest)
+            self.weight = min(max(_WEIGHT_GROWTH * self.weight, smallest), largest)
         else:
-            self.weight /= 2
+            self.weight /= _WEIGHT_DECAY
         self._damp_oscillations(start.iterate, end.iterate)
 
     def damp_long_step(self, direction: MasterIterate, radius_pu: float) -> bool:

@@ -17,6 +17,9 @@ from tdopf.solver.feeder.violations import compute_admitting_limits, describe_wo
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.messages import PRIMAL_TOLERANCE, Action, AdvanceParameters, Reply, Request, StartParameters
 
+# The primal residual that a closing feeder aims at: loose while steps may be deferred, then within the stopping test's.
+_DEFERRING_PRIMAL_TARGET, _FINAL_PRIMAL_TARGET = 100 * PRIMAL_TOLERANCE, PRIMAL_TOLERANCE / 2
+
 
 class FeederSolver:
     """Use all the solvers of a process from one thread at a time, because they share scratch memory."""
@@ -169,5 +172,6 @@ class FeederSolver:
         subproblem.linearize()
         solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_closing=closing_weight > 0)
         if closing_weight:
-            reduce_primal_residual(subproblem, PRIMAL_TOLERANCE * (100 if tolerance else 0.5), overshoot)
+            target = _DEFERRING_PRIMAL_TARGET if tolerance else _FINAL_PRIMAL_TARGET
+            reduce_primal_residual(subproblem, target, overshoot)
         return None
