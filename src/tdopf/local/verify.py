@@ -1,8 +1,6 @@
 """The release check of stored result files, as `tdopf verify` runs it."""
 
-import multiprocessing
-from collections.abc import Callable, Mapping
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 
@@ -19,6 +17,7 @@ from tdopf.formats.result_decoding import (
     decode_transmission_tables,
 )
 from tdopf.formats.result_encoding import compute_result_digest, compute_tables_digest
+from tdopf.local.forked_map import map_in_forks
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
@@ -31,31 +30,6 @@ from tdopf.verification.grid import VerificationReport, verify_grid
 _FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
 
 _FEEDERS_PER_TASK = 16
-
-_inherited_function: Callable[[int], _FeederOutcome]  # Set only in a forked process.
-
-
-def _set_inherited_function(function: Callable[[int], _FeederOutcome]) -> None:
-    global _inherited_function
-    _inherited_function = function
-
-
-def _call_inherited_function(index: int) -> _FeederOutcome:
-    return _inherited_function(index)
-
-
-def _map_feeders(
-    function: Callable[[int], _FeederOutcome], feeder_count: int, process_count: int
-) -> list[_FeederOutcome]:
-    """Call ``function`` with each feeder index, in forked processes that inherit its data without a copy."""
-    process_count = min(process_count, feeder_count // _FEEDERS_PER_TASK)
-    if process_count <= 1:
-        return list(map(function, range(feeder_count)))
-    first_outcome = function(0)  # Loads the kernels before the fork.
-    context = multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(process_count, context, _set_inherited_function, (function,)) as executor:
-        outcomes = executor.map(_call_inherited_function, range(1, feeder_count), chunksize=_FEEDERS_PER_TASK)
-        return [first_outcome, *outcomes]
 
 
 def verify_result(
@@ -80,8 +54,9 @@ def verify_result(
         check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva)
         return check, limits, compute_tables_digest(tables, FEEDER_SCHEMAS)
 
+    outcomes = map_in_forks(verify_feeder_tables, len(grid.feeders), process_count, _FEEDERS_PER_TASK)
     checks, feeder_digests, expected_limits = [], [], {}
-    for check, limits, feeder_digest in _map_feeders(verify_feeder_tables, len(grid.feeders), process_count):
+    for check, limits, feeder_digest in outcomes:
         checks.append(check)
         expected_limits[check.feeder] = limits
         feeder_digests.append(feeder_digest)

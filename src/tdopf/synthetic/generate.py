@@ -1,6 +1,7 @@
 """Generate a grid directory and its forecasts. docs/generator.md states why every forecast is feasible."""
 
 import multiprocessing
+import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from pathlib import Path
 
 from tdopf.cpu import count_cores
 from tdopf.model.errors import InputError
+from tdopf.prctl import exit_with_parent
 from tdopf.synthetic.attachment import attach_to_generated_network, attach_to_given_case
 from tdopf.synthetic.envelope import RandomStream, create_rng
 from tdopf.synthetic.feeder import GeneratedFeeder, generate_feeder
@@ -115,5 +117,6 @@ def _generate_feeders(directory: Path, plans: Sequence[FeederPlan], process_coun
     if process_count <= 1:
         yield from map(generate, plans)
         return
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(process_count, context, exit_with_parent, (os.getpid(),)) as executor:
         yield from executor.map(generate, plans)

@@ -13,7 +13,7 @@ import msgspec
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Address, NodeConfig
 from tdopf.cluster.etcd.membership import get_peer_url
-from tdopf.cluster.runtime.process import exit_with_parent, set_timer_slack
+from tdopf.prctl import exit_with_parent, set_timer_slack
 
 # After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See journal/transport.md.
 _TIMER_SLACK_SECONDS = 0.01

@@ -1,9 +1,7 @@
-"""Process lifetime: restart state, termination signals, and exiting with the parent."""
+"""Process lifetime: the environment of a node, restart state and termination signals."""
 
 import asyncio
-import ctypes
 import logging
-import os
 import signal
 import time
 from collections.abc import Coroutine
@@ -21,10 +19,6 @@ ALLOCATOR_ENVIRONMENT = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
 
-_PR_SET_PDEATHSIG = 1
-_PR_SET_NAME = 15
-_PR_SET_TIMERSLACK = 29
-_LIBC = ctypes.CDLL(None)
 _MIN_RESTART_DELAY_SECONDS = 0.1
 _MAX_RESTART_DELAY_SECONDS = 5.0
 _STABLE_RUN_SECONDS = 5.0
@@ -76,23 +70,6 @@ class RestartBackoff:
     async def wait(self) -> None:
         await asyncio.sleep(self.compute_delay(time.monotonic() - self._start_time))
         self._start_time = time.monotonic()
-
-
-def exit_with_parent(parent_pid: int) -> None:
-    """Have the kernel kill this process when ``parent_pid`` exits, so that no orphan keeps a port or a directory."""
-    _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent_pid:
-        os._exit(1)
-
-
-def set_process_name(name: str) -> None:
-    """Set the name that ``top`` and ``ps -o comm`` show; forked nodes all have the same command line."""
-    _LIBC.prctl(_PR_SET_NAME, name.encode())
-
-
-def set_timer_slack(seconds: float) -> None:
-    """Let the kernel delay each timer of this process by up to ``seconds``. The setting is preserved across exec."""
-    _LIBC.prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(round(seconds * 1e9)))
 
 
 async def run_until_terminated(coroutine: Coroutine[Any, Any, None]) -> None:

@@ -10,9 +10,10 @@ from functools import partial
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.runtime.process import ALLOCATOR_ENVIRONMENT, ProcessState, exit_with_parent
+from tdopf.cluster.runtime.process import ALLOCATOR_ENVIRONMENT, ProcessState
 from tdopf.cluster.supervisor.messages import ForkEvent
 from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
+from tdopf.prctl import exit_with_parent
 
 _TERMINATION_TIMEOUT_SECONDS = 3.0
 
