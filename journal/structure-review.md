@@ -43,6 +43,31 @@ Result digests of two grids were identical before and after the changes in the s
 one; both are -1 and cannot change. The solver's own cache tracks `from MODULE import name` but not
 `from PACKAGE import module`, which no kernel relies on. `tests/repository/test_kernel_cache.py` keeps both facts true.
 
+## The kernel rewrite, deferred steps and the import cache
+
+A second review read the changes from ee8a20d to cc6642e: the cluster, service, formats and verifier, and the solver's
+control flow and memory handling. It did not check the arithmetic of the solver's kernels.
+
+| Finding | Change |
+|---|---|
+| After SIGTERM, the process pools of `verify` and `generate` kept running, with their memory | Each process exits with its parent |
+| A forecast whose grid got priority during its solve waited for itself, 5 s per iteration up to half of its deadline | The pause reads the grid's present policy |
+| `local.verify` also held a parallel map, and `cluster.runtime.process` the `prctl` calls | Moved to `local.forked_map` and `prctl` |
+| Unnamed primal targets of a closing feeder, and factors of the proximal weight | Named |
+| The import cache was missing from the limits, deployment and stored formats; nothing said that hosts need one release | Documented |
+
+Eight result digests (four random grids, with and without deferral) were identical before and after.
+
+**Raw pointers.** `Subproblem` holds every array that its packed buffer points to, and replaces only `iterate`, which
+packs it again. Nine solves of the fixture, random, public and generated feeders were replayed with NaN, and then 1e30, in
+the shared workspace before each command and in each new linearization. Every reply was bitwise equal, and no guard of
+512 bytes around the arrays of an iterate or a linearization changed. `tests/solver/test_replay.py` keeps the
+workspace check. Reads outside an array that do not affect a reply would go unnoticed.
+
+Reading found no fault in the import cache's key, the repeated-bundle shortcut, the release cache or the checkpoints
+of deferred steps. Among the 25 longest of 34 runs of repeated lines, these changes added only imports, the border's
+`save_` functions and the two passes of the verifier's symbolic analysis.
+
 ## Left as it is
 
 - `api.types` imports five types from `cluster.catalog.records`, so a stored record and its public form change together.
@@ -50,5 +75,7 @@ one; both are -1 and cannot change. The solver's own cache tracks `from MODULE i
 - The gateway reuses `cluster.coordinator.case_inputs`.
 - The master and the feeders each have a one-line complex dot product and a real-by-complex product. The two
   forms of the latter generate different instructions, so merging them could change rounding.
-- The solver's barrier rules and diagnosis still have literal factors.
+- The solver's barrier rules, diagnosis and a few kernels still have literal factors.
+- Only tests and benchmarks call `read_grid_directory`.
+- Tests that run local commands fill the user's own import cache.
 - Benchmarks use both argparse and Click, and import their cluster control from `tests/support`.
