@@ -280,17 +280,32 @@ def test_random_faults_never_give_the_master_a_wrong_row(seed):
     run_in_virtual_time(run_fault_campaign(seed))
 
 
-def test_simulation_detects_a_standby_that_skips_the_replay(monkeypatch):
+@pytest.fixture
+def skip_replayed_steps(monkeypatch):
     replay_steps = session.Session._replay_steps
 
     def replay_first_and_last_step(self, request, steps, priority):
         return replay_steps(self, request, [steps[0], steps[-1]], priority)
 
     monkeypatch.setattr(session.Session, "_replay_steps", replay_first_and_last_step)
-    detection_count = 0
+
+
+@pytest.mark.usefixtures("skip_replayed_steps")
+@pytest.mark.parametrize("seed", range(5))
+@simulate
+async def test_simulation_detects_a_standby_that_skips_the_replay(seed):
+    cluster, leader, _ = await start_warm_cluster(seed=seed)
+    with pytest.raises(AssertionError, match="another state"):
+        await leader.solve_case(before_round=run_at_round(5, lambda: cluster.kill_worker("worker-0")))
+
+
+@pytest.mark.usefixtures("skip_replayed_steps")
+def test_most_fault_campaigns_detect_a_standby_that_skips_the_replay():
+    messages = []
     for seed in range(15):
         try:
             run_in_virtual_time(run_fault_campaign(seed))
         except AssertionError as error:
-            detection_count += "another state" in str(error)
-    assert detection_count >= 12  # A campaign can end without using any reply that follows a replay.
+            messages.append(str(error))
+    assert all("another state" in message for message in messages)
+    assert len(messages) >= 12  # A campaign can end without using any reply that follows a replay.
