@@ -25,6 +25,12 @@ audit log's format. The coordinator's, catalog's and storage client's logic was 
 | 15 | Objectives under faults are within 1e-6 of the fault-free ones | `objective` |
 | 16 | A fault gives a documented error, never 500 | `status_codes` |
 | 17 | A minority's failure costs time only; a replaced leader changes nothing | publication gaps, failure reasons; 4, 6, 9 |
+| 18 | With deferred steps (400 feeders or more) a solve never ends on a predicted reply, and standbys still replay it | 3, 4, 15 on a 420-feeder grid; bit-identical objectives at full scale |
+| 19 | A case that pauses for a priority forecast still ends within its deadline | 2, 11 on two grids that share the workers |
+| 20 | Idle coordinators and gateways, which wait for events, miss no forecast | single forecasts of a third grid |
+| 21 | A repeated bundle makes no version, and any other becomes the model, on either gateway | version numbers and digests of the third grid |
+| 22 | The import cache never changes a result, whatever the file times, damage or concurrent commands | result digests against `--no-cache` |
+| 23 | A change of the workers moves no feeder in the first 5 s of a solve; hedging waits for a worker that is computing | not visible to clients; only their effects are checked, by 3, 4, 15 and the cold feeders |
 
 This record does not check that studies and failed cases leave warm starts unchanged, that results are bit-identical
 under faults, that no feeder starts cold, retention, access control, the two-interval staleness rule (no run is that
@@ -85,9 +91,59 @@ were also read, separately from the checker:
   without a majority gives no wrong reply, but not that it answers 503. The recorder's timeout, 3 s, is shorter than
   the etcd client's default of 5 s.
 
+## Campaigns with deferred steps
+
+The same machines, workload and kinds of fault, for 375 s. Added faults: one worker killed, one paused, and a replica's
+machine destroyed and replaced by an empty one. Two grids share the cluster, each with its own clients: 24 feeders on 60
+buses, and 420 feeders on 2,100 buses. Pairs are 24 feeders / 420 feeders.
+
+| Commit, seed | cc6642e, 5 | cc6642e, 6 | a2a8901, 7 |
+|---|---|---|---|
+| Priority | 24 feeders | 420 feeders; with relays | 420 feeders; the other's switched about every 4 s |
+| **Violations** | **0 / 0** | **0 / 0** | **0 / 0** |
+| Requests | 43,513 / 40,771 | 36,784 / 38,209 | 39,516 / 40,233 |
+| Of those, 503; no reply | 378; 6,511 | 172; 5,498 | 44; 6,186 |
+| Published and verified, of which 12 before the faults | 604 / 116 | 50 / 343 | 276 / 341 |
+| Superseded | 152 / 470 | 465 / 240 | 379 / 271 |
+| Missed deadline | 48 / 63 | 61 / 70 | 63 / 68 |
+| Failed, all as infeasible | 27 / 2 | 0 / 16 | 7 / 9 |
+| Reads of `latest` | 13,999 / 14,194 | 12,558 / 12,307 | 13,452 / 13,213 |
+| Rounds | 14,476 / 2,459 | 1,454 / 6,546 | 6,691 / 6,013 |
+| Stale replies discarded | 259 / 26 | 56 / 144 | 239 / 154 |
+| Largest relative objective error | 7.0e-8 / 1.1e-7 | 6.5e-8 / 1.1e-7 | 7.0e-8 / 1.4e-7 |
+| Priority grid's longest time without a publication: a minority failed | under 5 s | 7.0 s | 6.0 s |
+| No majority for 10 s; power lost everywhere for 8 s | 14.7 s; 16.9 s | 15.1 s; 17.2 s | 15.3 s; 16.7 s |
+| A replica lost for 8 s, about 40 s after another's replacement | 12.3 s | 14.3 s | under 5 s |
+| Longest time without a publication for the other grid | 22.1 s | 45.2 s | 16.4 s |
+
+Feeders started cold only in the first solve, after power was lost everywhere, and in the partition that cut off two
+machines at once.
+
+Promises 20 and 21 were checked in runs 6 and 7 by a separate client. It added one of two directories at random through
+a random gateway, and then solved one forecast. All 127 additions, 61 of them repeats, gave the expected version number
+and digest, and all 127 forecasts were published on that model. In run 5 this client stopped at its start, because its
+two directories were the same model (finding 7).
+
+Promise 22 was checked on one machine. `tdopf solve` gave the digest of `--no-cache` with two concurrent commands, after
+a command was killed while it wrote entries, with truncated and overwritten entries, and after a model was edited with
+its size and time preserved. A cache directory of mode 755 gave the warning.
+
+## The replaced replay test
+
+7e673f4 replaced `test_simulation_detects_a_standby_that_skips_the_replay`. **The old test was wrong, and its
+replacement was weaker in two ways; it has been strengthened.**
+
+- The old test required seed 0 to detect the planted bug, which depends on message timing. Just before 7e673f4, 43 of 45
+  seeds detect it, and seed 0 is one of the other two. At cc6642e all 45 do. The simulation checks every reply that the
+  master receives against a hash of its state, so a miss means that no corrupted reply was used.
+- The replacement required 12 of 15 seeds. No run had to detect the bug, and any other assertion failure counted as a
+  tolerated miss, where the old test failed.
+- Now a scripted failover must detect it for each of five seeds, and the 15 campaigns fail on any other assertion. Both
+  pass at cc6642e and just before 7e673f4.
+
 ## Findings
 
-All are from the [full-scale runs](several-machines.md); none is a wrong answer or a loss of data.
+The first five are from the [full-scale runs](several-machines.md); none is a wrong answer or a loss of data.
 
 1. **A cold forecast did not converge** at 2670c7f: seed 702, forecast 0, after 185 iterations. Forecast 3 took 78
    iterations warm, and at e88d13c forecast 1 took 79 cold.
@@ -101,3 +157,9 @@ All are from the [full-scale runs](several-machines.md); none is a wrong answer 
    did not recur in 11 solves afterwards.
 4. **A remote node that failed to start** was reported with the path of a log that does not exist. Fixed, with a test.
 5. `tdopf cluster status` takes 9 s for 1,002 nodes.
+6. **A newly installed host's storage node waits for the solver to compile,** 47 s in run 5, although its etcd member
+   rejoined within a second. Losing another replica meanwhile leaves no storage majority: that is run 5's 12.3 s, and
+   probably run 6's 14.3 s. The manual says to wait for `ready`. The coordinator logged those failed writes as
+   `no replica is left of 33 feeders`, which names the wrong cause. Not fixed.
+7. **The manual's example of a new model version made none.** It changed a default in `grid.toml` that a generated
+   `feeders.csv` overrides. Fixed.
