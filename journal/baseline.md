@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `2670c7fc3fa6c26b04f806c0dbdf9bcd2c6484ec`: the first measured commit with no scratch code at which
+Commit `2670c7fc3fa6c26b04f806c0dbdf9bcd2c6484ec`: the first measured commit with no scratch code at which
 the full-scale grid (12,000 buses, 2,400 feeders) published a cold and then warm results on the cluster.
 
     python -m benchmarks.main_job --grid FULL_SCALE_GRID --forecasts 5 --idle-seconds 8 --restart

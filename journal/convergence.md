@@ -111,5 +111,8 @@ under 2 on hard is noise. A failed solve counts as 60 or 99.
 
 ## Open
 
-Where all prices are near zero (case10000_goc) the objective has no curvature, and solves take two to five times the
-usual iterations. The proximal terms keep them from diverging; they do not make them fast.
+Where all prices are near zero (case10000_goc) the objective has no curvature, and solves take three to eight times
+the usual iterations: 41-66 warm on the seed used above, but 131 and 160 on an unseen one. The proximal terms keep them from diverging; they do not make them fast.
+
+The three disagreements with Ipopt on seeds 3000-3099 are different local optima: feeder voltages differ by 0.02-0.04 pu,
+with 4 to 15 loads on the other side of a kink. On seed 3004, five barrier schedules reach the same one.
