@@ -71,3 +71,9 @@ The targets still hold. On the three combined grids Ipopt's objective is then 1e
 
 Commit `ffdc53b` later tightened our stopping test, and the median PGLib case went from 17 iterations to 19. The
 comparison was not repeated after it.
+
+## With the rewritten feeder kernel
+
+At `9c260ea`, one run each while tests ran on other cores, Ipopt's fastest setting took 42 s for 8 feeders and 1,245 s
+for 120. `tdopf` took 0.22 and 0.45 s on 8 cores, and 0.25 and 2.2 s on one. On the six PGLib networks it was 19 to 61
+times faster. Ipopt per feeder was not run again.
