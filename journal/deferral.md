@@ -31,3 +31,15 @@ defer takes a fifth of the time, which also makes a long tail cheap. About 12 of
 first seven rounds, where the active sets change.
 
 Below 400 feeders the master asks for step lengths in a second exchange, and a round is too cheap for deferral to matter.
+
+## The main job
+
+Seeds 401-403, 100 forecasts each, ran twice with deferred steps, the rewritten kernel and the
+[changes to the tail](convergence.md#the-tail-at-full-scale). Both runs published all 300, with the same iteration counts.
+
+| Commit | Warm p50; p99; maximum, s | Cold, s | Baseline's warm p50, s |
+|---|---|---|---|
+| `cc6642e` | 2.6; 4.7; 6.9 | 4.7-4.9 | 9.3 |
+| `9c260ea` | 2.6; 5.3; 9.0 | 4.7-7.4 | 9.2 |
+
+In the second run the virtual CPUs waited up to five times longer for their host, which probably explains its maximum.
