@@ -14,7 +14,7 @@ from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.messages import PRICE_SCALE, PRIMAL_TOLERANCE, Reply
 
 # A step this small leaves every residual of the master's stopping test within half of its tolerance.
-_NEGLIGIBLE_PRIMAL_ERROR = PRIMAL_TOLERANCE / 2
+NEGLIGIBLE_PRIMAL_ERROR = PRIMAL_TOLERANCE / 2
 _NEGLIGIBLE_MARGINAL_STEP, _NEGLIGIBLE_GRADIENT_STEP = 2e-7 * PRICE_SCALE, 1e-5 * PRICE_SCALE
 # The changes of a limit's value, and the relative decrease of a slack or a dual, that count as an error of 1.
 _UNIT_CHANGE_PER_ROOT_BARRIER, _UNIT_DECREASE = 0.3, 2.0
@@ -46,7 +46,7 @@ def is_step_negligible(subproblem: Subproblem, reply: list[float], power_toleran
     """Return whether the iterate, which gave ``reply``, is already a solution at the end of the computed step."""
     barrier_step, voltage_step, *marginal_step = subproblem.weights
     residuals = reply[Reply.PRIMAL_RESIDUAL], reply[Reply.DUAL_RESIDUAL], reply[Reply.VIOLATION]
-    if barrier_step or max(abs(voltage_step), *residuals) > _NEGLIGIBLE_PRIMAL_ERROR:
+    if barrier_step or max(abs(voltage_step), *residuals) > NEGLIGIBLE_PRIMAL_ERROR:
         return False
     gradient, p, q = _predict_boundary(subproblem)
     return (

@@ -6,7 +6,12 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
-from tdopf.solver.feeder.deferral import estimate_prediction_error, is_step_negligible, predict_reply
+from tdopf.solver.feeder.deferral import (
+    NEGLIGIBLE_PRIMAL_ERROR,
+    estimate_prediction_error,
+    is_step_negligible,
+    predict_reply,
+)
 from tdopf.solver.feeder.formulation import Formulation
 from tdopf.solver.feeder.layout import VOLTAGE
 from tdopf.solver.feeder.reply import build_reply, convert_master_step
@@ -17,8 +22,9 @@ from tdopf.solver.feeder.violations import compute_admitting_limits, describe_wo
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.messages import PRIMAL_TOLERANCE, Action, AdvanceParameters, Reply, Request, StartParameters
 
-# The primal residual that a closing feeder aims at: loose while steps may be deferred, then within the stopping test's.
-_DEFERRING_PRIMAL_TARGET, _FINAL_PRIMAL_TARGET = 100 * PRIMAL_TOLERANCE, PRIMAL_TOLERANCE / 2
+# The primal residual that a closing feeder aims at while steps may be deferred. After that, it aims at one that lets
+# it omit its next step.
+_DEFERRING_PRIMAL_TARGET = 100 * PRIMAL_TOLERANCE
 
 
 class FeederSolver:
@@ -172,6 +178,6 @@ class FeederSolver:
         subproblem.linearize()
         solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_closing=closing_weight > 0)
         if closing_weight:
-            target = _DEFERRING_PRIMAL_TARGET if tolerance else _FINAL_PRIMAL_TARGET
+            target = _DEFERRING_PRIMAL_TARGET if tolerance else NEGLIGIBLE_PRIMAL_ERROR
             reduce_primal_residual(subproblem, target, overshoot)
         return None
