@@ -22,8 +22,8 @@ import psutil
 from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid
-from tests.support.cluster import RunningCluster
-from tests.support.solving_cluster import wait_until_replicated
+from testbed.cluster import RunningCluster
+from testbed.solving_cluster import wait_until_replicated
 
 
 def create_parser(description: str) -> argparse.ArgumentParser:

@@ -11,10 +11,10 @@ import sys
 from benchmarks import local_job
 from benchmarks.cluster_job import print_report, summarize_values
 from benchmarks.local_job import Workload, summarize_samples, time_solve
-from tdopf.formats.initial_state import apply_initial_state, encode_initial_state
+from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state
 from tdopf.local.solve import LocalSolver
 from tdopf.model.element_index import index_grid
-from tests.support.discrete_controls import enable_discrete_controls
+from testbed.discrete_controls import enable_discrete_controls
 
 LATENCY_RATIO_MAX = 2.0
 

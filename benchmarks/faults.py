@@ -26,7 +26,7 @@ from benchmarks.background_readers import run_readers, summarize_reads
 from benchmarks.cluster_job import GridJob, Sample, summarize_values
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
-from tests.support.solving_cluster import (
+from testbed.solving_cluster import (
     find_processes,
     get_leader,
     suspend_processes,

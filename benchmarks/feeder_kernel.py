@@ -18,8 +18,8 @@ from pathlib import Path
 import numpy as np
 from numba.core.dispatcher import Dispatcher
 
-from tdopf.formats.forecast import read_forecast
-from tdopf.formats.grid_directory import read_grid_directory
+from tdopf.formats.forecast.reader import read_forecast
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import LocalSolver
 from tdopf.model.forecast import apply_overrides
 from tdopf.solver.feeder.solver import FeederSolver
@@ -65,7 +65,7 @@ def instrument_kernels(seconds):
         return call_kernel
 
     for module_name, module in list(sys.modules.items()):
-        if module_name.startswith("tdopf.solver.feeder."):
+        if module_name.startswith(("tdopf.solver.feeder.", "tdopf.solver.linalg.")):
             for name, value in list(vars(module).items()):
                 if isinstance(value, Dispatcher):
                     setattr(module, name, wrap_kernel(name, value))

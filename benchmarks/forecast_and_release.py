@@ -15,11 +15,10 @@ import numpy as np
 import pandas as pd
 
 from tdopf.formats.codec import decode_value, encode_value
-from tdopf.formats.forecast import parse_forecast, read_forecast
-from tdopf.formats.grid_directory import read_grid_directory
-from tdopf.formats.result import NODES_FILE, decode_table
-from tdopf.formats.result_decoding import decode_feeder_tables, decode_summary, decode_transmission_solution
-from tdopf.local.release import FeederResult, assemble_result, release_feeder
+from tdopf.formats.forecast.reader import parse_forecast, read_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.decoding import decode_feeder_tables, decode_summary, decode_transmission_solution
+from tdopf.formats.result.files import NODES_FILE, decode_table
 from tdopf.local.solve import solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
@@ -28,6 +27,7 @@ from tdopf.model.grid import Grid
 from tdopf.model.result import build_feeder_solution
 from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import find_bus_indices
+from tdopf.results.pipeline import FeederResult, assemble_result, release_feeder
 
 REPEAT_COUNT = 9
 

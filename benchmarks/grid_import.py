@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from tdopf.formats.grid_bundle import pack_grid_bundle, unpack_grid_bundle
-from tdopf.formats.grid_definition import read_grid_definition
-from tdopf.formats.grid_directory import stream_feeder_blobs
+from tdopf.formats.grid.bundle import pack_grid_bundle, unpack_grid_bundle
+from tdopf.formats.grid.definition import read_grid_definition
+from tdopf.formats.grid.directory import stream_feeder_blobs
 
 
 @contextmanager

@@ -17,11 +17,11 @@ import tomllib
 from pathlib import Path
 
 from tdopf.client import Client
-from tdopf.formats.grid_directory import read_grid_directory
-from tests.support.history.checker import find_violations, summarize_history
-from tests.support.history.events import History
-from tests.support.history.recorder import Recorder
-from tests.support.history.result_checks import read_audit_rounds
+from tdopf.formats.grid.directory import read_grid_directory
+from testbed.history.checker import find_violations, summarize_history
+from testbed.history.events import History
+from testbed.history.recorder import Recorder
+from testbed.history.result_checks import read_audit_rounds
 
 
 def parse_options() -> argparse.Namespace:

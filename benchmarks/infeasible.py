@@ -12,12 +12,12 @@ from pathlib import Path
 
 from benchmarks import local_job
 from benchmarks.local_job import Sample
-from tdopf.formats.grid_definition import read_grid_definition
-from tdopf.formats.grid_directory import stream_feeder_blobs
-from tdopf.formats.model_blobs import decode_feeder
+from tdopf.formats.grid.definition import read_grid_definition
+from tdopf.formats.grid.directory import stream_feeder_blobs
+from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.local.solve import LocalSolver
 from tdopf.model.grid import Feeder, Grid
-from tests.support.infeasible_grids import DEFECTS, inject_defect, list_missing_phrases
+from testbed.infeasible_grids import DEFECTS, inject_defect, list_missing_phrases
 
 TIME_RATIO_MAX = 2.0
 

@@ -18,7 +18,7 @@ import click
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.status import GET_STATUS
-from tests.support.cluster import INFRASTRUCTURE_ROLES, RunningCluster, find_etcd_leader, start_cluster
+from testbed.cluster import INFRASTRUCTURE_ROLES, RunningCluster, find_etcd_leader, start_cluster
 
 FORECAST_BYTES = 30_000_000
 RESULT_BYTES = 80_000_000

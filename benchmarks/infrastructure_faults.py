@@ -21,8 +21,8 @@ import psutil
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Put
 from tdopf.cluster.storage.messages import StorageUnavailableError
-from tests.support.cluster import INFRASTRUCTURE_ROLES, wait_until
-from tests.support.deployment import start_deployment
+from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
+from testbed.deployment import start_deployment
 
 
 class Writer:

@@ -23,11 +23,11 @@ import httpx
 
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob
-from tdopf.formats.result import RESULT_FILES
+from tdopf.formats.result.files import RESULT_FILES
 from tdopf.synthetic.forecasts import ForecastSeries
-from tests.support.cluster import RunningCluster
-from tests.support.service import open_http, run_tdopf
-from tests.support.solving_cluster import wait_until_replicated
+from testbed.cluster import RunningCluster
+from testbed.service import open_http, run_tdopf
+from testbed.solving_cluster import wait_until_replicated
 
 
 class Timings(defaultdict[str, list[float]]):

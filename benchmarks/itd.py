@@ -5,12 +5,12 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tdopf.formats.grid_directory import read_grid_directory
-from tdopf.formats.result import SUMMARY_FILE
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import SolveError
-from tests.support.grids import read_itd_cases, write_itd_grid
-from tests.support.public_data import PUBLIC_DATA_DIRECTORY
+from testbed.grids import read_itd_cases, write_itd_grid
+from testbed.public_data import PUBLIC_DATA_DIRECTORY
 
 
 def main() -> None:

@@ -12,9 +12,9 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.cluster_job import summarize_values
-from tdopf.formats.forecast import parse_forecast
-from tdopf.formats.grid_directory import read_grid_directory
-from tdopf.formats.result import SUMMARY_FILE
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.local.solve import LocalSolver
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast

@@ -17,8 +17,8 @@ from pathlib import Path
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob, Sample, summarize_values
 from tdopf.synthetic.forecasts import ForecastSchedule
-from tests.support.cluster import RunningCluster
-from tests.support.solving_cluster import wait_until_replicated
+from testbed.cluster import RunningCluster
+from testbed.solving_cluster import wait_until_replicated
 
 INTERVAL_SECONDS = 300.0
 

@@ -26,8 +26,8 @@ import tomli_w
 from benchmarks import cluster_job
 from benchmarks.background_readers import run_readers
 from benchmarks.cluster_job import GridJob, Sample, summarize_values
-from tests.support.cluster import RunningCluster
-from tests.support.solving_cluster import wait_until_replicated
+from testbed.cluster import RunningCluster
+from testbed.solving_cluster import wait_until_replicated
 
 _RAMP_UP_SECONDS = 2.0
 _STUDY_TABLE_COUNT = 3

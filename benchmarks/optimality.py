@@ -10,9 +10,9 @@ from pathlib import Path
 import click
 
 from tdopf.solver.interface import SolveError
-from tests.support.monolithic import IpoptError
-from tests.support.optimality import Comparison, compare_with_oracle
-from tests.support.random_grids import FEATURES
+from testbed.optimality import Comparison, compare_with_oracle
+from testbed.oracle.monolithic import IpoptError
+from testbed.random_grids import FEATURES
 
 
 def compare_seed(seed: int) -> Comparison | str:

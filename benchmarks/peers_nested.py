@@ -8,9 +8,9 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import splu
 
-from tests.support.monolithic import IpoptError
-from tests.support.monolithic_feeder import FeederModel
-from tests.support.monolithic_program import (
+from testbed.oracle.feeder import FeederModel
+from testbed.oracle.monolithic import IpoptError
+from testbed.oracle.program import (
     WARM_START_OPTIONS,
     Program,
     create_ipopt_solver,
@@ -18,7 +18,7 @@ from tests.support.monolithic_program import (
     get_warm_start,
     merge_programs,
 )
-from tests.support.monolithic_transmission import build_transmission_program
+from testbed.oracle.transmission import build_transmission_program
 
 _BARRIERS = (1.0, 1e-1, 1e-2, 1e-3, 1e-4, 1e-5)  # $/h
 _ELASTIC_PENALTY = np.array([1e5, 1e3, 1e3])  # $/h per pu, MW and Mvar of boundary mismatch.

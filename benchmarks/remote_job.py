@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from benchmarks.cluster_job import GridJob, print_report, summarize_values
-from tests.support.cluster import wait_until
+from testbed.cluster import wait_until
 
 
 def is_replicated(job: GridJob) -> bool:

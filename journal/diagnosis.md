@@ -2,7 +2,7 @@
 
 An infeasible case must fail within twice a cold solve's time and name its cause. After the first attempt fails, the same
 two-stage method runs with no cost and with quadratic penalties for balances and limits. The grids below have one defect
-of `tests/support/infeasible_grids.py` each: small ones have 6-8 feeders and the medium one 200. The machine was shared,
+of `testbed/infeasible_grids.py` each: small ones have 6-8 feeders and the medium one 200. The machine was shared,
 so iteration counts are more reliable than times.
 
 ## What was wrong at first

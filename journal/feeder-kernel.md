@@ -9,7 +9,7 @@ and the second ("Warm solves") gained a further 9%. The third ("Chunks and borde
 
 ## Design
 
-- **Row-vector SIMD blocks.** A block is a Numba value type with one vector per row (`solver/static_blocks.py`).
+- **Row-vector SIMD blocks.** A block is a Numba value type with one vector per row (`solver/linalg/static_blocks.py`).
   The prototype put one bus in each lane instead. That needs a lane schedule and padded state, and its lane use fell from 74% to 26%
   between depths 62 and 166. Row vectors do not depend on the tree's shape, and the same formulas compile to tiled
   loops for sizes that have no static kernel.

@@ -67,7 +67,7 @@ class Client:
         self, grid_directory: str | os.PathLike[str], *, report_progress: ReportProgress | None = None
     ) -> types.GridImport:
         """Upload a grid directory. If the grid exists and has changed, this makes a new model version."""
-        from tdopf.formats.grid_bundle import pack_grid_bundle
+        from tdopf.formats.grid.bundle import pack_grid_bundle
 
         with tempfile.TemporaryDirectory(prefix="tdopf-") as directory:
             bundle_path = Path(directory, "grid.tar.zst")

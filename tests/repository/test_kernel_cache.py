@@ -32,7 +32,7 @@ def list_untracked_globals(source, is_solver):
 
 
 def is_solver_module(name):
-    """``solver/compilation.py`` tracks names imported from a solver module, but not modules imported from a package."""
+    """``compilation.py`` tracks names imported from a solver module, but not modules imported from a package."""
     return name.startswith("tdopf.solver.") and not PACKAGE_DIRECTORY.joinpath(*name.split(".")[1:]).is_dir()
 
 
@@ -47,6 +47,6 @@ def test_no_kernel_uses_code_that_its_cache_does_not_track():
 
 def test_untracked_imports_are_detected():
     kernel = "\n@compile_kernel\ndef run(): return imported"
-    assert list_untracked_globals("from tdopf.solver.blocks import imported" + kernel, True) == []
+    assert list_untracked_globals("from tdopf.solver.linalg.blocks import imported" + kernel, True) == []
     assert list_untracked_globals("from tdopf.solver.feeder import imported" + kernel, True) == ["imported"]
     assert list_untracked_globals("from tdopf.model.name_hashing import imported" + kernel, False) == ["imported"]

@@ -3,8 +3,8 @@ import uuid
 import pytest
 
 from tdopf.client import Client
-from tests.support.cluster import start_cluster
-from tests.support.service import open_http, write_grid
+from testbed.cluster import start_cluster
+from testbed.service import open_http, write_grid
 
 
 @pytest.fixture(scope="module")

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from tdopf.api.errors import UnavailableError
 from tdopf.client import Client
-from tests.support.cluster import wait_until
-from tests.support.service import encode_forecast, format_interval, open_http, publish_forecast
+from testbed.cluster import wait_until
+from testbed.service import encode_forecast, format_interval, open_http, publish_forecast
 
 
 @contextmanager

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tdopf.client import Client
-from tests.support.service import (
+from testbed.service import (
     FEEDER_ROWS,
     INFEASIBLE_FORECAST,
     encode_forecast,

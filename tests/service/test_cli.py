@@ -8,13 +8,12 @@ from functools import partial
 import pytest
 
 from tdopf.cli.main import COMMAND_SECTIONS
-from tdopf.formats.forecast import read_forecast
-from tdopf.formats.grid_directory import read_grid_directory
-from tdopf.formats.result import RESULT_FILES, read_result_directory
-from tests.support.grids import write_public_grid
-from tests.support.public_data import requires_public_data
-from tests.support.replay import assert_replay_agrees
-from tests.support.service import (
+from tdopf.formats.forecast.reader import read_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.files import RESULT_FILES, read_result_directory
+from testbed.grids import write_public_grid
+from testbed.public_data import requires_public_data
+from testbed.service import (
     FEEDER_ROWS,
     INFEASIBLE_FORECAST,
     encode_forecast,
@@ -22,6 +21,7 @@ from tests.support.service import (
     run_tdopf,
     write_grid,
 )
+from tests.support.replay import assert_replay_agrees
 
 
 @pytest.fixture

@@ -10,12 +10,12 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from tdopf.api.errors import ExpiredError, NotFoundError
-from tdopf.formats.matpower import parse_matpower
+from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.formats.opendss.importer import import_circuit
 from tdopf.formats.opendss.replay import replay_setpoints
-from tests.support.cluster import wait_until
-from tests.support.grids import FEEDER_FIXTURES, write_grid_directory
-from tests.support.service import (
+from testbed.cluster import wait_until
+from testbed.grids import FEEDER_FIXTURES, write_grid_directory
+from testbed.service import (
     INFEASIBLE_FORECAST,
     encode_forecast,
     format_interval,

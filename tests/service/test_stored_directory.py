@@ -6,7 +6,7 @@ import pytest
 
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
-from tests.support.service import format_interval, publish_forecast, run_tdopf, wait_for_result
+from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result
 from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
 
 

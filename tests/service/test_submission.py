@@ -15,9 +15,9 @@ from tdopf.api.errors import InvalidRequestError
 from tdopf.cluster.config.schema import Role
 from tdopf.service.access import Access
 from tdopf.service.application import ROUTES
-from tests.support.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
-from tests.support.grids import SMALL_TRANSMISSION
-from tests.support.service import FEEDER_ROWS, encode_forecast, format_interval, open_http, write_grid
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
+from testbed.grids import SMALL_TRANSMISSION
+from testbed.service import FEEDER_ROWS, encode_forecast, format_interval, open_http, write_grid
 
 MAX_BODY_BYTES = 100_000
 

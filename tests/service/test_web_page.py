@@ -5,7 +5,7 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.support.service import FEEDER_ROWS, publish_forecast, run_forecast, write_grid
+from testbed.service import FEEDER_ROWS, publish_forecast, run_forecast, write_grid
 
 CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
 MARKUP_NAME = "<img src=x onerror=alert(1)> & #1?"

@@ -1,7 +1,7 @@
 import pytest
 
-from tdopf.formats.grid_directory import read_grid_directory
-from tests.support.grids import SMALL_GRID_DIRECTORY
+from tdopf.formats.grid.directory import read_grid_directory
+from testbed.grids import SMALL_GRID_DIRECTORY
 
 
 @pytest.fixture(scope="session")

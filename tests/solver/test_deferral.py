@@ -5,12 +5,12 @@ import json
 import numpy as np
 import pytest
 
-from tdopf.formats.result import SUMMARY_FILE
+from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import Operation
 from tdopf.solver.messages import Reply
-from tests.support.monolithic import solve_monolithic_grid
-from tests.support.random_grids import create_random_grid
+from testbed.oracle.monolithic import solve_monolithic_grid
+from testbed.random_grids import create_random_grid
 from tests.support.solving import RecordingPool, use_large_grid_strategy
 
 

@@ -6,12 +6,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from tdopf.solver.feeder.formulation import Formulation
+from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import build_reply
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.messages import Reply
-from tests.support.discrete_controls import enable_discrete_controls
-from tests.support.grids import FEEDER_FIXTURES
+from testbed.discrete_controls import enable_discrete_controls
+from testbed.grids import FEEDER_FIXTURES
 from tests.support.solving import select_feeder
 
 # The boundary voltage, the marginal values of P and Q, and the barrier.

@@ -7,11 +7,11 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from tdopf.formats.result import decode_table
+from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
 from tdopf.solver.interface import InfeasibleError
-from tests.support.discrete_controls import enable_discrete_controls
+from testbed.discrete_controls import enable_discrete_controls
 from tests.support.solving import select_feeder
 
 # The feeder, the devices that may move, and the move limits of taps and capacitors.

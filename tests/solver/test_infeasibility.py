@@ -7,17 +7,17 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tdopf.formats.grid_directory import read_grid_directory
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.check import check_grid
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.model.forecast import FeederOverrides, create_empty_forecast
-from tdopf.solver.boundary import Attachment
-from tdopf.solver.coupled import CoupledIterate
-from tdopf.solver.diagnosis import minimize_violations
 from tdopf.solver.interface import InfeasibleError
+from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.diagnosis import minimize_violations
 from tdopf.solver.transmission.problem import MasterProblem
-from tests.support.infeasible_grids import DEFECTS, list_missing_phrases, write_infeasible_grid
-from tests.support.random_grids import create_random_grid
+from testbed.infeasible_grids import DEFECTS, list_missing_phrases, write_infeasible_grid
+from testbed.random_grids import create_random_grid
 from tests.support.solving import RecordingPool, select_feeder, update_conditions
 from tests.support.transmission_networks import update_rows
 

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from tdopf.solver.proximal import ProximalWeights
+from tdopf.solver.master.proximal import ProximalWeights
 from tdopf.solver.transmission.iterate import MasterIterate
 
 

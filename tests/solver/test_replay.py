@@ -5,11 +5,11 @@ from contextlib import nullcontext
 import numpy as np
 import pytest
 
-from tdopf.solver.feeder import workspace
+from tdopf.solver.feeder.model import workspace
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Coupling, Operation
 from tdopf.solver.serial_pool import SerialPool
-from tests.support.discrete_controls import enable_discrete_controls
+from testbed.discrete_controls import enable_discrete_controls
 from tests.support.solving import RecordingPool, use_large_grid_strategy
 
 

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from tdopf.solver import two_stage
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, Operation
+from tdopf.solver.master import two_stage
 from tdopf.solver.messages import Reply
-from tests.support.discrete_controls import enable_discrete_controls
-from tests.support.monolithic import solve_monolithic_grid
+from testbed.discrete_controls import enable_discrete_controls
+from testbed.oracle.monolithic import solve_monolithic_grid
 from tests.support.solving import RecordingPool
 
 

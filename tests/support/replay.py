@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from tdopf.formats.grid_definition import read_grid_definition
+from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.opendss.replay import replay_setpoints
-from tdopf.formats.result_decoding import decode_feeder_solution, decode_transmission_solution
+from tdopf.formats.result.decoding import decode_feeder_solution, decode_transmission_solution
 from tdopf.model.forecast import apply_overrides, create_empty_forecast
 
 REPLAY_TOLERANCE_PU = 1e-6

@@ -16,11 +16,11 @@ import numpy as np
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
-from tdopf.cluster.coordinator.attempt import Attempt
-from tdopf.cluster.coordinator.case_inputs import LoadedModel
-from tdopf.cluster.coordinator.feeder_pool import ClusterFeederPool
+from tdopf.cluster.coordinator.cases.inputs import LoadedModel
 from tdopf.cluster.coordinator.membership import Membership
-from tdopf.cluster.coordinator.replicator import ReplicationTarget, Replicator
+from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
+from tdopf.cluster.coordinator.rounds.attempt import Attempt
+from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
 from tdopf.cluster.protocol.tags import COLD_START, CaseTag
 from tdopf.cluster.protocol.work import Release

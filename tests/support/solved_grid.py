@@ -4,13 +4,13 @@ from copy import deepcopy
 from dataclasses import dataclass
 from functools import cache
 
-from tdopf.formats.grid_directory import read_grid_directory
-from tdopf.local.release import assemble_result, release_feeder
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.model.grid import Grid
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
 from tdopf.model.transmission import find_bus_indices
-from tests.support.grids import SMALL_GRID_DIRECTORY
-from tests.support.monolithic import solve_monolithic_grid
+from tdopf.results.pipeline import assemble_result, release_feeder
+from testbed.grids import SMALL_GRID_DIRECTORY
+from testbed.oracle.monolithic import solve_monolithic_grid
 
 
 @dataclass

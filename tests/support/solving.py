@@ -5,8 +5,8 @@ from unittest import mock
 
 from tdopf.model.grid import Grid
 from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.serial_pool import SerialPool
-from tdopf.solver.two_stage import solve_two_stage
 
 
 class RecordingPool(SerialPool):
@@ -29,7 +29,7 @@ class RecordingPool(SerialPool):
 
 def use_large_grid_strategy():
     """Return a context in which any grid with feeders is solved by the rules for a large one."""
-    return mock.patch("tdopf.solver.strategy.SMALL_GRID_FEEDER_COUNT", 1)
+    return mock.patch("tdopf.solver.master.strategy.SMALL_GRID_FEEDER_COUNT", 1)
 
 
 def select_feeder(grid, name):

@@ -18,8 +18,8 @@ from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION, ClusterDirectory
 from tdopf.cluster.config.provisioning import initialize_single_host
 from tdopf.cluster.supervisor.ports import reserve_gateway_port, sample_gateway_ports
-from tests.support.cluster import RunningCluster, start_cluster
-from tests.support.service import (
+from testbed.cluster import RunningCluster, start_cluster
+from testbed.service import (
     INFEASIBLE_FORECAST,
     encode_forecast,
     publish_forecast,

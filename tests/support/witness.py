@@ -10,9 +10,9 @@ from tdopf.synthetic.feeder_ders import SUPPORT_HEADROOM, SUPPORT_KVAR_PER_KW, S
 from tdopf.synthetic.forecast_basis import read_forecast_basis
 from tdopf.synthetic.power_flow import PowerFlow
 from tdopf.synthetic.transmission_witness import SETPOINT_PU
-from tests.support.dispatch import solve_dispatch
-from tests.support.monolithic import resolve_forecast
-from tests.support.monolithic_feeder import FeederModel
+from testbed.dispatch import solve_dispatch
+from testbed.oracle.feeder import FeederModel
+from testbed.oracle.monolithic import resolve_forecast
 
 
 @dataclass(frozen=True)

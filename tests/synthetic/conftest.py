@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tdopf.formats.grid_directory import read_grid_directory
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.synthetic.generate import generate_grid
 
 

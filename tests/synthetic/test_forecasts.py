@@ -6,8 +6,8 @@ import pytest
 from tdopf.model.circuit import DerKind
 from tdopf.model.errors import InputError
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
-from tests.support.monolithic import resolve_forecast
-from tests.support.random_grids import create_forecast
+from testbed.oracle.monolithic import resolve_forecast
+from testbed.random_grids import create_forecast
 
 
 def collect_loads_mw(generated, index, forecast_format="parquet", **events):

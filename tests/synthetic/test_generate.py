@@ -7,8 +7,8 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import splu
 
-from tdopf.formats.forecast import read_forecast
-from tdopf.formats.grid_directory import read_grid_directory
+from tdopf.formats.forecast.reader import read_forecast
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.model.circuit import GROUND, DerKind
 from tdopf.model.errors import InputError
 from tdopf.synthetic.feeder_plan import plan_feeders

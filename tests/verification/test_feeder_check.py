@@ -8,7 +8,7 @@ from tdopf.model.result import build_feeder_tables
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.feeder import verify_feeder
 from tdopf.verification.loads import compute_port_powers, compute_port_voltages
-from tests.support.grids import FEEDER_FIXTURES
+from testbed.grids import FEEDER_FIXTURES
 
 
 def run_check(feeder, solution, bus_voltage_pu, base_mva=100, **condition_changes):

@@ -11,8 +11,8 @@ from tdopf.formats.opendss.replay import replay_setpoints
 from tdopf.model.grid import Feeder
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.power_flow import solve_power_flow
-from tests.support.grids import FEEDER_FIXTURES, PUBLIC_FEEDERS
-from tests.support.public_data import requires_public_data
+from testbed.grids import FEEDER_FIXTURES, PUBLIC_FEEDERS
+from testbed.public_data import requires_public_data
 
 MODELS = [pytest.param(path, id=name) for name, path in FEEDER_FIXTURES.items()]
 MODELS += [pytest.param(path, id=name, marks=requires_public_data) for name, path in PUBLIC_FEEDERS.items()]

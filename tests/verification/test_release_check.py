@@ -8,15 +8,15 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tdopf.formats.forecast import parse_forecast
-from tdopf.formats.initial_state import apply_initial_state, encode_initial_state
-from tdopf.formats.result import RESULT_FILES, write_result_directory
-from tdopf.local.release import VerificationError
+from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.result.files import RESULT_FILES, write_result_directory
 from tdopf.local.verify import verify_result, verify_result_directory
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.grid import GridSettings
+from tdopf.results.pipeline import VerificationError
 from tdopf.verification.transmission import compute_branch_flows, compute_generator_costs
 
 

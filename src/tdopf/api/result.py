@@ -45,7 +45,7 @@ class Result:
         files = {}
         with ThreadPoolExecutor(_CONCURRENT_DOWNLOADS) as executor:
             downloads = executor.map(self.read_file, names)
-            from tdopf.formats.result import write_result_directory  # PyArrow loads during the downloads.
+            from tdopf.formats.result.files import write_result_directory  # PyArrow loads during the downloads.
 
             for name, data in zip(names, downloads, strict=True):
                 files[name] = data

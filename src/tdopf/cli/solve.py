@@ -31,8 +31,8 @@ _forecast_option = click.option(
 
 def read_grid(grid_directory: Path, process_count: int | None, uses_cache: bool) -> tuple["Grid", str]:
     """Return the grid and its model digest."""
-    from tdopf.formats.disk_cache import open_user_cache
-    from tdopf.formats.grid_directory import import_grid_directory
+    from tdopf.filesystem.disk_cache import open_user_cache
+    from tdopf.formats.grid.directory import import_grid_directory
 
     disk_cache = open_user_cache("feeders") if uses_cache else None
     with show_progress("Importing feeders") as report_progress:
@@ -69,8 +69,8 @@ def solve_locally(
     import msgspec
 
     from tdopf.api.types import Summary
-    from tdopf.formats.forecast import compute_forecast_digest, read_forecast
-    from tdopf.formats.result import SUMMARY_FILE, write_result_directory
+    from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
+    from tdopf.formats.result.files import SUMMARY_FILE, write_result_directory
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.solver.interface import Coupling, SolveError

@@ -8,10 +8,10 @@ from tdopf.local.solve import LocalSolver
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import Grid
 from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
-from tdopf.solver.boundary import Attachment
-from tdopf.solver.coupled import CoupledIterate
-from tdopf.solver.diagnosis import list_infeasible_feeders, minimize_violations
 from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.diagnosis import list_infeasible_feeders, minimize_violations
 from tdopf.solver.transmission.problem import MasterProblem
 
 _UNLIMITED_MVA = 1e4

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.formats.matpower_writer import format_matpower
-from tdopf.formats.result_decoding import decode_transmission_solution
+from tdopf.formats.matpower.writer import format_matpower
+from tdopf.formats.result.decoding import decode_transmission_solution
 from tdopf.model.grid import GridHeader
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.verification.transmission import compute_branch_flows

@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
-from tdopf.local.release import FeederResult, release_feeder
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.forecast import FeederOverrides, apply_overrides
 from tdopf.model.grid import Feeder, GridSettings
+from tdopf.results.pipeline import FeederResult, release_feeder
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand
 from tdopf.solver.serial_pool import SerialPool

@@ -5,12 +5,12 @@ from collections.abc import Callable
 from typing import Any
 
 from tdopf.local.pool import LocalPool
-from tdopf.local.release import assemble_result, load_release_kernels
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.model.transmission import find_bus_indices
+from tdopf.results.pipeline import assemble_result, load_release_kernels
 from tdopf.solver.interface import Coupling, IterationReport
-from tdopf.solver.two_stage import solve_two_stage
+from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.warmup import load_kernels
 
 

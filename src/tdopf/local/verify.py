@@ -6,17 +6,17 @@ from pathlib import Path
 
 import numpy as np
 
-from tdopf.formats.forecast import compute_forecast_digest, read_forecast
-from tdopf.formats.initial_state import apply_initial_state
-from tdopf.formats.model_blobs import compute_grid_digest
-from tdopf.formats.result import INITIAL_STATE_FILE, LIMITS_FILE, read_result_directory
-from tdopf.formats.result_decoding import (
+from tdopf.formats.forecast.initial_state import apply_initial_state
+from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
+from tdopf.formats.grid.model_blobs import compute_grid_digest
+from tdopf.formats.result.decoding import (
     decode_feeder_tables,
     decode_rows_by_feeder,
     decode_summary,
     decode_transmission_tables,
 )
-from tdopf.formats.result_encoding import compute_result_digest, compute_tables_digest
+from tdopf.formats.result.encoding import compute_result_digest, compute_tables_digest
+from tdopf.formats.result.files import INITIAL_STATE_FILE, LIMITS_FILE, read_result_directory
 from tdopf.local.forked_map import map_in_forks
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.runtime.context import NodeContext
-from tdopf.formats.forecast import load_forecast_kernels
+from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.service.application import create_application
 from tdopf.service.state import Gateway
 

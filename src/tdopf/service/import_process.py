@@ -23,10 +23,10 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.codec import decode_value, encode_value
-from tdopf.formats.grid_bundle import unpack_grid_bundle
-from tdopf.formats.grid_definition import read_grid_definition
-from tdopf.formats.grid_directory import FeederBlob, stream_feeder_blobs
-from tdopf.formats.model_blobs import compute_model_digest, decode_feeder, encode_header
+from tdopf.formats.grid.bundle import unpack_grid_bundle
+from tdopf.formats.grid.definition import read_grid_definition
+from tdopf.formats.grid.directory import FeederBlob, stream_feeder_blobs
+from tdopf.formats.grid.model_blobs import compute_model_digest, decode_feeder, encode_header
 from tdopf.model.element_index import FeederIndex, build_feeder_index
 from tdopf.model.errors import InputError
 from tdopf.service.errors import describe_error

@@ -5,9 +5,9 @@ from collections import defaultdict
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
-from tdopf.cluster.coordinator.case_inputs import CaseInputs, LoadedModel
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs, LoadedModel
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.formats.model_blobs import decode_feeder
+from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.forecast import Forecast, apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions
 

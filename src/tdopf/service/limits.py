@@ -7,7 +7,7 @@ from contextlib import contextmanager
 import msgspec
 from aiohttp import web
 
-from tdopf.formats.grid_bundle import MAX_BUNDLE_BYTES
+from tdopf.formats.grid.bundle import MAX_BUNDLE_BYTES
 from tdopf.service.errors import HttpError
 
 _BURST_SECONDS = 10.0

@@ -10,7 +10,7 @@ from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseRecord
-from tdopf.formats.result import split_table_by_feeder
+from tdopf.formats.result.files import split_table_by_feeder
 from tdopf.service.limits import Quota
 
 FileKey = tuple[CaseRecord, str]  # The record includes the expiry flags, so an expired file has another key.

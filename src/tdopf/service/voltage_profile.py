@@ -5,7 +5,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import dijkstra
 
 from tdopf.api.types import NodeVoltage, VoltageProfile
-from tdopf.formats.result import decode_table
+from tdopf.formats.result.files import decode_table
 from tdopf.model.arrays import IntegerArray
 from tdopf.model.circuit import Circuit
 from tdopf.model.grid import Feeder, FeederConditions

@@ -2,8 +2,8 @@
 
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import MasterResult
+from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.serial_pool import SerialPool
-from tdopf.solver.two_stage import solve_two_stage
 
 
 def solve_transmission(network: TransmissionNetwork, warm_start: bytes | None = None) -> MasterResult:

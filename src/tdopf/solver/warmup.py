@@ -10,15 +10,16 @@ from numba import typeof
 
 from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
-from tdopf.solver.compilation import is_cached
-from tdopf.solver.complementarity import center_pairs
-from tdopf.solver.feeder import deferral, newton, steps
-from tdopf.solver.feeder.layout import COLUMN_COUNT
-from tdopf.solver.feeder.linearization import linearize_system
+from tdopf.solver.feeder import deferral
+from tdopf.solver.feeder.kernels import newton, steps
+from tdopf.solver.feeder.kernels.layout import COLUMN_COUNT
+from tdopf.solver.feeder.kernels.linearization import linearize_system
+from tdopf.solver.feeder.kernels.sweeps import SWEEP_KERNELS
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.feeder.sweeps import SWEEP_KERNELS
+from tdopf.solver.linalg.compilation import is_cached
+from tdopf.solver.linalg.complementarity import center_pairs
+from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.serial_pool import SerialPool
-from tdopf.solver.two_stage import solve_two_stage
 
 
 def _solve_minimal_grid() -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tdopf.formats.matpower import read_matpower
+from tdopf.formats.matpower.reader import read_matpower
 from tdopf.model.arrays import IndexArray
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import TransmissionNetwork

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import tomli_w
 
-from tdopf.formats.matpower_writer import write_matpower
+from tdopf.formats.matpower.writer import write_matpower
 from tdopf.synthetic.attachment import Attachment
 from tdopf.synthetic.feeder import VOLTAGE_MAX_PU, VOLTAGE_MIN_PU, GeneratedFeeder
 from tdopf.synthetic.forecast_basis import ForecastBasis, write_forecast_basis

@@ -8,7 +8,7 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import Change, apply_retention
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.formats.result import NODES_FILE
+from tdopf.formats.result.files import NODES_FILE
 
 _PAGE_SIZE = 500
 

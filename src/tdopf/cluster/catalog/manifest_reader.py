@@ -10,7 +10,7 @@ from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest, Store
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.formats.result import NODES_FILE
+from tdopf.formats.result.files import NODES_FILE
 
 
 class ManifestReader:

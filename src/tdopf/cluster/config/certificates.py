@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.formats.durability import write_durably
+from tdopf.filesystem.durability import write_durably
 from tdopf.model.errors import InputError
 
 _VALIDITY = timedelta(days=3650)

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from tdopf.cluster.config.schema import ClusterConfig
-from tdopf.formats.durability import write_durably
+from tdopf.filesystem.durability import write_durably
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)

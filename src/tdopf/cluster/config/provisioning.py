@@ -7,7 +7,7 @@ import msgspec
 from tdopf.cluster.config.certificates import create_authority, issue_certificate
 from tdopf.cluster.config.directory import ClusterDirectory, generate_tokens
 from tdopf.cluster.config.schema import ClusterConfig, Role
-from tdopf.formats.durability import create_directory, write_durably
+from tdopf.filesystem.durability import create_directory, write_durably
 from tdopf.model.errors import InputError
 
 

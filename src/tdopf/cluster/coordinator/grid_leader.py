@@ -12,10 +12,10 @@ from tdopf.cluster.catalog.errors import CaseEndedError, LeadershipLostError, Me
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.records import CaseRecord, CaseStatus, GridRecord
-from tdopf.cluster.coordinator.case_inputs import CaseInputs
-from tdopf.cluster.coordinator.case_runner import CaseRunner
-from tdopf.cluster.coordinator.feeder_pool import WorkersUnavailableError
-from tdopf.cluster.coordinator.replicator import ReplicationTarget, Replicator
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.runner import CaseRunner
+from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
+from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.protocol.tags import COLD_START

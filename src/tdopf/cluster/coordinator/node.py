@@ -12,18 +12,18 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.garbage import collect_garbage
 from tdopf.cluster.catalog.grid_store import acquire_leadership
-from tdopf.cluster.coordinator.case_inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.priority import has_priority_case
 from tdopf.cluster.coordinator.grid_leader import lead_grid
-from tdopf.cluster.coordinator.priority import has_priority_case
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
-from tdopf.formats.forecast import load_forecast_kernels
-from tdopf.local.release import load_release_kernels
+from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.model.errors import InputError
+from tdopf.results.pipeline import load_release_kernels
 from tdopf.solver.warmup import load_kernels
 
 logger = logging.getLogger(__name__)

@@ -1,8 +1,8 @@
 """What the grids led by one coordinator process share."""
 
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.coordinator.audit import AuditLog
 from tdopf.cluster.coordinator.membership import Membership
+from tdopf.cluster.coordinator.rounds.audit import AuditLog
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.transport.tasks import BackgroundTasks

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tdopf.formats.disk_cache import get_user_cache_directory
+from tdopf.filesystem.disk_cache import get_user_cache_directory
 from tdopf.model.errors import InputError
 
 _CONDA_VERSION = "3.4.16"

@@ -32,7 +32,7 @@ from tdopf.cluster.etcd.wal import read_log_position
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.formats.durability import create_directory, remove_durably, write_durably
+from tdopf.filesystem.durability import create_directory, remove_durably, write_durably
 
 logger = logging.getLogger(__name__)
 

@@ -8,10 +8,10 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method, RefusedError
-from tdopf.local.release import FeederResult
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
+from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand, Operation
 
 # Hedging and heartbeats bound the wait for a worker; this only releases a call that nothing else has ended.

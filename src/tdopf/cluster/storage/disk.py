@@ -20,7 +20,7 @@ from uuid import UUID
 
 from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, verify_blob, verify_chunks
 from tdopf.cluster.storage.messages import BUCKET_COUNT, get_bucket
-from tdopf.formats.durability import TEMPORARY_SUFFIX, create_directory, sync_path, write_durably
+from tdopf.filesystem.durability import TEMPORARY_SUFFIX, create_directory, sync_path, write_durably
 
 _FILE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)")
 _MAX_USE_TIMES = 100_000

@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from tdopf.cluster.storage.digest import HASH_BYTES
 from tdopf.cluster.storage.messages import Marks, merge_marks
-from tdopf.formats.durability import create_directory, sync_path, write_durably
+from tdopf.filesystem.durability import create_directory, sync_path, write_durably
 
 
 class MarkStore:

@@ -22,7 +22,7 @@ from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
 from tdopf.cluster.supervisor.host import Supervisor
 from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
-from tdopf.formats.durability import create_directory
+from tdopf.filesystem.durability import create_directory
 from tdopf.model.errors import InputError
 
 SUPERVISOR_NAME = "supervisor"

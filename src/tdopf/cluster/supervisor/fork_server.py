@@ -24,7 +24,7 @@ from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
 from tdopf.cluster.runtime.roles import ENTRY_POINTS
 from tdopf.cluster.supervisor.messages import ForkEvent
-from tdopf.formats.durability import create_directory
+from tdopf.filesystem.durability import create_directory
 from tdopf.prctl import exit_with_parent, set_process_name
 
 logger = logging.getLogger("tdopf.cluster.supervisor.fork_server")

@@ -20,7 +20,7 @@ from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
 from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
 from tdopf.cpu import count_cores
-from tdopf.formats.durability import create_directory
+from tdopf.filesystem.durability import create_directory
 from tdopf.model.errors import InputError
 
 T = TypeVar("T")

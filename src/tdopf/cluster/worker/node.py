@@ -30,7 +30,7 @@ from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.session import Session
 from tdopf.cpu import count_cores
-from tdopf.local.release import load_release_kernels
+from tdopf.results.pipeline import load_release_kernels
 from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10

@@ -23,10 +23,10 @@ from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
-from tdopf.formats.model_blobs import decode_feeder
-from tdopf.local.release import ReleaseCache
+from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder
+from tdopf.results.pipeline import ReleaseCache
 from tdopf.solver.feeder.solver import FeederSolver
 
 _TRANSFER_BATCH_SIZE = 16

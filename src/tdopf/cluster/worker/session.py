@@ -34,10 +34,10 @@ from tdopf.cluster.storage.messages import BULK_CHANNEL
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.worker.replicas import LoadedFeeder, ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
-from tdopf.local.release import FeederResult, ReleaseCache, release_feeder
 from tdopf.model.arrays import FloatArray
 from tdopf.model.forecast import apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.results.pipeline import FeederResult, ReleaseCache, release_feeder
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand
 

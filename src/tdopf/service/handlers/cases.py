@@ -15,7 +15,7 @@ from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.formats.forecast import validate_forecast
+from tdopf.formats.forecast.reader import validate_forecast
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.access import Access

@@ -9,7 +9,7 @@ from aiohttp import web
 from tdopf.api.types import FeederSetpoints, VoltageProfile
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.opendss.export import format_setpoint_script
-from tdopf.formats.result import decode_table
+from tdopf.formats.result.files import decode_table
 from tdopf.model.solution import FeederSolution
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, FeederName, GridName

@@ -17,7 +17,7 @@ from tdopf.api.types import (
 )
 from tdopf.cluster.catalog.catalog import Latest
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.formats.result import (
+from tdopf.formats.result.files import (
     LIMITS_FILE,
     NODES_FILE,
     SUMMARY_FILE,

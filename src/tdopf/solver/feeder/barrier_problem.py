@@ -9,7 +9,7 @@ the master's next step removes it.
 import math
 from typing import NamedTuple, Self
 
-from tdopf.solver.feeder.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
+from tdopf.solver.feeder.kernels.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
 from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.messages import PRIMAL_TOLERANCE
 

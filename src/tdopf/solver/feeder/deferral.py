@@ -5,12 +5,12 @@ replies with their linear prediction. Its deferred steps add up to one, which it
 inaccurate, or once the master needs the iterate itself.
 """
 
-from tdopf.solver.compilation import compile_in_place
-from tdopf.solver.feeder.layout import CHANGE, DUAL_STEP, INEQUALITIES_PER_CONTROL, SLACK_STEP, unpack_arrays
-from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import accumulate_sum
-from tdopf.solver.feeder.steps import find_largest_magnitude
+from tdopf.solver.feeder.kernels.layout import CHANGE, DUAL_STEP, INEQUALITIES_PER_CONTROL, SLACK_STEP, unpack_arrays
+from tdopf.solver.feeder.kernels.steps import find_largest_magnitude
 from tdopf.solver.feeder.subproblem import Subproblem, predict_response
+from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import accumulate_sum
 from tdopf.solver.messages import PRICE_SCALE, PRIMAL_TOLERANCE, Reply
 
 # A step this small leaves every residual of the master's stopping test within half of its tolerance.

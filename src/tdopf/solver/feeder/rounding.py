@@ -7,9 +7,9 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.barrier_problem import Boundary, solve_barrier_problem
-from tdopf.solver.feeder.formulation import convert_to_control
-from tdopf.solver.feeder.layout import NEWTON
-from tdopf.solver.feeder.network import Device
+from tdopf.solver.feeder.kernels.layout import NEWTON
+from tdopf.solver.feeder.model.formulation import convert_to_control
+from tdopf.solver.feeder.model.network import Device
 from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
 

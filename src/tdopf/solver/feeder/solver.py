@@ -12,8 +12,8 @@ from tdopf.solver.feeder.deferral import (
     is_step_negligible,
     predict_reply,
 )
-from tdopf.solver.feeder.formulation import Formulation
-from tdopf.solver.feeder.layout import VOLTAGE
+from tdopf.solver.feeder.kernels.layout import VOLTAGE
+from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import build_reply, convert_master_step
 from tdopf.solver.feeder.rounding import get_device_settings, hold_devices, round_devices
 from tdopf.solver.feeder.state import export_iterate, import_iterate

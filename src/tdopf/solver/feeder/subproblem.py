@@ -6,9 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.feeder import loads, newton, steps
-from tdopf.solver.feeder.formulation import Formulation
-from tdopf.solver.feeder.layout import (
+from tdopf.solver.feeder.kernels import loads, newton, steps
+from tdopf.solver.feeder.kernels.layout import (
     COLUMN_COUNT,
     INEQUALITIES_PER_CONTROL,
     PACKED_LENGTH,
@@ -17,11 +16,12 @@ from tdopf.solver.feeder.layout import (
     Problem,
     store_arrays,
 )
-from tdopf.solver.feeder.linearization import linearize_system
-from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.sweeps import load_sweep_addresses
-from tdopf.solver.feeder.workspace import create_workspace
-from tdopf.solver.static_blocks import VECTOR_LENGTH
+from tdopf.solver.feeder.kernels.linearization import linearize_system
+from tdopf.solver.feeder.kernels.sweeps import load_sweep_addresses
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.model.workspace import create_workspace
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.static_blocks import VECTOR_LENGTH
 
 _SMALLEST_NEW_SLACK = 1e-2
 # By this barrier the voltages have settled, and several iterations remain. See loads.evaluate_loads.

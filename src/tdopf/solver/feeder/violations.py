@@ -6,9 +6,9 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND
-from tdopf.solver.feeder.formulation import Formulation
-from tdopf.solver.feeder.inequalities import CURRENT_LIMIT_SCALE
-from tdopf.solver.feeder.layout import Problem
+from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
+from tdopf.solver.feeder.kernels.layout import Problem
+from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
 
 _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2

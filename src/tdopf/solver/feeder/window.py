@@ -4,12 +4,12 @@ A limit's barrier weight is tiny beside the force with which the transmission ne
 master cannot see the limit in the feeder's cost until it has crossed it. The window shows it in advance.
 """
 
-from tdopf.solver.compilation import compile_in_place
-from tdopf.solver.feeder.inequalities import combine_limit_changes
-from tdopf.solver.feeder.layout import BY_VOLTAGE, CHANGE, COLUMN_COUNT, INEQUALITIES_PER_CONTROL, unpack_arrays
-from tdopf.solver.feeder.packing import PackedArrays
-from tdopf.solver.feeder.primitives import select_larger
+from tdopf.solver.feeder.kernels.inequalities import combine_limit_changes
+from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, CHANGE, COLUMN_COUNT, INEQUALITIES_PER_CONTROL, unpack_arrays
 from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import select_larger
 
 _LARGEST_DISTANCE_PU = 0.3
 _ALLOWANCE_PU = 0.05  # For controls as large as the feeder.

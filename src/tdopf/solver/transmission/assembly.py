@@ -6,7 +6,7 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
 from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power, scale_complex
 from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
 

@@ -3,9 +3,9 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.blocks import load_block, store_block
-from tdopf.solver.compilation import compile_inline
-from tdopf.solver.static_blocks import ONE, Block, make_size
+from tdopf.solver.linalg.blocks import load_block, store_block
+from tdopf.solver.linalg.compilation import compile_inline
+from tdopf.solver.linalg.static_blocks import ONE, Block, make_size
 
 FOUR = make_size(4)
 CACHE_LINE_BYTES = 64

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_kernel, compile_subroutine
+from tdopf.solver.linalg.compilation import compile_kernel, compile_subroutine
 from tdopf.solver.transmission.block_arrays import allocate_blocks, get_block, get_vector, set_block, set_vector
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.pivot import SINGULAR, factor_pivot

@@ -10,7 +10,7 @@ Terminal derivatives are with respect to (angle difference, near, far).
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.compilation import compile_inline, compile_kernel
+from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
 from tdopf.solver.transmission.formulation import Formulation
 
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.linalg.compilation import compile_kernel
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,8 +3,8 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_kernel
 from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.transmission import assembly, equations
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.iterate import MasterIterate

@@ -3,8 +3,8 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.compilation import compile_inline
-from tdopf.solver.static_blocks import Block
+from tdopf.solver.linalg.compilation import compile_inline
+from tdopf.solver.linalg.static_blocks import Block
 from tdopf.solver.transmission.block_arrays import get_block, set_block
 
 PIVOT_THRESHOLD = (1 + 17**0.5) / 8  # Minimizes the bound on element growth.

@@ -8,7 +8,7 @@ from scipy import sparse
 from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import IndexArray, IntegerArray
-from tdopf.solver.compilation import compile_kernel
+from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.transmission.formulation import UnsignedArray
 
 PARTITION_COUNT = 4  # One thread each.

@@ -1,0 +1,1 @@
+"""The lifecycle of one case on its grid's leader."""

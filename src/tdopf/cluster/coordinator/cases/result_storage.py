@@ -1,0 +1,31 @@
+"""Stores the part of a result that the coordinator assembles, and lays out its files over the blobs."""
+
+from tdopf.cluster.catalog.manifests import Extent, StoredFile
+from tdopf.cluster.coordinator.rounds.feeder_pool import ReleasedBatch
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.formats.result.files import NODES_FILE
+from tdopf.results.pipeline import AssembledResult
+
+
+async def store_files(
+    blobs: BlobClient, result: AssembledResult, batches: list[ReleasedBatch]
+) -> dict[str, StoredFile]:
+    """Return each file's layout once all are on a majority. Workers stored the node parts of ``batches``."""
+    tables, footer = await blobs.put_many([b"".join(result.files.values()), result.node_footer])
+    files = {}
+    offset = 0
+    for name, data in result.files.items():
+        files[name] = StoredFile((tables,), (Extent(0, offset, len(data)),))
+        offset += len(data)
+
+    parts: dict[int, Extent] = {}
+    for blob_index, batch in enumerate(batches):
+        offset = 0
+        for feeder_index in batch.feeder_indices:
+            parts[feeder_index] = Extent(blob_index, offset, result.node_part_sizes[feeder_index])
+            offset += result.node_part_sizes[feeder_index]
+    files[NODES_FILE] = StoredFile(
+        (*(batch.feeders.node_parts for batch in batches), footer),
+        (*(parts[index] for index in range(len(result.node_part_sizes))), Extent(len(batches), 0, footer.size)),
+    )
+    return files

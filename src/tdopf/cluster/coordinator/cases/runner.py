@@ -1,0 +1,229 @@
+"""Takes one accepted case through load, solve, verification, storage and publication."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterator
+from functools import partial
+
+from msgspec import json
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import transitions
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.manifests import ResultManifest
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridRecord, Publication
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs, LoadedModel, WarmState
+from tdopf.cluster.coordinator.cases.priority import is_priority_case, pause_for_priority_cases
+from tdopf.cluster.coordinator.cases.progress import ProgressTracker
+from tdopf.cluster.coordinator.cases.result_storage import store_files
+from tdopf.cluster.coordinator.replication.placement import update_costs
+from tdopf.cluster.coordinator.replication.replicator import Replicator
+from tdopf.cluster.coordinator.rounds.attempt import Attempt
+from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, ReleasedBatch, WorkersUnavailableError
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.protocol.work import Release
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.formats.codec import encode_value
+from tdopf.formats.forecast.initial_state import apply_initial_state
+from tdopf.formats.result.files import SUMMARY_FILE
+from tdopf.model.forecast import Forecast
+from tdopf.model.forecast_time import format_time
+from tdopf.results.pipeline import assemble_result
+from tdopf.solver.interface import IterationReport, MasterResult
+from tdopf.solver.master.two_stage import solve_two_stage
+
+logger = logging.getLogger(__name__)
+
+_ROUTING_TIMEOUT_SECONDS = 8.0
+
+
+class CaseRunner:
+    def __init__(
+        self,
+        services: Services,
+        leadership: Leadership,
+        inputs: CaseInputs,
+        replicator: Replicator,
+        attempt_numbers: Iterator[int],
+        grid: GridRecord,
+        case: CaseRecord,
+    ) -> None:
+        self._services = services
+        self._leadership = leadership
+        self._inputs = inputs
+        self._replicator = replicator
+        self._attempt_numbers = attempt_numbers
+        self._grid = grid
+        self._case = case
+        self._is_priority = is_priority_case(grid, case)
+        self._progress = ProgressTracker(services.etcd, leadership, case.case_id)
+
+    async def publish_case(self) -> None:
+        """Publish the case, or raise the reason for which it was not; nothing is visible before the last step."""
+        self._services.background.start(self._progress.report_until_finished())
+        try:
+            await self._run_phases()
+        finally:
+            self._progress.mark_finished()
+
+    async def _run_phases(self) -> None:
+        case, progress, blobs = self._case, self._progress, self._services.blobs
+        if not self._is_priority:
+            await pause_for_priority_cases(self._services.catalog, case)
+        model, loaded, warm_state, initial_state = await asyncio.gather(
+            self._inputs.load_model(case.model),
+            self._inputs.load_forecast(case.model, case.forecast),
+            self._inputs.load_warm_state(self._grid.latest),
+            self._mark_solving(),
+        )
+        forecast = loaded.forecast
+        if initial_state is not None:
+            forecast = await asyncio.to_thread(apply_initial_state, forecast, model.index, initial_state)
+
+        progress.start_phase("route")
+        create_attempt = partial(self._create_attempt, model, forecast)
+        pool = ClusterFeederPool(await create_attempt(), create_attempt)
+        try:
+            progress.start_phase("solve")
+            with self._replicator.hold_placement():
+                master = await self._solve_case(model, forecast, warm_state, pool)
+                progress.start_phase("verify")
+                release = Release(forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST)
+                batches = await pool.release_feeders(release, master.solution.voltage_pu[model.feeder_bus_indices])
+            demotion_seconds = self._services.get_settings().demotion_seconds
+            self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
+        finally:
+            pool.close()
+            self._services.audit_log.append_rounds([audit for attempt in pool.attempts for audit in attempt.audits])
+
+        progress.start_phase("assemble")
+        results = {
+            index: result
+            for batch in batches
+            for index, result in zip(batch.feeder_indices, batch.feeders.results, strict=True)
+        }
+        assemble = partial(
+            assemble_result,
+            model.header,
+            forecast.transmission,
+            master.solution,
+            master.statistics,
+            [results[index] for index in range(len(model.blobs))],
+            model_digest=case.model.model_digest,
+            forecast_digest=loaded.digest,
+            forecast_time=format_time(case.forecast_time),
+            solve_seconds=progress.phase_seconds["solve"],
+            initial_state=initial_state,
+        )
+        assembled, warm_state_ref = await asyncio.gather(
+            asyncio.to_thread(assemble), self._store_warm_state(model, warm_state, master, batches)
+        )
+
+        progress.start_phase("store")
+        files = await store_files(blobs, assembled, batches)
+        progress.start_phase("publish")
+        manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *self._collect_statistics(pool))
+        await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref)
+
+    async def _mark_solving(self) -> bytes | None:
+        """Record the start of the case, and return its initial state."""
+        ref = await self._inputs.store_initial_state(self._grid, self._case)
+        start_case = partial(transitions.start_case, case_id=self._case.case_id, initial_state=ref)
+        await self._services.catalog.store.update_grid(self._grid.name, start_case, self._leadership)
+        return await self._services.blobs.get(ref) if ref else None
+
+    async def _create_attempt(self, model: LoadedModel, forecast: Forecast) -> Attempt:
+        if model.blobs:
+            try:
+                async with asyncio.timeout(_ROUTING_TIMEOUT_SECONDS):
+                    await self._replicator.wait_until_routable()
+            except TimeoutError:
+                raise WorkersUnavailableError(
+                    f"too few workers answered within {_ROUTING_TIMEOUT_SECONDS:g} s"
+                ) from None
+            await self._replicator.wait_for_bulk_load()
+        case, services = self._case, self._services
+        tag = CaseTag(case.grid, case.model.number, case.case_id, self._leadership.epoch, next(self._attempt_numbers))
+        directory, settings = self._replicator.directory, services.get_settings()
+        return Attempt(tag, model, forecast.feeders, self._is_priority, services.membership, directory, settings)
+
+    async def _solve_case(
+        self, model: LoadedModel, forecast: Forecast, warm_state: WarmState, pool: ClusterFeederPool
+    ) -> MasterResult:
+        # After a restart of the whole cluster, the master's warm start has no feeders to match it.
+        is_warm = pool.attempts[0].cold_feeder_count <= len(model.blobs) / 2
+        solve = partial(
+            solve_two_stage,
+            forecast.transmission,
+            model.header.feeder_names,
+            model.header.feeder_bus_numbers,
+            pool,
+            warm_start=warm_state.master if is_warm else None,
+            observe_iteration=partial(self._observe_iteration, pool),
+        )
+        solving = asyncio.get_running_loop().run_in_executor(None, solve)
+        pool.attempts[0].scatter_setups()
+        return await solving
+
+    def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
+        """Record ``report`` on the solver thread, and yield to priority forecasts while the deadline allows it."""
+        self._progress.record_iteration(report)
+        pool.check_open()
+        if not self._is_priority:
+            pool.run_on_loop(pause_for_priority_cases(self._services.catalog, self._case))
+
+    async def _store_warm_state(
+        self, model: LoadedModel, previous: WarmState, master: MasterResult, batches: list[ReleasedBatch]
+    ) -> BlobRef | None:
+        if self._case.kind is not CaseKind.FORECAST:
+            return None
+        keys = list(model.blobs)
+        cpu_seconds = {
+            keys[index]: seconds
+            for batch in batches
+            for index, seconds in zip(batch.feeder_indices, batch.feeders.cpu_seconds, strict=True)
+        }
+        costs = update_costs(previous.feeder_costs, cpu_seconds, model.node_counts)
+        return await self._services.blobs.put(encode_value(WarmState(master.warm_start, costs)))
+
+    def _collect_statistics(self, pool: ClusterFeederPool) -> tuple[dict[str, float], dict[str, int]]:
+        """Return the seconds per phase, with the solve split into feeders and master, and the counters."""
+        audits = [audit for attempt in pool.attempts for audit in attempt.audits]
+        feeder_seconds = sum(audit.seconds or 0.0 for audit in audits[:-1])
+        phases: dict[str, float] = {}
+        for phase, seconds in self._progress.phase_seconds.items():
+            phases |= (
+                {"feeders": feeder_seconds, "master": seconds - feeder_seconds}
+                if phase == "solve"
+                else {phase: seconds}
+            )
+        final = pool.attempts[-1]
+        return phases, {
+            "epoch": final.tag.epoch,
+            "attempt": final.tag.attempt,
+            "restarts": len(pool.attempts) - 1,
+            "cold_feeders": final.cold_feeder_count,
+            "hedged_requests": sum(audit.hedged_request_count for audit in audits),
+            "discarded_replies": sum(audit.discarded_counts.total() for audit in audits),
+        }
+
+    async def _commit_result(self, manifest: ResultManifest, solve_id: int, warm_state: BlobRef | None) -> None:
+        manifest_ref = await self._services.blobs.put(json.encode(manifest))
+
+        def publish_case(grid: GridRecord) -> transitions.Change:
+            case = replace(
+                transitions.get_pending_case(grid, self._case.case_id),
+                status=CaseStatus.PUBLISHED,
+                finished_at=time.time(),
+                result=manifest_ref,
+                tables=manifest.files[SUMMARY_FILE].blobs[0],
+                objective=manifest.summary["objective"],
+                master_iterations=manifest.summary["master_iterations"],
+            )
+            return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state) if warm_state else None)
+
+        await self._services.catalog.store.update_grid(self._grid.name, publish_case, self._leadership)
+        details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
+        logger.info("case published", extra=details | manifest.counters)

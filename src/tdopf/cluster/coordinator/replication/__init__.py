@@ -1,0 +1,1 @@
+"""Placement and replication of feeders and their warm starts."""

@@ -1,0 +1,108 @@
+"""What each worker holds of one grid, what it should hold, and who can therefore answer for a feeder. No I/O."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Mapping, Set
+from typing import NamedTuple
+
+from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement
+from tdopf.cluster.protocol.replication import Inventory, Replica
+from tdopf.cluster.protocol.tags import COLD_START
+from tdopf.cluster.storage.digest import BlobRef
+
+_UNPLACED = Replicas(None, None)
+
+
+class WorkerPlan(NamedTuple):
+    replicas: Inventory
+    warm_sources: dict[str, str]  # By feeder key: the worker to copy the warm start from.
+
+
+class Route(NamedTuple):
+    """Where a feeder is solved in one attempt, and the warm start that any replica of it must use."""
+
+    worker: str
+    warm_id: int
+
+
+class ReplicaDirectory:
+    """The workers' inventories are the only record of the placement: a new leader rebuilds it from them."""
+
+    def __init__(self) -> None:
+        self.inventories: dict[str, Inventory] = {}
+        self.placement: dict[str, Replicas] = {}
+        # Invariant: _holders[key][worker] is inventories[worker][key].
+        self._holders: dict[str, dict[str, Replica]] = defaultdict(dict)
+
+    def record_inventory(self, worker: str, inventory: Inventory) -> None:
+        self.forget_worker(worker)
+        self.inventories[worker] = inventory
+        for key, replica in inventory.items():
+            self._holders[key][worker] = replica
+
+    def forget_worker(self, worker: str) -> None:
+        for key in self.inventories.pop(worker, ()):
+            del self._holders[key][worker]
+
+    def update_placement(self, costs: Mapping[str, float], failure_domains: Mapping[str, str]) -> None:
+        previous = {key: self.placement.get(key) or self._infer_replicas(key) for key in costs}
+        self.placement = plan_placement(costs, previous, failure_domains)
+
+    def plan_inventories(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> dict[str, WorkerPlan]:
+        """Return what each ``reachable`` worker should hold next.
+
+        A worker that is no longer a feeder's primary or standby keeps it until both of those have caught up.
+        """
+        plans = {worker: WorkerPlan({}, {}) for worker in sorted(reachable)}
+        for key, model in models.items():
+            holders = self._get_holders(key, reachable)
+            source = max(holders, key=lambda worker: holders[worker].warm_id, default=None)
+            warm_id = holders[source].warm_id if source else COLD_START
+            targets = [worker for worker in self.placement[key] if worker and worker in reachable]
+            is_caught_up = bool(targets)
+            for worker in targets:
+                held = holders.get(worker, Replica(None, False, COLD_START))
+                plans[worker].replicas[key] = Replica(model, worker == targets[0], warm_id)
+                if source and held.warm_id != warm_id:
+                    plans[worker].warm_sources[key] = source
+                is_caught_up &= held.model == model and held.warm_id == warm_id
+            for worker, held in holders.items():
+                if not is_caught_up and worker not in targets and held.warm_id == warm_id and (held.model or warm_id):
+                    plans[worker].replicas[key] = Replica(held.model, False, warm_id)
+        return plans
+
+    def choose_route(self, key: str, model: BlobRef, reachable: Set[str]) -> Route:
+        """Prefer the newest warm start, then a loaded model, then the placement. ``reachable`` must not be empty."""
+        holders = self._get_holders(key, reachable)
+        warm_id = max([replica.warm_id for replica in holders.values()], default=COLD_START)
+        primary = self.placement.get(key, _UNPLACED).primary
+        if primary and (held := holders.get(primary)) and held.warm_id == warm_id and held.model == model:
+            return Route(primary, warm_id)
+        return Route(self.list_replicas(key, model, warm_id, reachable)[0], warm_id)
+
+    def list_replicas(self, key: str, model: BlobRef, warm_id: int, reachable: Set[str]) -> list[str]:
+        """Return, best first, the ``reachable`` workers that can solve a feeder from the warm start ``warm_id``."""
+        holders = self._get_holders(key, reachable)
+        placed = [worker for worker in self.placement.get(key, _UNPLACED) if worker and worker in reachable]
+        workers = list(dict.fromkeys([*placed, *holders]))
+        if warm_id != COLD_START:
+            workers = [worker for worker in workers if worker in holders and holders[worker].warm_id == warm_id]
+        elif len(workers) < 2 and reachable:
+            # Any worker can start a feeder cold, after fetching its model.
+            names, offset = sorted(reachable), zlib.crc32(key.encode())
+            workers = list(dict.fromkeys([*workers, names[offset % len(names)], names[(offset + 1) % len(names)]]))
+        return sorted(workers, key=lambda worker: worker not in holders or holders[worker].model != model)
+
+    def count_unloaded(self, models: Mapping[str, BlobRef]) -> int:
+        return sum(all(held.model != model for held in self._holders[key].values()) for key, model in models.items())
+
+    def get_replica(self, key: str, worker: str | None, reachable: Set[str]) -> Replica | None:
+        return self._holders[key].get(worker) if worker and worker in reachable else None
+
+    def _get_holders(self, key: str, reachable: Set[str]) -> dict[str, Replica]:
+        return {worker: replica for worker, replica in self._holders[key].items() if worker in reachable}
+
+    def _infer_replicas(self, key: str) -> Replicas:
+        holders = self._holders[key]
+        ranked = sorted(holders, key=lambda worker: (-holders[worker].warm_id, not holders[worker].is_primary, worker))
+        return Replicas(*[*ranked, None, None][:2])

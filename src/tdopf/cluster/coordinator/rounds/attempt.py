@@ -1,0 +1,262 @@
+"""One attempt at a case on the workers: fixes each feeder's route and warm start, and drives ``Round`` over RPC."""
+
+import asyncio
+import hashlib
+import random
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from tdopf.cluster.coordinator.cases.inputs import LoadedModel
+from tdopf.cluster.coordinator.membership import Membership
+from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
+from tdopf.cluster.coordinator.rounds.audit import RoundAudit
+from tdopf.cluster.coordinator.rounds.fan_out import send_requests
+from tdopf.cluster.coordinator.rounds.request_log import RequestLog
+from tdopf.cluster.coordinator.rounds.round import (
+    AbandonRound,
+    AcceptReply,
+    Action,
+    CpuTimeReported,
+    DiscardReply,
+    QueryCpuTime,
+    ReplyReceived,
+    RequestFailed,
+    Round,
+    RoundRules,
+    SendRequest,
+    TimerFired,
+)
+from tdopf.cluster.coordinator.settings import CoordinatorSettings, StandbyMode
+from tdopf.cluster.protocol.tags import COLD_START, CaseTag, RoundTag
+from tdopf.cluster.protocol.work import (
+    END_ATTEMPT,
+    GET_ROUND_CPU_SECONDS,
+    WORK_TIMEOUT_SECONDS,
+    Exchange,
+    FeederComputationError,
+    FeederSetup,
+    Prepare,
+    Task,
+    WorkReply,
+    WorkRequest,
+    changes_state,
+)
+from tdopf.cluster.transport.method import RemoteError
+from tdopf.formats.codec import encode_value
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.forecast import FeederOverrides
+from tdopf.solver.interface import FeederStateLostError, Operation
+
+
+class AcceptedReply(NamedTuple):
+    request: SendRequest
+    reply: WorkReply
+    is_used: BoolArray  # Per feeder of the request.
+
+
+@dataclass(slots=True)
+class _ActiveRound:
+    logic: Round
+    task: Task
+    rows: FloatArray
+    audit: RoundAudit
+    finished: asyncio.Future[None]
+    accepted: list[AcceptedReply] = field(default_factory=list)
+    timer: asyncio.TimerHandle | None = None
+    delayed_request: SendRequest | None = None  # By injected_reply_delay_seconds.
+
+
+def group_feeders(workers: Mapping[int, str]) -> dict[str, IndexArray]:
+    """Invert the map from feeder index to worker."""
+    groups: dict[str, list[int]] = defaultdict(list)
+    for index, worker in workers.items():
+        groups[worker].append(index)
+    return {worker: np.array(indices, np.int32) for worker, indices in groups.items()}
+
+
+class Attempt:
+    def __init__(
+        self,
+        tag: CaseTag,
+        model: LoadedModel,
+        overrides: Sequence[FeederOverrides],
+        is_priority: bool,
+        membership: Membership,
+        directory: ReplicaDirectory,
+        settings: CoordinatorSettings,
+    ) -> None:
+        self.tag = tag
+        self.audits: list[RoundAudit] = []
+        self._membership = membership
+        self._directory = directory
+        self._settings = settings
+        self._loop = asyncio.get_running_loop()
+        routes = [directory.choose_route(key, blob, membership.reachable_workers) for key, blob in model.blobs.items()]
+        self.home_batches = group_feeders({index: route.worker for index, route in enumerate(routes)})
+        self.cold_feeder_count = sum(route.warm_id == COLD_START for route in routes)
+        self._setups = [
+            FeederSetup(key, blob, route.warm_id, feeder_overrides)
+            for (key, blob), route, feeder_overrides in zip(model.blobs.items(), routes, overrides, strict=True)
+        ]
+        self._log = RequestLog(model.header.settings, self._setups, is_priority)
+        self._round: _ActiveRound | None = None
+        self._calls: dict[asyncio.Future[WorkReply], SendRequest] = {}
+        self._contacted_workers = set(self.home_batches)
+        # The workers that have not answered their own request of the newest round.
+        self._lagging_workers: set[str] = set()
+        self._longest_median_seconds = 0.0
+
+    def scatter_setups(self) -> None:
+        """Send each worker its feeders' forecasts without waiting, so that it prepares while the master does."""
+        tag, rows = RoundTag(self.tag, 0, 0.0, 0.0, ""), np.empty((len(self._setups), 0))
+        requests = [
+            (worker, self._log.build_request(worker, indices, tag, Prepare(), rows, is_hedge=False))
+            for worker, indices in self.home_batches.items()
+        ]
+        for call in send_requests(self._membership, requests, self._settings.use_relays):
+            # A worker that missed its setup refuses the first round, and is then sent it again.
+            call.add_done_callback(lambda finished: finished.exception())
+
+    async def run_round(
+        self, task: Task, rows: FloatArray, batches: Mapping[str, IndexArray], rules: RoundRules
+    ) -> list[AcceptedReply]:
+        """Return replies that cover each feeder of ``batches`` exactly once. ``rows`` has a row for every feeder."""
+        started = self._loop.time()
+        tag = self._create_tag(task, rows)
+        operation = task.command.operation.name if isinstance(task, Exchange) else type(task).__name__.upper()
+        audit = RoundAudit(tag, operation, sum(map(len, batches.values())))
+        self.audits.append(audit)
+        logic = Round(
+            tag, batches, len(self._setups), self._list_replicas, rules, started, self._longest_median_seconds
+        )
+        active = self._round = _ActiveRound(logic, task, rows, audit, self._loop.create_future())
+        mirrored = batches.keys() if self._settings.standby_mode is StandbyMode.MIRROR else self._lagging_workers
+        self._lagging_workers = set(batches)
+        try:
+            self._execute_actions(active, logic.start_requests(mirrored if isinstance(task, Exchange) else (), started))
+            await active.finished
+        finally:
+            if active.timer:
+                active.timer.cancel()
+        if isinstance(task, Exchange):
+            self._log.record_round(tag, task, rows)
+        self._longest_median_seconds = max(self._longest_median_seconds, logic.median_seconds)
+        audit.seconds = self._loop.time() - started
+        return active.accepted
+
+    def find_slow_workers(self) -> set[str]:
+        """Return the workers that have yet to answer more than half of this attempt's rounds."""
+        backlog = Counter(request.worker for request in self._calls.values() if not request.is_hedge)
+        return {worker for worker, count in backlog.items() if count > len(self.audits) / 2}
+
+    def close(self) -> None:
+        """Abandon the running round, and let the workers free their iterates."""
+        if self._round:
+            self._round.finished.cancel()
+        for call in self._calls:
+            call.cancel()
+        for worker in sorted(self._contacted_workers):
+            self._membership.call_node(worker, END_ATTEMPT, self.tag, WORK_TIMEOUT_SECONDS)
+        self._contacted_workers.clear()
+
+    def _create_tag(self, task: Task, rows: FloatArray) -> RoundTag:
+        barrier, penalty = (task.command.barrier, task.command.penalty) if isinstance(task, Exchange) else (0.0, 0.0)
+        digest = hashlib.sha256(encode_value((task, rows))).hexdigest()[:16]
+        return RoundTag(self.tag, len(self.audits) + 1, float(barrier), float(penalty), digest)
+
+    def _list_replicas(self, feeder_index: int) -> list[str]:
+        setup = self._setups[feeder_index]
+        return self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._membership.reachable_workers)
+
+    def _execute_actions(self, active: _ActiveRound, actions: list[Action]) -> None:
+        if sends := [action for action in actions if isinstance(action, SendRequest)]:
+            self._send_requests(active, sends)
+        for action in actions:
+            # A worker with an injected delay is silent, so it reports no CPU time either.
+            if isinstance(action, QueryCpuTime) and action.request is not active.delayed_request:
+                self._query_cpu_time(active.logic, action.request)
+        if abandonment := next((action for action in actions if isinstance(action, AbandonRound)), None):
+            keys = [self._setups[index].key for index in abandonment.feeder_indices]
+            message = f"no replica is left of {len(keys)} feeders, the first being {keys[0]}"
+            active.finished.set_exception(FeederStateLostError(message))
+        elif active.logic.is_complete:
+            active.finished.set_result(None)
+        elif active.timer is None or active.timer.when() != active.logic.timer_at:
+            if active.timer:
+                active.timer.cancel()
+            active.timer = self._loop.call_at(active.logic.timer_at, self._handle_timer, active)
+
+    def _query_cpu_time(self, logic: Round, request: SendRequest) -> None:
+        def report_cpu_time(call: asyncio.Future[float]) -> None:
+            if not (call.cancelled() or call.exception()):
+                logic.handle_event(CpuTimeReported(request, call.result()))
+
+        call = self._membership.call_node(request.worker, GET_ROUND_CPU_SECONDS, logic.tag, WORK_TIMEOUT_SECONDS)
+        call.add_done_callback(report_cpu_time)
+
+    def _handle_timer(self, active: _ActiveRound) -> None:
+        if not active.finished.done():
+            self._execute_actions(active, active.logic.handle_event(TimerFired(self._loop.time())))
+
+    def _send_requests(self, active: _ActiveRound, sends: list[SendRequest]) -> None:
+        requests = [(send.worker, self._build_request(active, send)) for send in sends]
+        calls = send_requests(self._membership, requests, self._settings.use_relays)
+        delay = self._settings.injected_reply_delay_seconds
+        if delay and active.audit.operation == Operation.ADVANCE.name and not sends[0].is_hedge:
+            active.delayed_request = random.choice([send for send in sends if not send.is_hedge])
+        for send, (_, request), call in zip(sends, requests, calls, strict=True):
+            active.audit.hedged_request_count += send.is_hedge
+            self._contacted_workers.add(send.worker)
+            self._calls[call] = send
+            finish_call = partial(self._finish_call, request)
+            call.add_done_callback(
+                partial(self._loop.call_later, delay, finish_call) if send is active.delayed_request else finish_call
+            )
+
+    def _build_request(self, active: _ActiveRound, send: SendRequest) -> WorkRequest:
+        task, indices = active.task, send.feeder_indices
+        request = self._log.build_request(
+            send.worker, indices, active.logic.tag, task, active.rows, is_hedge=send.is_hedge
+        )
+        if self._settings.standby_mode is not StandbyMode.CHECKPOINT or send.is_hedge:
+            return request
+        is_due = (len(self._log.steps) + 1) % self._settings.checkpoint_interval == 0
+        if not (is_due and isinstance(task, Exchange) and changes_state(task.command)):
+            return request
+        replicas = (self._list_replicas(index) for index in indices.tolist())
+        standbys = [next((worker for worker in workers if worker != send.worker), None) for workers in replicas]
+        targets = [self._membership.get_address(worker) if worker else None for worker in standbys]
+        return replace(request, checkpoint_targets=targets)
+
+    def _finish_call(self, request: WorkRequest, call: asyncio.Future[WorkReply]) -> None:
+        """Pass the outcome of any request, however old, to the current round, which discards it if it is stale."""
+        send, active, now = self._calls.pop(call), self._round, self._loop.time()
+        if call.cancelled() or active is None:
+            return
+        if not send.is_hedge and request.tag is active.logic.tag:
+            self._lagging_workers.discard(send.worker)
+        error = call.exception()
+        if error:
+            self._log.record_failure(send.worker, send.feeder_indices)
+        if active.finished.done():
+            return
+        if isinstance(error, RemoteError) and error.error_type == FeederComputationError.__name__:
+            active.finished.set_exception(FeederComputationError(error.message))
+            return
+        if error:
+            active.logic.handle_event(RequestFailed(send, request.history is None, now))
+        else:
+            reply = call.result()
+            match active.logic.handle_event(ReplyReceived(send, reply.tag, now)):
+                case [AcceptReply(is_used)]:
+                    active.accepted.append(AcceptedReply(send, reply, is_used))
+                    active.audit.used_counts[reply.tag] += int(np.count_nonzero(is_used))
+                case [DiscardReply(reason)]:
+                    active.audit.discarded_counts[reason] += 1
+        self._execute_actions(active, [])

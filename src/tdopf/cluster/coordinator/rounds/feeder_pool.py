@@ -1,0 +1,132 @@
+"""The cluster's ``FeederPool``: the solver thread's view of the workers."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import numpy as np
+
+from tdopf.cluster.coordinator.rounds.attempt import AcceptedReply, Attempt, group_feeders
+from tdopf.cluster.coordinator.rounds.round import RoundRules
+from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Release, ReleasedFeeders, changes_state
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_EXCHANGE_RULES = RoundRules(slack_seconds=0.02, timeout_seconds=0.5)
+# A release includes an fsync on the storage nodes, whose duration varies more than computation does.
+_RELEASE_RULES = RoundRules(slack_seconds=0.2, timeout_seconds=1.0, is_divisible=False)
+# Time for the heartbeats to find out which workers are gone, before the feeders are routed again.
+_RESTART_DELAY_SECONDS = 0.3
+_MAX_RESTARTS = 5
+
+
+class WorkersUnavailableError(Exception):
+    """The workers cannot carry a solve at present."""
+
+
+@dataclass(frozen=True, slots=True)
+class ReleasedBatch:
+    feeder_indices: list[int]
+    feeders: ReleasedFeeders
+
+
+class ClusterFeederPool:
+    """``exchange``, ``describe_violations`` and ``run_on_loop`` block their thread; the rest run on the event loop.
+
+    ``create_attempt`` routes the feeders afresh; the pool calls it when every replica of some feeder is lost.
+    """
+
+    def __init__(self, attempt: Attempt, create_attempt: Callable[[], Awaitable[Attempt]]) -> None:
+        self.attempts = [attempt]
+        self._create_attempt = create_attempt
+        self._loop = asyncio.get_running_loop()
+        self._is_closed = False
+        # The last round that changed the feeders' state: its replies, and the rows that the master received.
+        self._state_replies: list[AcceptedReply] = []
+        self._state_rows = np.empty((0, 0))
+
+    def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
+        return self.run_on_loop(self.exchange_async(command, rows))
+
+    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
+        return self.run_on_loop(self._describe_violations(feeder_indices))
+
+    async def release_feeders(self, task: Release, bus_voltage_pu: FloatArray) -> list[ReleasedBatch]:
+        """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
+        rows = np.column_stack([bus_voltage_pu, self._state_rows])
+        accepted = await self.attempts[-1].run_round(task, rows, group_feeders(self._find_providers()), _RELEASE_RULES)
+        return [
+            ReleasedBatch(request.feeder_indices.tolist(), reply.released)
+            for request, reply, _ in accepted
+            if reply.released
+        ]
+
+    def check_open(self) -> None:
+        """Raise ``CancelledError`` once the pool is closed; this ends the solver thread."""
+        if self._is_closed:
+            raise asyncio.CancelledError
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.attempts[-1].close()
+
+    def run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    async def exchange_async(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
+        while True:
+            self.check_open()
+            attempt = self.attempts[-1]
+            try:
+                accepted = await attempt.run_round(Exchange(command), rows, attempt.home_batches, _EXCHANGE_RULES)
+                break
+            except FeederStateLostError as error:
+                await self._restart_attempt(error)
+                if command.operation is not Operation.START:
+                    raise
+        replies = np.empty((len(rows), accepted[0].reply.rows.shape[1] if accepted else 0))
+        for request, reply, is_used in accepted:
+            replies[request.feeder_indices[is_used]] = reply.rows[is_used]
+        if changes_state(command):
+            self._state_replies, self._state_rows = accepted, replies.copy()
+        return replies
+
+    async def _describe_violations(self, feeder_indices: list[int]) -> list[str]:
+        self.check_open()
+        providers = self._find_providers()
+        batches = group_feeders({index: providers[index] for index in feeder_indices})
+        try:
+            accepted = await self.attempts[-1].run_round(
+                DescribeViolations(), np.empty((len(providers), 0)), batches, _EXCHANGE_RULES
+            )
+        except FeederStateLostError as error:
+            await self._restart_attempt(error)
+            raise
+        descriptions: dict[int, str] = {}
+        for request, reply, _ in accepted:
+            descriptions.update(zip(request.feeder_indices.tolist(), reply.descriptions, strict=True))
+        return [descriptions[index] for index in feeder_indices]
+
+    def _find_providers(self) -> dict[int, str]:
+        """Return, per feeder, the worker whose state gave the last accepted reply."""
+        return {
+            index: request.worker
+            for request, _, is_used in self._state_replies
+            for index in request.feeder_indices[is_used].tolist()
+        }
+
+    async def _restart_attempt(self, error: FeederStateLostError) -> None:
+        logger.warning("feeder state lost", extra={"grid": self.attempts[-1].tag.grid, "error": str(error)})
+        self.attempts[-1].close()
+        if len(self.attempts) > _MAX_RESTARTS:
+            raise WorkersUnavailableError(f"feeder state was lost {len(self.attempts)} times: {error}") from error
+        await asyncio.sleep(_RESTART_DELAY_SECONDS)
+        self.check_open()
+        # Creating an attempt sends nothing, so one that is created after the pool was closed has no effect.
+        self.attempts.append(await self._create_attempt())

@@ -1,0 +1,1 @@
+"""Forecast tables and the state that a case takes over from the previous result."""

@@ -1,0 +1,138 @@
+"""Resolution of a table's ``feeder`` and ``element`` columns to the targets of a ``GridIndex``."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+from numba import njit
+
+from tdopf.formats.tables.arrow_arrays import get_string_buffers
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.model.arrays import BoolArray, IndexArray
+from tdopf.model.element_index import GridIndex
+from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
+
+_BATCH_ROW_COUNT = 1 << 18
+_THREAD_COUNT = 8
+_QUOTED_LENGTH = 100
+
+
+@dataclass(frozen=True, slots=True)
+class ResolvedRows:
+    names: pa.Table
+    owner: IndexArray  # Per row; NOT_FOUND for an unknown feeder.
+    target: IndexArray  # Per row; NOT_FOUND for an unknown element. For feeder "*", one of the matching targets.
+    own_row: IndexArray  # Per target: the row that names it under its own feeder, or NOT_FOUND.
+    wildcard_row: IndexArray  # Per target: the row that names it under feeder "*", or NOT_FOUND.
+    first_row: IndexArray  # Per row: the first row with the same names.
+
+    def describe_row(self, row: int) -> str:
+        feeder, element = ((column[row].as_py() or "").strip()[:_QUOTED_LENGTH] for column in self.names.columns)
+        return f"data row {row + 1} ({f'feeder {feeder!r}, ' if feeder else ''}element {element!r})"
+
+    def select_rows(self, index: GridIndex, has_value: BoolArray) -> IndexArray:
+        """Return, per target, the most specific row that ``has_value``, or ``NOT_FOUND``."""
+        return _select_rows(self.own_row, self.wildcard_row, index.class_target, has_value)
+
+
+@njit(cache=True, nogil=True)
+def _select_rows(
+    own_row: IndexArray, wildcard_row: IndexArray, class_target: IndexArray, has_value: BoolArray
+) -> IndexArray:
+    selected = np.full(len(own_row), NOT_FOUND, np.int32)
+    for k in range(len(own_row)):
+        for row in (own_row[k], wildcard_row[k], own_row[class_target[k]], wildcard_row[class_target[k]]):
+            if row != NOT_FOUND and has_value[row]:
+                selected[k] = row
+                break
+    return selected
+
+
+@njit(cache=True, nogil=True)
+def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, IndexArray]:
+    own_row, first_row = np.full(target_count, NOT_FOUND, np.int32), np.empty(len(target), np.int32)
+    for row in range(len(target)):
+        first_row[row] = row
+        if target[row] != NOT_FOUND:
+            if own_row[target[row]] == NOT_FOUND:
+                own_row[target[row]] = row
+            else:
+                first_row[row] = own_row[target[row]]
+    return own_row, first_row
+
+
+def load_resolution_kernels() -> None:
+    own_row, _ = _invert_targets(np.empty(0, np.int32), 0)
+    _select_rows(own_row, own_row, own_row, np.empty(0, bool))
+
+
+def _hash_cells(cells: pa.Array) -> HashArray:
+    """Hash text cells, a null as an empty string. A dictionary's entries are hashed once."""
+    if not pa.types.is_dictionary(cells.type) or len(cells.dictionary) > len(cells):
+        cells = cells.cast(pa.string())
+        return hash_strings(*get_string_buffers(cells.fill_null("") if cells.null_count else cells))
+    hashes = _hash_cells(pa.concat_arrays([cells.dictionary, pa.array([""])]))
+    return hashes.take(cells.indices.cast(pa.int64()).fill_null(len(cells.dictionary)).to_numpy())
+
+
+def _fold_unicode(cells: pa.Array) -> pa.Array:
+    encoded = cells.cast(pa.string()).dictionary_encode()
+    folded = pa.array([name.strip().lower() for name in encoded.dictionary.to_pylist()], pa.string())
+    return folded.take(encoded.indices)
+
+
+def _find_targets(index: GridIndex, feeders: pa.Array, elements: pa.Array) -> tuple[np.ndarray, ...]:
+    owner, element_hashes = index.owners.find_entries(_hash_cells(feeders)), _hash_cells(elements)
+    return owner, index.targets.find_entries(element_hashes, owner), element_hashes
+
+
+def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
+    """Look up every row of ``table``, in parallel batches."""
+    names = table.select(["feeder", "element"])
+    wildcard_owner = len(index.header.feeder_names) + 1
+    owner, target = np.empty((2, len(table)), np.int32)
+
+    def resolve_batch(batch: pa.RecordBatch, start: int) -> HashArray:
+        owners, targets, hashes = _find_targets(index, *batch.columns)
+        if len(missed := np.flatnonzero(targets == NOT_FOUND)):  # The kernel folds only ASCII case and spaces.
+            folded = map(_fold_unicode, batch.take(missed).columns)
+            owners[missed], targets[missed], hashes[missed] = _find_targets(index, *folded)
+        owner[start : start + len(batch)], target[start : start + len(batch)] = owners, targets
+        return hashes[owners == wildcard_owner]
+
+    batches = names.to_batches(_BATCH_ROW_COUNT)
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        batch_hashes = executor.map(resolve_batch, batches, np.cumsum([0, *map(len, batches)]))
+    wildcard_hashes = np.concatenate([np.empty(0, np.uint64), *batch_hashes])
+    own_row, first_row = _invert_targets(target, len(index.target_kind))
+    wildcard_row = np.full(len(own_row), NOT_FOUND, np.int32)
+    if len(wildcard_hashes):
+        rows, wildcards = np.flatnonzero(owner == wildcard_owner), build_name_table(wildcard_hashes)
+        first_row[rows] = rows[wildcards.find_entries(wildcard_hashes)]
+        entries = wildcards.find_entries(index.targets.hashes[: index.transmission_start])
+        matched = np.flatnonzero(entries != NOT_FOUND)
+        wildcard_row[matched] = rows[entries[matched]]
+        target[wildcard_row[matched]] = matched
+        target[rows] = target[first_row[rows]]
+    return ResolvedRows(names, owner, target, own_row, wildcard_row, first_row)
+
+
+def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> None:
+    """Report unknown feeders, unknown elements and duplicate rows."""
+    feeder_count = len(index.header.feeder_names)
+    feeder_elements = "load, DER, regulated transformer or controlled capacitor"
+    explanations = {
+        NOT_FOUND: "unknown feeder",
+        feeder_count: "unknown element; the transmission network has no such bus.N, gen.N or branch.N",
+        feeder_count + 1: f"unknown element; no feeder has such a {feeder_elements}",
+    }
+    default = f"unknown element; the feeder has no such {feeder_elements}"
+    problems.add_where(
+        rows.target == NOT_FOUND,
+        lambda row: f"{rows.describe_row(row)}: {explanations.get(int(rows.owner[row]), default)}",
+    )
+    problems.add_where(
+        rows.first_row != np.arange(len(rows.target), dtype=np.int32),
+        lambda row: f"{rows.describe_row(row)}: duplicate of data row {rows.first_row[row] + 1}",
+    )

@@ -1,0 +1,169 @@
+"""Reader of forecast tables: from CSV or Parquet bytes to validated overrides per feeder."""
+
+import hashlib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from numba import njit
+
+from tdopf.formats.forecast.names import (
+    ResolvedRows,
+    check_names,
+    load_resolution_kernels,
+    resolve_rows,
+)
+from tdopf.formats.forecast.rules import (
+    VALUE_COLUMNS,
+    check_cells,
+    check_element_values,
+    check_restored_elements,
+    find_representative_rows,
+)
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.formats.tables.reader import Column, parse_table, read_file
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
+from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
+from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_overrides, override_values
+from tdopf.model.grid import Grid
+from tdopf.model.islands import resolve_islands
+from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
+from tdopf.model.transmission import TransmissionNetwork
+
+_THREAD_COUNT = 8
+_COLUMNS = (
+    Column("feeder", is_categorical=True),
+    Column("element", required=True),
+    *(Column(name, column.kind) for name, column in VALUE_COLUMNS.items()),
+)
+# The first and last section of a feeder's targets that each column of FeederOverrides lists.
+_FEEDER_SECTIONS = {
+    **dict.fromkeys(("scale", "p_mw"), (LOAD_SECTION, DER_SECTION)),
+    "q_mvar": (LOAD_SECTION, LOAD_SECTION),
+    **dict.fromkeys(("cost_per_mwh", "cost_per_mw2h", "stored_kwh"), (DER_SECTION, DER_SECTION)),
+    **dict.fromkeys(("setting", "hold"), (DEVICE_SECTION, DEVICE_SECTION)),
+    **dict.fromkeys(("voltage_min_pu", "voltage_max_pu", "ampacity_scale"), (LIMITS_SECTION, LIMITS_SECTION)),
+}
+
+
+def read_forecast(path: Path, grid: Grid) -> Forecast:
+    """Read the forecast at ``path`` for a grid that is in memory."""
+    return parse_forecast(read_file(path), index_grid(grid), str(path))
+
+
+def compute_forecast_digest(data: bytes) -> str:
+    """Return a result's ``forecast_digest``. A case without a forecast has empty ``data``."""
+    return hashlib.sha256(data).hexdigest()
+
+
+def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:
+    """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem."""
+    network, values = validate_forecast(data, index, source)
+    return Forecast(network, _split_by_feeder(values, index))
+
+
+def validate_forecast(data: bytes, index: GridIndex, source: str) -> tuple[TransmissionNetwork, dict[str, FloatArray]]:
+    """Raise as ``parse_forecast`` does, or return the network and each column's value per target of ``index``."""
+    header, problems = index.header, ProblemList(source)
+    pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
+    table = parse_table(data, source, _COLUMNS).data
+    names = [name for name in VALUE_COLUMNS if table[name].null_count < len(table)]
+    with ThreadPoolExecutor(1) as executor:
+        resolution = executor.submit(resolve_rows, table, index)
+        cells, rows = _convert_cells(table.select(names)), resolution.result()
+        gathering = executor.submit(_gather_values, names, cells, rows, index)
+        check_names(rows, index, problems)
+        check_cells(names, cells, rows, index, problems)
+    problems.raise_if_any()
+
+    values, selected_rows = gathering.result()
+    check_element_values(values, selected_rows, rows, index, problems)
+    transmission_values = {name: column[index.transmission_start :] for name, column in values.items()}
+    network = apply_transmission_overrides(header.transmission, transmission_values)
+    if "in_service" in values:
+        check_restored_elements(header.transmission, network, problems)
+    problems.raise_if_any()
+    if "in_service" in values:
+        network = resolve_islands(network, source, header.feeder_bus_numbers)
+    return network, values
+
+
+@njit(cache=True, nogil=True)
+def _copy_cells(values: FloatArray, validity: np.ndarray, offset: int, cells: FloatArray, column: int) -> None:
+    for row in range(len(cells)):
+        position = offset + row
+        is_valid = len(validity) == 0 or validity[position >> 3] >> (position & 7) & 1 == 1
+        cells[row, column] = values[position] if is_valid else np.nan
+
+
+@njit(cache=True, nogil=True)
+def _find_rows_with_values(cells: FloatArray, columns: IntegerArray) -> BoolArray:
+    has_value = np.zeros(len(cells), np.bool_)
+    for row in range(len(cells)):
+        for position in range(len(columns)):
+            has_value[row] |= not np.isnan(cells[row, columns[position]])
+    return has_value
+
+
+@njit(cache=True, nogil=True)
+def _gather_cells(cells: FloatArray, columns: IntegerArray, rows: IndexArray, values: FloatArray, part: int) -> None:
+    for k in range(len(rows) * part // _THREAD_COUNT, len(rows) * (part + 1) // _THREAD_COUNT):
+        for position in range(len(columns)):
+            values[position, k] = np.nan if rows[k] == NOT_FOUND else cells[rows[k], columns[position]]
+
+
+def _convert_cells(table: pa.Table) -> FloatArray:
+    """Return [row, column], with NaN for null. Gathering a row in any order then costs one cache miss."""
+    cells = np.empty(table.shape)
+    for column_index, column in enumerate(table.columns):
+        start = 0
+        for chunk in filter(len, column.cast(pa.float64()).chunks):
+            validity, values = (memoryview(buffer or b"").toreadonly() for buffer in chunk.buffers())
+            arrays = np.frombuffer(values, float, chunk.offset + len(chunk)), np.frombuffer(validity, np.uint8)
+            _copy_cells(*arrays, chunk.offset, cells[start : start + len(chunk)], column_index)
+            start += len(chunk)
+    return cells
+
+
+def _gather_values(
+    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex
+) -> tuple[dict[str, FloatArray], dict[str, IndexArray]]:
+    """Return each column's value per target, and each column group's row per target."""
+    values, selected_rows = {}, {}
+    for group in dict.fromkeys(VALUE_COLUMNS[name].group for name in names):
+        columns = np.flatnonzero([VALUE_COLUMNS[name].group == group for name in names])
+        selected_rows[group] = rows.select_rows(index, _find_rows_with_values(cells, columns))
+        gathered = np.empty((len(columns), len(index.target_kind)))
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            gather_part = partial(_gather_cells, cells, columns, selected_rows[group], gathered)
+            list(executor.map(gather_part, range(_THREAD_COUNT)))
+        values.update({names[column]: gathered[position] for position, column in enumerate(columns)})
+    if "cost_per_mwh" in values:  # An offer without a quadratic term is linear.
+        zeros = np.where(np.isnan(values["cost_per_mwh"]), np.nan, 0.0)
+        values["cost_per_mw2h"] = override_values(zeros, values.get("cost_per_mw2h"))
+    return values, selected_rows
+
+
+def _split_by_feeder(values: dict[str, FloatArray], index: GridIndex) -> tuple[FeederOverrides, ...]:
+    used = [
+        (name, *sections)
+        for name, sections in _FEEDER_SECTIONS.items()
+        if name in values and not np.isnan(values[name][: index.transmission_start]).all()
+    ]
+    return tuple(
+        FeederOverrides({name: values[name][starts[first] : starts[last + 1]] for name, first, last in used})
+        for starts in index.sections.tolist()
+    )
+
+
+def load_forecast_kernels() -> None:
+    """Compile every kernel of the forecast reader, or load it from the cache. Starts no threads."""
+    hashes = hash_names(np.empty(0, "S1"))
+    build_name_table(hashes).find_entries(hashes)
+    load_resolution_kernels()
+    cells, columns = _convert_cells(pa.table({"scale": [1.0]})), np.zeros(1, np.int64)
+    _find_rows_with_values(cells, columns)
+    _gather_cells(cells, columns, np.zeros(1, np.int32), cells, 0)
+    find_representative_rows(cells, np.zeros(1, np.int32), np.zeros(1, np.uint8))

@@ -1,0 +1,184 @@
+"""The value columns of a forecast, and the rules that their cells must satisfy."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numba import njit
+
+from tdopf.formats.forecast.names import ResolvedRows
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.formats.tables.reader import ColumnKind
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
+from tdopf.model.forecast import override_values
+from tdopf.model.name_hashing import NOT_FOUND
+from tdopf.model.transmission import TransmissionNetwork
+
+_DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
+_LOADS = (ElementClass.LOAD, ElementClass.BUS)
+_SOURCES = (*_DERS, ElementClass.GEN)
+_DEVICES = (ElementClass.TRANSFORMER, ElementClass.CAPACITOR)
+_MAX_MAGNITUDE = 1e9
+_POSITION_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
+
+
+@dataclass(frozen=True, slots=True)
+class ValueColumn:
+    group: str  # An element takes all columns of one group from one row.
+    classes: tuple[ElementClass, ...]
+    non_negative_classes: tuple[ElementClass, ...] = tuple(ElementClass)
+    kind: ColumnKind = ColumnKind.NUMBER
+
+
+VALUE_COLUMNS = {
+    "scale": ValueColumn("power", _LOADS + _SOURCES),
+    "p_mw": ValueColumn("power", _LOADS + _SOURCES, non_negative_classes=_DERS),
+    "q_mvar": ValueColumn("power", _LOADS, non_negative_classes=()),
+    "in_service": ValueColumn("in_service", (ElementClass.GEN, ElementClass.BRANCH), kind=ColumnKind.BOOLEAN),
+    "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
+    "cost_per_mw2h": ValueColumn("offer", _SOURCES),
+    "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE,)),
+    "setting": ValueColumn("setting", _DEVICES, non_negative_classes=()),
+    "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
+    "voltage_min_pu": ValueColumn("voltage_min_pu", (ElementClass.LIMITS,)),
+    "voltage_max_pu": ValueColumn("voltage_max_pu", (ElementClass.LIMITS,)),
+    "ampacity_scale": ValueColumn("ampacity_scale", (ElementClass.LIMITS,)),
+}
+
+
+def check_cells(
+    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex, problems: ProblemList
+) -> None:
+    """Check each row by itself. ``cells`` is [row, column] for the columns ``names``, with NaN for an empty cell."""
+
+    def apply_rules(selection: slice | list[int]) -> Iterator[tuple[BoolArray, str]]:
+        return _apply_rules(dict(zip(names, cells[selection].T, strict=True)), rows.target[selection], index)
+
+    def describe_problem(row: int, template: str) -> str:
+        return f"{rows.describe_row(row)}: " + template.format(**dict(zip(names, cells[row], strict=True)))
+
+    representatives = find_representative_rows(cells, rows.target, index.target_kind)
+    if any(is_invalid.any() for is_invalid, _ in apply_rules(representatives)):
+        for is_invalid, template in apply_rules(slice(None)):
+            problems.add_where(is_invalid & (rows.target != NOT_FOUND), describe_problem, template)
+
+
+@njit(cache=True, nogil=True)
+def find_representative_rows(cells: FloatArray, target: IndexArray, target_kind: np.ndarray) -> list[int]:
+    """Return one row for each combination of the properties that ``_apply_rules`` may depend on.
+
+    Those are the kind of target, and whether each cell is empty, negative, zero, positive or too large.
+    """
+    kinds = target_kind[target]
+    representatives, previous = [], -1
+    signatures = {previous}
+    for row in range(len(target)):
+        signature = int(np.int64(kinds[row]))
+        for column in range(cells.shape[1]):
+            value = cells[row, column]
+            signature = signature * 8 + (value <= 0) + 2 * (value >= 0) + 4 * (abs(value) > _MAX_MAGNITUDE)
+        if signature != previous and signature not in signatures:
+            signatures.add(signature)
+            representatives.append(row)
+        previous = signature
+    return representatives
+
+
+def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIndex) -> Iterator[tuple[BoolArray, str]]:
+    """Yield, per rule, the rows that break it and a message template whose fields are column names."""
+    kind = index.target_kind[target]
+    is_class, class_bit = kind >= WHOLE_CLASS, np.uint16(1) << kind % WHOLE_CLASS
+    is_given = dict.fromkeys(VALUE_COLUMNS, np.zeros(len(target), bool))
+    is_given.update((name, ~np.isnan(values)) for name, values in cells.items())
+
+    def has_class(classes: tuple[ElementClass, ...]) -> BoolArray:
+        return class_bit & sum(1 << item for item in classes) != 0
+
+    if "q_mvar" in cells:  # Reactive power is a control of a source, so a zero there only fills the cell.
+        is_given["q_mvar"] &= (cells["q_mvar"] != 0) | ~has_class(_SOURCES)
+    for name, values in cells.items():
+        column, cell = VALUE_COLUMNS[name], f"{name} is {{{name}:g}}"
+        class_names = ", ".join(item.name.lower() for item in column.classes)
+        yield is_given[name] & ~has_class(column.classes), f"{cell}, but it applies only to: {class_names}"
+        yield np.abs(values) > _MAX_MAGNITUDE, f"{cell}; expected a magnitude of at most {_MAX_MAGNITUDE:g}"
+        yield (values < 0) & has_class(column.non_negative_classes), f"{cell}; it must not be negative"
+
+    is_absolute = is_given["p_mw"] | is_given["q_mvar"]
+    yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
+    yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
+    yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"
+    has_value = np.logical_or.reduce([is_absolute, *(is_given[name] for name in cells)])
+    yield ~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}"
+
+
+def round_settings(setting: FloatArray, device_range: FloatArray) -> FloatArray:
+    """Return the whole position that each ``setting`` denotes, or NaN if it denotes none within the range."""
+    lowest, highest, step = device_range.T
+    position = np.round((np.clip(setting, lowest, highest) - lowest) / step)
+    whole = lowest + position * step
+    return np.where(np.abs(setting - whole) <= _POSITION_TOLERANCE * step, whole, np.nan)
+
+
+def check_element_values(
+    values: dict[str, FloatArray],
+    selected_rows: dict[str, IndexArray],
+    rows: ResolvedRows,
+    index: GridIndex,
+    problems: ProblemList,
+) -> None:
+    """Check ``values``, which are per target, against each element's own range; round ``setting`` in place."""
+    feeder_names = index.header.feeder_names
+
+    def describe_cell(name: str, target: int) -> str:
+        feeder = feeder_names[np.searchsorted(index.sections[:, 0], target, "right") - 1]
+        return (
+            f"{rows.describe_row(selected_rows[name][target])}: {name} is {values[name][target]:g} in feeder {feeder}"
+        )
+
+    if "stored_kwh" in values:
+        ders = index.list_targets(DER_SECTION)
+        problems.add_where(
+            values["stored_kwh"][ders] > index.capacity_kwh,
+            lambda k: f"{describe_cell('stored_kwh', int(ders[k]))}, above its {index.capacity_kwh[k]:g} kWh",
+        )
+    if "setting" in values:
+        devices = index.list_targets(DEVICE_SECTION)
+        whole = round_settings(values["setting"][devices], index.device_range)
+        template = "{}; expected {:g} to {:g} in steps of {:g}"
+        problems.add_where(
+            np.isnan(whole) & ~np.isnan(values["setting"][devices]),
+            lambda k: template.format(describe_cell("setting", int(devices[k])), *index.device_range[k]),
+        )
+        values["setting"][devices] = whole
+    limits = {name: column[index.sections[:, LIMITS_SECTION]] for name, column in values.items()}
+    lowest = override_values(index.voltage_limits_pu[:, 0], limits.get("voltage_min_pu"))
+    highest = override_values(index.voltage_limits_pu[:, 1], limits.get("voltage_max_pu"))
+    problems.add_where(
+        lowest >= highest,
+        lambda k: f"feeder {feeder_names[k]}: voltage_min_pu {lowest[k]:g} is not below voltage_max_pu {highest[k]:g}",
+    )
+
+
+def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwork, problems: ProblemList) -> None:
+    """Check the elements that a forecast returns to service; the case reader accepts any data in an unused row."""
+    buses, generators, branches = network.buses, network.generators, network.branches
+    impedance = np.hypot(branches.resistance_pu, branches.reactance_pu)
+    is_valid_branch = np.isfinite([impedance, branches.charging_pu, branches.tap_ratio, branches.shift_deg]).all(axis=0)
+    is_valid_branch &= (impedance > 0) & (branches.tap_ratio > 0) & (branches.rating_mva > 0)
+    is_valid_branch &= branches.angle_min_deg <= branches.angle_max_deg
+    is_valid_generator = (generators.p_min_mw <= generators.p_max_mw) & (generators.q_min_mvar <= generators.q_max_mvar)
+    is_valid_bus = (buses.voltage_min_pu <= buses.voltage_max_pu) & (buses.voltage_max_pu > 0)
+    template = "{} cannot return to service: its {} in the transmission case are invalid"
+    problems.add_where(
+        branches.in_service & ~own.branches.in_service & ~is_valid_branch,
+        lambda k: template.format(f"branch.{k + 1}", "impedance, ratio or limits"),
+    )
+    problems.add_where(
+        generators.in_service & ~own.generators.in_service & ~is_valid_generator,
+        lambda k: template.format(f"gen.{k + 1}", "P or Q limits"),
+    )
+    problems.add_where(
+        buses.in_service & ~own.buses.in_service & ~is_valid_bus,
+        lambda k: template.format(f"bus.{buses.number[k]}", "voltage limits"),
+    )

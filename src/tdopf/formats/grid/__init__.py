@@ -1,0 +1,1 @@
+"""Grid directories, their bundles and their stored form."""

@@ -1,0 +1,63 @@
+"""The schema of ``grid.toml``."""
+
+import difflib
+import tomllib
+from typing import Annotated
+
+import msgspec
+
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU
+from tdopf.model.errors import InputError
+
+CONFIGURATION_FILE = "grid.toml"
+
+_MoveCount = Annotated[int, msgspec.Meta(ge=0, le=1_000_000)]
+
+
+class ItdConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Feeders given as PowerModelsITD takes them."""
+
+    boundary: str
+    models: list[str]
+
+
+class GridConfiguration(msgspec.Struct, frozen=True):
+    name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
+    transmission: str
+    feeders: str | None = None
+    der_costs: str | None = None
+    held_devices: str | None = None
+    generator_ramps: str | None = None
+    powermodels_itd: ItdConfiguration | None = None
+    voltage_min_pu: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_VOLTAGE_MIN_PU
+    voltage_max_pu: Annotated[float, msgspec.Meta(gt=0)] = DEFAULT_VOLTAGE_MAX_PU
+    ampacity_scale: Annotated[float, msgspec.Meta(ge=0)] = 1.0
+    optimize_discrete_controls: bool = False
+    max_tap_moves: _MoveCount | None = None
+    max_capacitor_moves: _MoveCount | None = None
+
+
+def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:
+    """Parse ``grid.toml``. Each key is converted separately, so that the error lists every problem."""
+    try:
+        document = tomllib.loads(data.decode("utf-8-sig", errors="replace"))
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise InputError(f"{source}: not valid TOML: {error}") from error
+    problems = ProblemList(source)
+    fields = {field.name: field for field in msgspec.structs.fields(GridConfiguration)}
+    for field in fields.values():
+        if field.required and field.name not in document:
+            problems.add(f"the required key {field.name!r} is missing")
+    values = {}
+    for key, value in document.items():
+        if key not in fields:
+            suggestions = difflib.get_close_matches(key.lower(), fields, n=1)
+            problems.add(f"unknown key {key!r}" + "".join(f"; did you mean {name!r}?" for name in suggestions))
+            continue
+        try:
+            values[key] = msgspec.convert(value, fields[key].type)
+        except (msgspec.ValidationError, OverflowError) as error:
+            problems.add(f"{key} = {value!r}: {error}")
+    problems.raise_if_any()
+    return GridConfiguration(**values)

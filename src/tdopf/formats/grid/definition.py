@@ -1,0 +1,204 @@
+"""Reading and validation of a grid directory, without compiling its feeder models."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+
+from tdopf.formats.file_tree import FileTree
+from tdopf.formats.grid import tables as grid_tables
+from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
+from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
+from tdopf.formats.grid.itd_boundary import read_boundary_rows
+from tdopf.formats.grid.tables import Record
+from tdopf.formats.matpower.reader import parse_matpower
+from tdopf.formats.tables.reader import Column, Table, parse_table
+from tdopf.model.errors import InputError
+from tdopf.model.grid import GridHeader, GridSettings
+from tdopf.model.transmission import TransmissionNetwork
+
+T = TypeVar("T")
+
+MAX_LISTED_PROBLEMS = 1000
+
+
+@dataclass(frozen=True, slots=True)
+class GridDefinition:
+    header: GridHeader
+    feeders: tuple[FeederDefinition, ...]
+    configuration_path: str
+    source_paths: frozenset[str]  # Every file that was read, which excludes the models.
+
+
+def raise_problems(problems: list[str]) -> None:
+    """Raise an ``InputError`` if there are ``problems``."""
+    if len(problems) > MAX_LISTED_PROBLEMS:
+        raise InputError(*problems[:MAX_LISTED_PROBLEMS], f"and {len(problems) - MAX_LISTED_PROBLEMS} more problems")
+    if problems:
+        raise InputError(*problems)
+
+
+def read_grid_definition(path: Path | str, *, root: Path | None = None) -> GridDefinition:
+    """Read the grid directory, or its TOML file, at ``path``. With ``root``, no file outside ``root`` is read."""
+    tree = FileTree() if root is None else FileTree(str(root.absolute()))
+    configuration_path = tree.get_tree_path(Path(path))
+    if not Path(path).is_file():
+        configuration_path = tree.resolve_reference(configuration_path, CONFIGURATION_FILE)
+    return _DefinitionReader(tree, configuration_path).read_definition()
+
+
+class _DefinitionReader:
+    """Continues after each problem, so that one error lists them all."""
+
+    def __init__(self, tree: FileTree, configuration_path: str) -> None:
+        self._tree = tree
+        self._configuration_path = configuration_path
+        self._configuration = parse_grid_configuration(tree.read_bytes(configuration_path), configuration_path)
+        self._source_paths = {configuration_path}
+        self._problems: list[str] = []
+
+    def read_definition(self) -> GridDefinition:
+        configuration = self._configuration
+        network = self._read_transmission()
+        problem_count = len(self._problems)
+        boundary_rows = self._read_boundary_rows()
+        rows = self._read_feeder_rows() | boundary_rows
+        if len(self._problems) > problem_count:  # Without the feeders' names, every later row would be unknown.
+            raise_problems(self._problems)
+        models = list(self._convert_feeder_rows(rows, network))
+        names = {record["feeder"].lower() for record in rows.values() if record["feeder"]}
+        costs = self._read_rules(
+            configuration.der_costs,
+            grid_tables.DER_COST_COLUMNS,
+            names,
+            grid_tables.DER_CLASSES,
+            grid_tables.convert_der_cost,
+        )
+        held = self._read_rules(
+            configuration.held_devices,
+            grid_tables.HELD_DEVICE_COLUMNS,
+            names,
+            grid_tables.DEVICE_CLASSES,
+            lambda _: True,
+        )
+        settings = self._read_settings(network)
+        raise_problems(self._problems)
+        assert network is not None
+
+        header = GridHeader(
+            name=configuration.name,
+            settings=settings,
+            transmission=_remove_bus_loads(network, [record["bus"] for record in boundary_rows.values()]),
+            feeder_names=tuple(parameters.name for parameters, _ in models),
+            feeder_bus_numbers=tuple(parameters.bus_number for parameters, _ in models),
+        )
+        feeder_settings = replace(settings, generator_ramp_mw=None)
+        feeders = tuple(
+            FeederDefinition(
+                parameters, self._tree, path, costs[parameters.name], held[parameters.name], feeder_settings
+            )
+            for parameters, path in models
+        )
+        return GridDefinition(header, feeders, self._configuration_path, frozenset(self._source_paths))
+
+    @contextmanager
+    def _collect_problems(self, prefix: str = "") -> Iterator[None]:
+        try:
+            yield
+        except InputError as error:
+            self._problems += [prefix + problem for problem in error.problems]
+
+    def _resolve_reference(self, reference: str) -> str:
+        return self._tree.resolve_reference(str(Path(self._configuration_path).parent), reference)
+
+    def _add_source(self, reference: str) -> str:
+        try:
+            path = self._resolve_reference(reference)
+        except InputError as error:
+            raise InputError(f"{self._configuration_path}: {error}") from error
+        self._source_paths.add(path)
+        return path
+
+    def _read_table(self, reference: str, columns: Sequence[Column]) -> Table:
+        path = self._add_source(reference)
+        return parse_table(self._tree.read_bytes(path), path, columns)
+
+    def _read_transmission(self) -> TransmissionNetwork | None:
+        with self._collect_problems():
+            path = self._add_source(self._configuration.transmission)
+            return parse_matpower(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+        return None
+
+    def _read_feeder_rows(self) -> dict[str, Record]:
+        """Return the rows by a description of their origin."""
+        with self._collect_problems():
+            if self._configuration.feeders is not None:
+                table = self._read_table(self._configuration.feeders, grid_tables.FEEDER_COLUMNS)
+                return {table.describe_row(index): record for index, record in enumerate(table.to_records())}
+        return {}
+
+    def _read_boundary_rows(self) -> dict[str, Record]:
+        with self._collect_problems():
+            if itd := self._configuration.powermodels_itd:
+                path = self._add_source(itd.boundary)
+                records = read_boundary_rows(self._tree, path, [self._add_source(model) for model in itd.models])
+                return {f"{path}, boundary {index + 1}": record for index, record in enumerate(records)}
+        return {}
+
+    def _convert_feeder_rows(
+        self, rows: dict[str, Record], network: TransmissionNetwork | None
+    ) -> Iterator[tuple[FeederParameters, str]]:
+        """Yield the parameters and the model path of each valid row."""
+        in_service = dict(zip(network.buses.number.tolist(), network.buses.in_service, strict=True)) if network else {}
+        origin_by_name: dict[str, str] = {}
+        for origin, record in rows.items():
+            name, bus = (record["feeder"] or "").lower(), record["bus"]
+            prefix = f"{origin}: feeder {name!r}: "
+            if name and origin_by_name.setdefault(name, origin) != origin:
+                self._problems.append(f"{prefix}duplicate of {origin_by_name[name]}")
+            if network and bus is not None and not in_service.get(bus):
+                state = "is out of service" if bus in in_service else "does not exist"
+                self._problems.append(f"{prefix}bus {bus} {state} in {self._configuration.transmission}")
+            model_path = ""
+            with self._collect_problems(prefix):
+                model_path = self._resolve_reference(record["model"] or ".")
+            with self._collect_problems(prefix):
+                yield grid_tables.convert_feeder_row(record, self._configuration), model_path
+
+    def _read_rules(
+        self,
+        reference: str | None,
+        columns: Sequence[Column],
+        feeder_names: set[str],
+        class_names: tuple[str, ...],
+        convert_value: Callable[[Record], T],
+    ) -> dict[str, ElementRules[T]]:
+        source, rows = "", {}
+        with self._collect_problems():
+            if reference is not None:
+                table = self._read_table(reference, columns)
+                source = table.source
+                rows = grid_tables.read_element_rows(table, feeder_names, class_names, convert_value, self._problems)
+        shared = rows.get(grid_tables.ALL_FEEDERS, {})
+        return {name: ElementRules(source, rows.get(name, {}), shared) for name in feeder_names}
+
+    def _read_settings(self, network: TransmissionNetwork | None) -> GridSettings:
+        keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves")
+        values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
+        with self._collect_problems():
+            if network and self._configuration.generator_ramps is not None:
+                table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)
+                generator_count = len(network.generators.bus_index)
+                values["generator_ramp_mw"] = grid_tables.read_generator_ramps(table, generator_count, self._problems)
+        return GridSettings(**values)
+
+
+def _remove_bus_loads(network: TransmissionNetwork, bus_numbers: list[int]) -> TransmissionNetwork:
+    """Apply PowerModelsITD's convention that a feeder replaces the load of its bus."""
+    buses = network.buses
+    is_replaced = np.isin(buses.number, bus_numbers)
+    load_mw, load_mvar = np.where(is_replaced, 0.0, buses.load_mw), np.where(is_replaced, 0.0, buses.load_mvar)
+    return replace(network, buses=replace(buses, load_mw=load_mw, load_mvar=load_mvar))

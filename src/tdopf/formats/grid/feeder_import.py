@@ -1,0 +1,128 @@
+"""The task that a subprocess runs for each feeder of a grid: import its model and apply its definition."""
+
+import hashlib
+from dataclasses import dataclass, replace
+from functools import cache
+from importlib.metadata import version
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from tdopf.filesystem.disk_cache import DiskCache
+from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.grid.feeder_definition import DerCost, FeederDefinition, list_named_elements
+from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION, encode_feeder
+from tdopf.formats.opendss.script import ModelLocation, Script, read_script
+from tdopf.model.conditions import compute_device_bounds, get_device_names
+from tdopf.model.errors import InputError
+from tdopf.model.grid import Feeder
+
+if TYPE_CHECKING:
+    from tdopf.formats.opendss.conversion import ImportedCircuit
+
+# The code that determines a feeder's blob, and whether its model is accepted.
+_IMPORTER_PACKAGES = ("formats", "model", "verification")
+
+
+@dataclass(frozen=True, slots=True)
+class FeederTask:
+    index: int
+    definition: FeederDefinition
+    known_source_digest: str | None
+    disk_cache: DiskCache | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class FeederBlob:
+    index: int
+    name: str
+    source_digest: str  # Of everything that determines data.
+    matched_elements: tuple[str, ...]  # The elements named by rows for all feeders that this feeder has.
+    # The remaining fields keep their defaults if source_digest is the known one.
+    data: bytes | None = None  # For decode_feeder.
+    digest: str = ""  # SHA-256 of data.
+    circuit_digest: str = ""  # A warm start stays valid while this is unchanged.
+    node_count: int = 0
+    der_count: int = 0
+    warnings: tuple[str, ...] = ()
+
+
+def import_feeder(task: FeederTask) -> FeederBlob:
+    """Run the engine in this process, unless the feeder is unchanged or cached. Pass this to the process pool."""
+    definition = task.definition
+    script = read_script(ModelLocation(definition.tree, definition.model_path))
+    source_digest = _compute_source_digest(definition, script)
+    blob = FeederBlob(task.index, definition.parameters.name, source_digest, _match_named_rows(definition, script))
+    if source_digest == task.known_source_digest:
+        return blob
+    if task.disk_cache and (entry := task.disk_cache.read_entry(source_digest)):
+        return replace(decode_value(entry, FeederBlob), index=task.index)
+    blob = _compile_feeder(blob, definition, script)
+    if task.disk_cache:
+        task.disk_cache.write_entry(source_digest, encode_value(blob))
+    return blob
+
+
+def _compile_feeder(blob: FeederBlob, definition: FeederDefinition, script: Script) -> FeederBlob:
+    from tdopf.formats.opendss.conversion import convert_script  # Loads Numba and SciPy.
+
+    imported = convert_script(script, definition.model_path)
+    data = encode_feeder(_build_feeder(definition, imported))
+    return replace(
+        blob,
+        data=data,
+        digest=hashlib.sha256(data).hexdigest(),
+        circuit_digest=hashlib.sha256(encode_value(imported.circuit)).hexdigest(),
+        node_count=len(imported.circuit.nodes.name),
+        der_count=len(imported.circuit.ders.name),
+        warnings=imported.warnings,
+    )
+
+
+@cache
+def _get_importer_version() -> str:
+    paths = sorted(path for name in _IMPORTER_PACKAGES for path in (Path(__file__).parents[2] / name).rglob("*.py"))
+    code_digest = hashlib.sha256(b"".join(map(Path.read_bytes, paths))).hexdigest()
+    return f"{MODEL_FORMAT_VERSION} {version('tdopf')} {version('dss-python-backend')} {code_digest}"
+
+
+def _compute_source_digest(definition: FeederDefinition, script: Script) -> str:
+    tables = (definition.der_costs, definition.held_devices)
+    rows = [sorted(rows.items()) for rules in tables for rows in (rules.own, rules.shared)]
+    inputs = (_get_importer_version(), script.compute_digest(), definition.parameters, definition.settings, rows)
+    return hashlib.sha256(encode_value(inputs)).hexdigest()
+
+
+def _match_named_rows(definition: FeederDefinition, script: Script) -> tuple[str, ...]:
+    """Refuse the feeder's rows for undefined elements, and return the defined elements of the rows for all feeders.
+
+    A row for a disabled or de-energised element is valid, so that switching it off needs no change to the tables.
+    """
+    tables = (definition.der_costs, definition.held_devices)
+    own = [(rules.source, element) for rules in tables for element in list_named_elements(rules.own)]
+    shared = [element for rules in tables for element in list_named_elements(rules.shared)]
+    defined = set(script.list_defined_names()) if own or shared else set()
+    if problems := [f"{source}: unknown element {element!r}" for source, element in own if element not in defined]:
+        raise InputError(*problems)
+    return tuple(element for element in shared if element in defined)
+
+
+def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit") -> Feeder:
+    parameters, circuit = definition.parameters, imported.circuit
+    costs = [definition.der_costs.find_value(name.decode(), DerCost()) for name in circuit.ders.name]
+    is_held = [definition.held_devices.find_value(name.decode(), False) for name in get_device_names(circuit)]
+    setting_min, setting_max = compute_device_bounds(
+        circuit, imported.conditions.device_setting, ~np.array(is_held, np.bool_), definition.settings
+    )
+    conditions = replace(
+        imported.conditions,
+        der_cost_per_mwh=np.array([cost.per_mwh for cost in costs], np.float64),
+        der_cost_per_mw2h=np.array([cost.per_mw2h for cost in costs], np.float64),
+        voltage_min_pu=parameters.voltage_min_pu,
+        voltage_max_pu=parameters.voltage_max_pu,
+        ampacity_scale=parameters.ampacity_scale,
+        device_setting_min=setting_min,
+        device_setting_max=setting_max,
+    )
+    return Feeder(parameters.name, parameters.bus_number, parameters.source_ratio, circuit, conditions)

@@ -1,0 +1,110 @@
+"""Writer of MATPOWER version 2 case files, unsolved or solved."""
+
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tdopf.formats.matpower.costs import build_gencost
+from tdopf.formats.matpower.reader import (
+    COLUMNS,
+    ISOLATED_BUS,
+    OPTIONAL_COLUMNS,
+    PQ_BUS,
+    PV_BUS,
+    REFERENCE_BUS,
+    UNLIMITED_ANGLE_DEG,
+)
+from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.solution import TransmissionSolution
+from tdopf.model.transmission import TransmissionNetwork
+
+
+def write_matpower(path: Path, network: TransmissionNetwork) -> None:
+    """Write ``network`` to ``path`` with a flat start."""
+    path.write_text(format_matpower(network, path.stem), encoding="utf-8")
+
+
+def format_matpower(
+    network: TransmissionNetwork,
+    name: str,
+    solution: TransmissionSolution | None = None,
+    branch_flows_mva: tuple[ComplexArray, ComplexArray] | None = None,
+) -> str:
+    """Return the text of a case whose numbers read back exactly.
+
+    ``solution`` fills the voltages, the dispatch and the bus prices. ``branch_flows_mva`` holds the power into the
+    from and to ends of each branch.
+    """
+    function_name = re.sub(r"^(?![A-Za-z])", "case_", re.sub(r"\W", "_", name, flags=re.ASCII))
+    return "\n".join(
+        (
+            f"function mpc = {function_name}\nmpc.version = '2';\nmpc.baseMVA = {_format_number(network.base_mva)};\n",
+            _format_columns("bus", _build_bus_columns(network, solution)),
+            _format_columns("gen", _build_generator_columns(network, solution)),
+            _format_columns("branch", _build_branch_columns(network, branch_flows_mva)),
+            _format_matrix("gencost", ("model", "startup", "shutdown", "n"), build_gencost(network.generators)),
+        )
+    )
+
+
+def _build_bus_columns(network: TransmissionNetwork, solution: TransmissionSolution | None) -> dict[str, ArrayLike]:
+    buses, generators = network.buses, network.generators
+    bus_type = np.full(len(buses.number), PQ_BUS)
+    bus_type[generators.bus_index[generators.in_service]] = PV_BUS
+    bus_type[buses.is_reference] = REFERENCE_BUS
+    bus_type[~buses.in_service] = ISOLATED_BUS
+    columns: dict[str, ArrayLike] = dict.fromkeys(COLUMNS["bus"], 1)
+    columns.update(bus_i=buses.number, type=bus_type, Pd=buses.load_mw, Qd=buses.load_mvar, Va=0)
+    columns.update(Gs=buses.shunt_mw, Bs=buses.shunt_mvar, baseKV=buses.base_kv)
+    columns.update(Vmax=buses.voltage_max_pu, Vmin=buses.voltage_min_pu)
+    if solution is not None:
+        columns.update(Vm=solution.voltage_pu, Va=solution.angle_deg, lam_P=solution.price_per_mwh)
+    return columns
+
+
+def _build_generator_columns(
+    network: TransmissionNetwork, solution: TransmissionSolution | None
+) -> dict[str, ArrayLike]:
+    generators = network.generators
+    columns: dict[str, ArrayLike] = dict.fromkeys(COLUMNS["gen"], 0)
+    columns.update(bus=network.buses.number[generators.bus_index], Vg=1, mBase=network.base_mva)
+    columns.update(status=generators.in_service, Pmax=generators.p_max_mw, Pmin=generators.p_min_mw)
+    columns.update(Qmax=generators.q_max_mvar, Qmin=generators.q_min_mvar)
+    if solution is not None:
+        columns.update(Pg=solution.generator_p_mw, Qg=solution.generator_q_mvar)
+        columns.update(Vg=solution.voltage_pu[generators.bus_index])
+    return columns
+
+
+def _build_branch_columns(
+    network: TransmissionNetwork, flows_mva: tuple[ComplexArray, ComplexArray] | None
+) -> dict[str, ArrayLike]:
+    branches, number = network.branches, network.buses.number
+    is_line = (branches.tap_ratio == 1) & (branches.shift_deg == 0)
+    columns: dict[str, ArrayLike] = dict.fromkeys(COLUMNS["branch"] + OPTIONAL_COLUMNS["branch"], 0)
+    columns.update(fbus=number[branches.from_index], tbus=number[branches.to_index], status=branches.in_service)
+    columns.update(r=branches.resistance_pu, x=branches.reactance_pu, b=branches.charging_pu)
+    columns.update(rateA=np.where(np.isinf(branches.rating_mva), 0, branches.rating_mva))
+    columns.update(ratio=np.where(is_line, 0, branches.tap_ratio), angle=branches.shift_deg)
+    columns.update(angmin=np.maximum(branches.angle_min_deg, -UNLIMITED_ANGLE_DEG))
+    columns.update(angmax=np.minimum(branches.angle_max_deg, UNLIMITED_ANGLE_DEG))
+    if flows_mva is not None:
+        columns.update(Pf=flows_mva[0].real, Qf=flows_mva[0].imag, Pt=flows_mva[1].real, Qt=flows_mva[1].imag)
+    return columns
+
+
+def _format_columns(field: str, columns: Mapping[str, ArrayLike]) -> str:
+    return _format_matrix(field, list(columns), np.column_stack(np.broadcast_arrays(*columns.values())))
+
+
+def _format_matrix(field: str, column_names: Sequence[str], matrix: FloatArray) -> str:
+    heading = "\t".join(column_names)
+    rows = "".join("\t" + "\t".join(map(_format_number, row)) + ";\n" for row in matrix.tolist())
+    return f"%\t{heading}\nmpc.{field} = [\n{rows}];\n"
+
+
+def _format_number(value: float) -> str:
+    return repr(float(value)).removesuffix(".0").replace("inf", "Inf")

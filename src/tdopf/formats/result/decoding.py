@@ -1,0 +1,112 @@
+"""Decoding of result files into arrays."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from tdopf.formats.result.files import FORMAT_VERSION, SUMMARY_FILE, decode_table
+from tdopf.formats.tables.arrow_arrays import convert_to_numpy
+from tdopf.model.arrays import encode_names
+from tdopf.model.conditions import get_device_names
+from tdopf.model.errors import InputError
+from tdopf.model.grid import Feeder, GridHeader
+from tdopf.model.result import (
+    FEEDER_SCHEMAS,
+    TRANSMISSION_SCHEMAS,
+    Columns,
+    Schema,
+    Tables,
+    build_feeder_solution,
+    build_transmission_solution,
+)
+from tdopf.model.solution import FeederSolution, TransmissionSolution
+
+
+@contextmanager
+def _open_file(files: Mapping[str, bytes], file_name: str) -> Iterator[bytes]:
+    """Yield the file's bytes, and report a failure to decode them as bad input."""
+    if file_name not in files:
+        raise InputError(f"{file_name}: the file is missing from the result")
+    try:
+        yield files[file_name]
+    except (pa.ArrowException, OSError, KeyError, ValueError) as error:
+        raise InputError(f"{file_name}: not a valid result file: {error}") from error
+
+
+def convert_columns(table: pa.Table, schema: Schema) -> Columns:
+    return {name: convert_to_numpy(table[name], column_type) for name, column_type in schema.items()}
+
+
+def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
+    with _open_file(files, SUMMARY_FILE) as data:
+        summary = msgspec.json.decode(data, type=dict[str, Any])
+        if summary.get("format_version") != FORMAT_VERSION:
+            raise ValueError(f"format_version is {summary.get('format_version')!r}; expected {FORMAT_VERSION}")
+        for name in ("objective", "kkt_residual"):
+            if not isinstance(summary.get(name), int | float):
+                raise ValueError(f"{name} is {summary.get(name)!r}; expected a number")
+        return summary
+
+
+def decode_transmission_tables(files: Mapping[str, bytes]) -> Tables:
+    tables = {}
+    for name, schema in TRANSMISSION_SCHEMAS.items():
+        with _open_file(files, f"{name}.parquet") as data:
+            tables[name] = convert_columns(decode_table(data), schema)
+    return tables
+
+
+def decode_feeder_tables(files: Mapping[str, bytes], feeder_names: tuple[str, ...]) -> dict[str, Tables]:
+    """Return the tables of each of ``feeder_names``, and of any other feeder that has rows."""
+    empty_tables: Tables = {
+        name: {column: np.empty(0, column_type) for column, column_type in schema.items()}
+        for name, schema in FEEDER_SCHEMAS.items()
+    }
+    tables_by_feeder = {feeder: dict(empty_tables) for feeder in feeder_names}
+    for name, schema in FEEDER_SCHEMAS.items():
+        for feeder, columns in decode_rows_by_feeder(files, f"{name}.parquet", schema).items():
+            tables_by_feeder.setdefault(feeder, dict(empty_tables))[name] = columns
+    return tables_by_feeder
+
+
+def decode_rows_by_feeder(files: Mapping[str, bytes], file_name: str, schema: Schema) -> dict[str, Columns]:
+    """Return the rows of each feeder that has any. A null feeder has the empty name."""
+    with _open_file(files, file_name) as data:
+        table = decode_table(data)
+        owners = table["feeder"].cast(pa.string()).fill_null("").combine_chunks().dictionary_encode()
+        columns = convert_columns(table, schema)
+    owner_index = owners.indices.to_numpy()
+    row_groups = np.split(np.argsort(owner_index, kind="stable"), np.cumsum(np.bincount(owner_index)))[:-1]
+    return {
+        feeder: {column: values[rows] for column, values in columns.items()}
+        for feeder, rows in zip(owners.dictionary.to_pylist(), row_groups, strict=True)
+    }
+
+
+def decode_transmission_solution(header: GridHeader, files: Mapping[str, bytes]) -> TransmissionSolution:
+    tables = decode_transmission_tables(files)
+    network = header.transmission
+    generator_numbers = np.arange(1, len(network.generators.bus_index) + 1)
+    _check_row_keys(tables, network.buses.number, generator_numbers, encode_names(header.feeder_names))
+    return build_transmission_solution(tables)
+
+
+def decode_feeder_solution(feeder: Feeder, files: Mapping[str, bytes]) -> FeederSolution:
+    """Decode one feeder's solution. Its own node part can replace nodes.parquet in ``files``."""
+    tables = {}
+    for name, schema in FEEDER_SCHEMAS.items():
+        with _open_file(files, f"{name}.parquet") as data:
+            tables[name] = convert_columns(decode_table(data, feeder.name), schema)
+    circuit = feeder.circuit
+    _check_row_keys(tables, circuit.ders.name, get_device_names(circuit), circuit.nodes.name)
+    return build_feeder_solution(tables)
+
+
+def _check_row_keys(tables: Tables, *expected_keys: np.ndarray) -> None:
+    for (name, columns), expected in zip(tables.items(), expected_keys, strict=True):
+        if not np.array_equal(next(iter(columns.values())), expected):
+            raise InputError(f"{name}.parquet: the rows do not match the grid; the result is of another model version")

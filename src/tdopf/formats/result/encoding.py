@@ -1,0 +1,96 @@
+"""Encoding of the result tables other than nodes.parquet, and the result's digest."""
+
+import hashlib
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from tdopf.formats.result.files import decode_table
+from tdopf.formats.tables.arrow_arrays import convert_to_arrow, join_names
+from tdopf.model.arrays import encode_names
+from tdopf.model.result import TRANSMISSION_SCHEMAS, Columns, Schema, Tables
+
+# One entry per column: names each followed by a zero byte, or little-endian 64-bit numbers. This form is canonical,
+# so digests use it, and joining many feeders' rows is a concatenation of bytes.
+PackedColumns = tuple[bytes, ...]
+
+_NUMBER_FORMATS = {int: "<i8", float: "<f8"}
+_NUMBER_BYTES = 8
+_DIGEST_FIELDS = ("format_version", "grid", "forecast_time", "model_digest", "forecast_digest")
+_ROW_GROUP_ROW_COUNT = 1 << 15  # Bounds what a reader of one feeder decodes.
+
+
+def pack_columns(columns: Columns, schema: Schema) -> PackedColumns:
+    return tuple(
+        join_names(columns[name], suffix_size=1)
+        if column_type is bytes
+        else np.asarray(columns[name], _NUMBER_FORMATS[column_type]).tobytes()
+        for name, column_type in schema.items()
+    )
+
+
+def compute_tables_digest(tables: Tables, schemas: Mapping[str, Schema]) -> bytes:
+    """Return the SHA-256 of the tables' values, which is independent of how files encode them."""
+    digest = hashlib.sha256()
+    for name, schema in schemas.items():
+        for column in pack_columns(tables[name], schema):
+            digest.update(len(column).to_bytes(_NUMBER_BYTES, "little"))
+            digest.update(column)
+    return digest.digest()
+
+
+def compute_result_digest(summary: Mapping[str, Any], transmission: Tables, feeder_digests: Iterable[bytes]) -> str:
+    """Return the summary's ``digest``: the root of a hash tree over the case's identity and the tables' values."""
+    identity = msgspec.json.encode([summary.get(name) for name in _DIGEST_FIELDS])
+    leaves = [identity, compute_tables_digest(transmission, TRANSMISSION_SCHEMAS), *feeder_digests]
+    return hashlib.sha256(b"".join(leaves)).hexdigest()
+
+
+def encode_table(table: pa.Table) -> bytes:
+    """Encode ``table`` as Parquet."""
+    sink = pa.BufferOutputStream()
+    pq.write_table(
+        table, sink, _ROW_GROUP_ROW_COUNT, compression="snappy", use_dictionary=False, write_statistics=["feeder"]
+    )
+    return sink.getvalue().to_pybytes()
+
+
+def encode_columns(columns: Columns, schema: Schema) -> bytes:
+    arrays = [convert_to_arrow(columns[name], column_type) for name, column_type in schema.items()]
+    return encode_table(pa.Table.from_arrays(arrays, list(schema)))
+
+
+def encode_feeder_rows(feeder_names: Sequence[str], rows: Sequence[PackedColumns], schema: Schema) -> bytes:
+    """Encode ``rows[k]`` under ``feeder_names[k]``, where an empty name is stored as null.
+
+    The rows were verified before they were packed, so the file is decoded again and must equal them exactly.
+    """
+    number_column = list(schema.values()).index(float)
+    row_counts = [len(columns[number_column]) // _NUMBER_BYTES for columns in rows]
+    owner = np.repeat(np.arange(len(rows)), row_counts)
+    names = encode_names(feeder_names)
+    validity = pa.py_buffer(np.packbits(names != b"", bitorder="little"))
+    nullable_names = pa.Array.from_buffers(
+        pa.string(), len(names), [validity, *convert_to_arrow(names, bytes).buffers()[1:]]
+    )
+    arrays = [nullable_names.take(convert_to_arrow(owner, int))]
+    for position, column_type in enumerate(schema.values()):
+        arrays.append(_unpack_column(b"".join([columns[position] for columns in rows]), column_type))
+    table = pa.Table.from_arrays(arrays, ["feeder", *schema])
+    data = encode_table(table)
+    if not decode_table(data).equals(table):
+        raise RuntimeError(f"the encoded table with columns {table.column_names} differs from the verified rows")
+    return data
+
+
+def _unpack_column(data: bytes, column_type: type) -> pa.Array:
+    if column_type is not bytes:
+        return convert_to_arrow(np.frombuffer(data, _NUMBER_FORMATS[column_type]), column_type)
+    terminators = np.flatnonzero(np.frombuffer(data, np.uint8) == 0)
+    offsets = np.append(0, terminators - np.arange(len(terminators))).astype(np.int32)
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data.translate(None, b"\0"))]
+    return pa.Array.from_buffers(pa.string(), len(terminators), buffers)

@@ -1,0 +1,72 @@
+"""The files of a result: their names, and access to them without the grid."""
+
+from collections.abc import Mapping
+from itertools import pairwise
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from tdopf.filesystem.durability import sync_path
+from tdopf.formats.tables.parquet_input import copy_to_arrow
+from tdopf.model.errors import InputError
+
+FORMAT_VERSION = 1
+
+SUMMARY_FILE = "summary.json"
+NODES_FILE = "nodes.parquet"
+LIMITS_FILE = "limits.parquet"
+INITIAL_STATE_FILE = "initial_state.parquet"  # Present only if the case depended on the previous result.
+RESULT_FILES = (
+    SUMMARY_FILE,
+    "buses.parquet",
+    "generators.parquet",
+    "boundaries.parquet",
+    "ders.parquet",
+    "devices.parquet",
+    LIMITS_FILE,
+    NODES_FILE,
+)
+_PENDING_SUMMARY_FILE = f"{SUMMARY_FILE}.tmp"
+
+
+def decode_table(data: bytes, feeder: str | None = None) -> pa.Table:
+    """Decode a result table or a node part; with ``feeder``, only the row groups and rows of that feeder."""
+    if feeder is None:
+        return pq.ParquetFile(pa.BufferReader(data), pre_buffer=False).read(use_threads=False)  # Starts no threads.
+    reader = pa.BufferReader(copy_to_arrow(data))
+    return pq.read_table(reader, filters=[("feeder", "=", feeder.lower())], use_threads=False)
+
+
+def split_table_by_feeder(data: bytes) -> dict[str, pa.Table]:
+    """Decode a published table, in which the rows of a feeder are consecutive. A feeder without rows has no key."""
+    from pyarrow import compute
+
+    table = decode_table(data)
+    runs = compute.run_end_encode(table["feeder"].combine_chunks())
+    bounds = pairwise([0, *runs.run_ends.to_pylist()])
+    return {name: table[start:end] for name, (start, end) in zip(runs.values.to_pylist(), bounds, strict=True)}
+
+
+def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
+    """Write ``files``, replacing an earlier result. A summary marks a complete result, even after a power loss."""
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / SUMMARY_FILE).unlink(missing_ok=True)
+    sync_path(directory)
+    for name in (*RESULT_FILES, INITIAL_STATE_FILE):
+        (directory / name).unlink(missing_ok=True)
+    for name, data in files.items():
+        path = directory / (_PENDING_SUMMARY_FILE if name == SUMMARY_FILE else name)
+        path.write_bytes(data)
+        sync_path(path)
+    sync_path(directory)
+    (directory / _PENDING_SUMMARY_FILE).replace(directory / SUMMARY_FILE)
+    sync_path(directory)
+
+
+def read_result_directory(directory: Path) -> dict[str, bytes]:
+    """Return the result files that ``directory`` holds."""
+    if not (directory / SUMMARY_FILE).is_file():
+        raise InputError(f"{directory}: not a result directory; it has no {SUMMARY_FILE}")
+    paths = [directory / name for name in (*RESULT_FILES, INITIAL_STATE_FILE)]
+    return {path.name: path.read_bytes() for path in paths if path.is_file()}

@@ -1,0 +1,98 @@
+"""Conversion of a table column from its stored type to text, numbers, integers or booleans."""
+
+from collections.abc import Iterable
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from tdopf.formats.tables.problems import ProblemList
+
+_NUMBER_PATTERN = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|inf|infinity)$"
+_AMBIGUOUS_PATTERN = r"^[-+]?[1-9]\d?\d?[{marks}]\d\d\d$"
+# A thousands separator has one to three digits before it, not a lone zero, and exactly three after it.
+_DECIMAL_EVIDENCE_PATTERN = r"(^[-+]?0?|\d\d\d\d)[{mark}]|[{mark}](\d?\d?$|\d\d\d\d|\d*[eE])"
+_GROUPED_PATTERNS = {
+    ",": r"^[-+]?[1-9]\d?\d?(,\d\d\d)+\.\d+$",
+    ".": r"^[-+]?[1-9]\d?\d?(\.\d\d\d)+,\d+$",
+    " ": r"^[-+]?[1-9]\d?\d?( \d\d\d)+([.,]\d+)?$",
+}
+_TRUE_WORDS = ("true", "yes", "y", "t", "on", "1", "1.0", "1,0")
+_FALSE_WORDS = ("false", "no", "n", "f", "off", "0", "0.0", "0,0")
+
+
+def convert_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return strings, or dictionary-encoded strings if they are stored that way."""
+    if pa.types.is_dictionary(values.type) and values.type.value_type == pa.string():
+        return values
+    return values.cast(pa.string())
+
+
+def trim_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return ``values`` as trimmed strings, with null for an empty cell."""
+    text = pc.utf8_trim_whitespace(values.cast(pa.string()))
+    return pc.if_else(pc.equal(text, ""), None, text)
+
+
+def find_decimal_mark(number_columns: Iterable[pa.ChunkedArray], delimiter: str) -> str | None:
+    """Return the table's decimal mark, or None if it uses both. Without evidence, a semicolon implies the comma."""
+    texts = [trim_text(values) for values in number_columns if not pa.types.is_primitive(values.type)]
+
+    def has_match(pattern: str) -> bool:
+        return any(pc.any(pc.match_substring_regex(text, pattern)).as_py() for text in texts)
+
+    has_point, has_comma = (has_match(_DECIMAL_EVIDENCE_PATTERN.format(mark=mark)) for mark in ".,")
+    if has_point:
+        return None if has_comma else "."
+    return "," if has_comma or (delimiter == ";" and has_match(",")) else "."
+
+
+def convert_numbers(
+    values: pa.ChunkedArray, name: str, decimal_mark: str | None, problems: ProblemList
+) -> pa.ChunkedArray:
+    """Return doubles. A cell such as 1,250 or 1.250 is accepted only if its separator is ``decimal_mark``."""
+    if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
+        numbers = values.cast(pa.float64())
+        _report_cells(pc.is_nan(numbers), numbers, name, "expected a number or an empty cell", problems)
+        return numbers
+    text = trim_text(values)
+    plain = pc.replace_substring(pc.utf8_normalize(text, "NFKC"), "\N{MINUS SIGN}", "-")
+    is_ambiguous = pc.match_substring_regex(
+        plain, _AMBIGUOUS_PATTERN.format(marks=".,".replace(decimal_mark or "", ""))
+    )
+    _report_cells(is_ambiguous, text, name, "its separator could mark decimals or thousands", problems)
+    for separator, pattern in _GROUPED_PATTERNS.items():
+        plain = pc.if_else(pc.match_substring_regex(plain, pattern), pc.replace_substring(plain, separator, ""), plain)
+    plain = pc.replace_substring(plain, ",", ".")
+    is_number = pc.match_substring_regex(plain, _NUMBER_PATTERN)
+    _report_cells(pc.invert(is_number), text, name, "expected a number or an empty cell", problems)
+    return pc.if_else(is_number, plain, None).cast(pa.float64())
+
+
+def convert_integers(numbers: pa.ChunkedArray, name: str, problems: ProblemList) -> pa.ChunkedArray:
+    is_integer = pc.and_(pc.equal(pc.floor(numbers), numbers), pc.less(pc.abs(numbers), 2.0**53))
+    _report_cells(pc.invert(is_integer), numbers, name, "expected an integer", problems)
+    return pc.if_else(is_integer, numbers, None).cast(pa.int64())
+
+
+def convert_booleans(values: pa.ChunkedArray, name: str, problems: ProblemList) -> pa.ChunkedArray:
+    if pa.types.is_boolean(values.type):
+        return values
+    text = pc.utf8_lower(trim_text(values))
+    word_index = pc.index_in(text, pa.array(_TRUE_WORDS + _FALSE_WORDS))
+    _report_cells(pc.and_(text.is_valid(), word_index.is_null()), text, name, "expected true or false", problems)
+    return pc.less(word_index, len(_TRUE_WORDS))
+
+
+def replace_nan(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Replace NaN by null: NumPy arrays and data frames represent an empty cell as NaN."""
+    return pc.if_else(pc.is_nan(values), None, values) if pa.types.is_floating(values.type) else values
+
+
+def _report_cells(
+    is_invalid: pa.ChunkedArray, values: pa.ChunkedArray, name: str, explanation: str, problems: ProblemList
+) -> None:
+    if pc.any(is_invalid).as_py():
+        problems.add_where(
+            is_invalid.fill_null(False).to_numpy(),
+            lambda row: f"data row {row + 1}: {name} is {values[row].as_py()!r}; {explanation}",
+        )

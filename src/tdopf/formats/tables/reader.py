@@ -1,0 +1,219 @@
+"""The reader of every input table: CSV as spreadsheets save it, or Parquet.
+
+The caller declares the columns. The result has exactly those, with empty cells and absent columns as nulls and without
+blank rows. Column names ignore letter case, and a space or a hyphen equals an underscore.
+"""
+
+import csv
+import difflib
+import io
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as arrow_csv
+
+from tdopf.formats.tables.cells import (
+    convert_booleans,
+    convert_integers,
+    convert_numbers,
+    convert_text,
+    find_decimal_mark,
+    replace_nan,
+    trim_text,
+)
+from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.model.errors import InputError
+
+_PARQUET_MAGIC = b"PAR1"
+_DELIMITERS = ",;\t|"
+_CSV_BLOCK_BYTES = 4 << 20
+_HEADER_SEARCH_BYTES = 1 << 16
+
+
+class ColumnKind(Enum):
+    TEXT = pa.string()
+    NUMBER = pa.float64()
+    INTEGER = pa.int64()
+    BOOLEAN = pa.bool_()
+
+
+_NUMERIC_KINDS = (ColumnKind.NUMBER, ColumnKind.INTEGER)
+
+
+@dataclass(frozen=True, slots=True)
+class Column:
+    name: str
+    kind: ColumnKind = ColumnKind.TEXT
+    required: bool = False  # The header must have it; its cells may still be empty.
+    is_categorical: bool = False  # Few distinct values: Parquet text stays dictionary-encoded.
+
+
+@dataclass(frozen=True, slots=True)
+class Table:
+    source: str
+    data: pa.Table  # Text is as stored: untrimmed, and possibly dictionary-encoded.
+
+    def to_records(self) -> list[dict[str, Any]]:
+        """Return one dictionary per row, with text trimmed and ``None`` for an empty cell."""
+        return [
+            {name: (value.strip() or None) if isinstance(value, str) else value for name, value in record.items()}
+            for record in self.data.to_pylist()
+        ]
+
+    def describe_row(self, row_index: int) -> str:
+        return f"{self.source}, data row {row_index + 1}"
+
+
+def read_file(path: Path) -> bytes:
+    """Return the contents of ``path``, or raise ``InputError``."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+
+
+def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
+    """Parse CSV or Parquet ``data``; ``source`` names it in error messages."""
+    problems = ProblemList(source)
+    try:
+        if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
+            cells, delimiter = _read_parquet(data, source, columns), ","
+        else:
+            cells, delimiter = _read_csv(data, source, columns)
+        numeric_names = {column.name for column in columns if column.kind in _NUMERIC_KINDS}
+        decimal_mark = find_decimal_mark(map(cells.column, numeric_names.intersection(cells.column_names)), delimiter)
+        converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
+    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
+        raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
+    problems.raise_if_any()
+    return Table(source, _drop_blank_rows(pa.table(converted)))
+
+
+def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Table:
+    file = ParquetInput(data, source)
+    header = file.schema.names
+    matched = _match_header(header, source, columns)
+    categorical_names = [header[position] for position, column in matched.items() if column.is_categorical]
+    cells = file.read_columns([header[position] for position in matched], categorical_names)
+    return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()])
+
+
+def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, str]:
+    header, delimiter, body_offset = _find_header(data, source, columns)
+    matched = _match_header(header, source, columns)
+    names = [matched[position].name if position in matched else str(position) for position in range(len(header))]
+    text_types = {column.name: pa.string() for column in matched.values()}
+    if body_offset >= len(data):
+        return pa.schema(text_types).empty_table(), delimiter
+    body = copy_to_arrow(data).slice(body_offset)
+    number_types = {column.name: pa.float64() for column in matched.values() if column.kind in _NUMERIC_KINDS}
+    has_decimal_comma = delimiter == ";" and b"," in data[body_offset : body_offset + _HEADER_SEARCH_BYTES]
+    read_options = arrow_csv.ReadOptions(column_names=names, block_size=_CSV_BLOCK_BYTES)
+    parse_options = arrow_csv.ParseOptions(delimiter=delimiter, newlines_in_values=b'"' in data)
+
+    def read_cells(buffer: pa.Buffer, types: dict[str, pa.DataType]) -> pa.Table:
+        convert_options = arrow_csv.ConvertOptions(
+            column_types=types,
+            include_columns=list(types),
+            null_values=[""],
+            decimal_point="," if has_decimal_comma else ".",
+        )
+        return arrow_csv.read_csv(buffer, read_options, parse_options, convert_options)
+
+    try:
+        return read_cells(body, text_types | number_types), delimiter
+    except pa.ArrowInvalid:
+        # Arrow stops at the first short row or unusual number. Text cells let the converters accept or report each.
+        return read_cells(_pad_rows(body, delimiter, len(header), source), text_types), delimiter
+
+
+def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[list[str], str, int]:
+    """Return the cells, delimiter and end offset of the first line that has every required column."""
+    known = {column.name for column in columns}
+    required = {column.name for column in columns if column.required}
+    best_count, best_candidate, offset = 0, None, 0
+    for line in data[:_HEADER_SEARCH_BYTES].splitlines(keepends=True):
+        offset += len(line)
+        text = line.decode("utf-8-sig", errors="replace")
+        for delimiter in sorted(_DELIMITERS, key=text.count, reverse=True):
+            cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+            found = known.intersection(map(_normalize_name, cells))
+            if found and required <= found:
+                return cells, delimiter, offset
+            if len(found) > best_count:
+                best_count, best_candidate = len(found), (cells, delimiter, offset)
+    if best_candidate is None:
+        expected = ", ".join(sorted(required or known))
+        raise InputError(f"{source}: no header row with the columns {expected}; expected UTF-8 CSV or Parquet")
+    return best_candidate  # _match_header reports its missing columns.
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[\s-]+", "_", name.strip().lower())
+
+
+def _match_header(header: Sequence[str], source: str, columns: Sequence[Column]) -> dict[int, Column]:
+    """Map header positions to columns. Other columns are ignored, unless one resembles an absent declared column."""
+    names = [_normalize_name(name) for name in header]
+    declared = {column.name: column for column in columns}
+    absent = [name for name in declared if name not in names]
+    problems = ProblemList(source)
+    for name, column in declared.items():
+        if column.required and name in absent:
+            problems.add(f"the required column {name!r} is missing; the header has {list(header)}")
+        if names.count(name) > 1:
+            problems.add(f"the column {name!r} appears {names.count(name)} times")
+    for original, name in zip(header, names, strict=True):
+        if name not in declared and (similar := difflib.get_close_matches(name, absent, n=1, cutoff=0.7)):
+            problems.add(f"unknown column {original!r}; did you mean {similar[0]!r}?")
+    problems.raise_if_any()
+    return {position: declared[name] for position, name in enumerate(names) if name in declared}
+
+
+def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Buffer:
+    """Rewrite CSV rows to ``width`` cells each, by adding or removing empty cells at the end."""
+    output = io.StringIO()
+    writer = csv.writer(output, delimiter=delimiter)
+    lines = io.StringIO(body.to_pybytes().decode(), newline="")
+    try:
+        for row in csv.reader(lines, delimiter=delimiter, skipinitialspace=True):
+            if "".join(row[width:]).strip():
+                raise InputError(f"{source}: the row {row} has {len(row)} cells, but the header has {width}")
+            writer.writerow(row[:width] + [""] * (width - len(row)))
+    except csv.Error as error:
+        raise InputError(f"{source}: {error}") from error
+    return copy_to_arrow(output.getvalue().encode())
+
+
+def _convert_column(
+    cells: pa.Table, column: Column, decimal_mark: str | None, problems: ProblemList
+) -> pa.ChunkedArray:
+    if column.name not in cells.column_names or cells[column.name].null_count == len(cells):
+        return pa.chunked_array([pa.nulls(len(cells))])
+    values = cells[column.name]
+    if column.kind is ColumnKind.TEXT:
+        return convert_text(values)
+    if column.kind is ColumnKind.BOOLEAN:
+        return convert_booleans(values, column.name, problems)
+    numbers = convert_numbers(values, column.name, decimal_mark, problems)
+    return convert_integers(numbers, column.name, problems) if column.kind is ColumnKind.INTEGER else numbers
+
+
+def _drop_blank_rows(table: pa.Table) -> pa.Table:
+    if any(pa.types.is_floating(values.type) and values.null_count == 0 for values in table.columns):
+        return table
+    is_blank = pa.repeat(True, len(table))
+    # Text columns come last, because trimming them is only necessary for a row with no other value.
+    for values in sorted(table.columns, key=lambda values: not pa.types.is_primitive(values.type)):
+        cells = values if pa.types.is_primitive(values.type) else trim_text(values)
+        is_blank = pc.and_(is_blank, cells.is_null())
+        if not pc.any(is_blank).as_py():
+            return table
+    return table.filter(pc.invert(is_blank))

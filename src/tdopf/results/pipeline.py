@@ -1,0 +1,206 @@
+"""From a solution to verified result files. Feeders are released in parallel, then one process assembles them."""
+
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from tdopf.formats.result.decoding import convert_columns, decode_transmission_tables
+from tdopf.formats.result.encoding import (
+    PackedColumns,
+    compute_result_digest,
+    compute_tables_digest,
+    encode_columns,
+    encode_feeder_rows,
+    pack_columns,
+)
+from tdopf.formats.result.files import (
+    FORMAT_VERSION,
+    INITIAL_STATE_FILE,
+    LIMITS_FILE,
+    NODES_FILE,
+    SUMMARY_FILE,
+    decode_table,
+)
+from tdopf.formats.result.nodes import (
+    EncodedColumn,
+    PartLayout,
+    encode_name_columns,
+    encode_node_footer,
+    encode_node_part,
+)
+from tdopf.model.grid import Feeder, FeederConditions, GridHeader
+from tdopf.model.minimal import build_minimal_feeder
+from tdopf.model.result import (
+    FEEDER_SCHEMAS,
+    LIMITS_SCHEMA,
+    TRANSMISSION_SCHEMAS,
+    build_feeder_tables,
+    build_transmission_tables,
+)
+from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.interface import SolveError
+from tdopf.verification.feeder import FeederCheck, verify_feeder
+from tdopf.verification.findings import Violation
+from tdopf.verification.grid import verify_grid
+from tdopf.verification.power_flow import analyze_jacobian
+from tdopf.verification.sparse import SparsePattern
+
+_QUOTED_VIOLATION_COUNT = 5
+
+
+class VerificationError(SolveError):
+    """The solver's answer failed the release check. The message starts with "release check failed:"."""
+
+
+@dataclass(frozen=True, slots=True)
+class FeederResult:
+    """One feeder's share of a result, without its node part."""
+
+    check: FeederCheck
+    digest: bytes
+    ders: PackedColumns
+    devices: PackedColumns
+    binding_limits: PackedColumns
+    node_layout: PartLayout
+
+
+@dataclass(frozen=True, slots=True)
+class AssembledResult:
+    """A verified result. nodes.parquet is the feeders' node parts, in feeder order, followed by ``node_footer``."""
+
+    summary: dict[str, Any]
+    files: dict[str, bytes]  # Every file except nodes.parquet.
+    node_footer: bytes
+    node_part_sizes: tuple[int, ...]
+
+    def join_files(self, node_parts: Iterable[bytes]) -> dict[str, bytes]:
+        """Return every file of the result."""
+        parts = list(node_parts)
+        if tuple(map(len, parts)) != self.node_part_sizes:
+            raise ValueError("node_parts must be this result's parts, in feeder order")
+        return self.files | {NODES_FILE: b"".join([*parts, self.node_footer])}
+
+
+class ReleaseCache:
+    """The parts of a feeder's release that depend on its model alone, computed on first use."""
+
+    def __init__(self, feeder: Feeder) -> None:
+        self._feeder = feeder
+
+    @cached_property
+    def name_columns(self) -> tuple[EncodedColumn, ...]:
+        return encode_name_columns(self._feeder.name, self._feeder.circuit.nodes.name)
+
+    @cached_property
+    def jacobian_pattern(self) -> SparsePattern:
+        return analyze_jacobian(self._feeder.circuit)
+
+
+def release_feeder(
+    feeder: Feeder,
+    conditions: FeederConditions,
+    solution: FeederSolution,
+    bus_voltage_pu: float,
+    base_mva: float,
+    cache: ReleaseCache | None = None,
+) -> tuple[FeederResult, bytes]:
+    """Encode and verify one feeder at the master's ``bus_voltage_pu``; return its result and its node part."""
+    cache = cache or ReleaseCache(feeder)
+    tables = build_feeder_tables(feeder.circuit, solution)
+    node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], cache.name_columns)
+    tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
+    check, binding_limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva, cache.jacobian_pattern)
+    result = FeederResult(
+        check=check,
+        digest=compute_tables_digest(tables, FEEDER_SCHEMAS),
+        ders=pack_columns(tables["ders"], FEEDER_SCHEMAS["ders"]),
+        devices=pack_columns(tables["devices"], FEEDER_SCHEMAS["devices"]),
+        binding_limits=pack_columns(binding_limits, LIMITS_SCHEMA),
+        node_layout=node_layout,
+    )
+    return result, node_part
+
+
+def assemble_result(
+    header: GridHeader,
+    network: TransmissionNetwork,
+    solution: TransmissionSolution,
+    statistics: SolveStatistics,
+    feeder_results: Sequence[FeederResult],
+    *,
+    model_digest: str,
+    forecast_digest: str,
+    forecast_time: str | None,
+    solve_seconds: float,
+    initial_state: bytes | None = None,
+) -> AssembledResult:
+    """Complete the release check and encode the files, or raise ``VerificationError``.
+
+    ``network`` has the forecast applied, and ``feeder_results`` is in feeder order.
+    """
+    names, layouts = header.feeder_names, [result.node_layout for result in feeder_results]
+    ders, devices = [result.ders for result in feeder_results], [result.devices for result in feeder_results]
+    with ThreadPoolExecutor(1) as executor:
+        # This file takes as long as all the rest, and Arrow encodes it without the GIL.
+        ders_file = executor.submit(encode_feeder_rows, names, ders, FEEDER_SCHEMAS["ders"])
+        files = {
+            f"{name}.parquet": encode_columns(columns, TRANSMISSION_SCHEMAS[name])
+            for name, columns in build_transmission_tables(header, solution).items()
+        }
+        tables = decode_transmission_tables(files)
+        checks = [result.check for result in feeder_results]
+        objective, kkt_residual = float(statistics.objective), float(statistics.kkt_residual)
+        report, binding_limits = verify_grid(
+            header, network, tables, checks, objective=objective, kkt_residual=kkt_residual
+        )
+        if not report.passed:
+            raise VerificationError(_describe_failure(report.violations))
+
+        limits = [pack_columns(binding_limits, LIMITS_SCHEMA), *(result.binding_limits for result in feeder_results)]
+        files["devices.parquet"] = encode_feeder_rows(names, devices, FEEDER_SCHEMAS["devices"])
+        files[LIMITS_FILE] = encode_feeder_rows(["", *names], limits, LIMITS_SCHEMA)
+        node_footer = encode_node_footer(layouts)
+    files["ders.parquet"] = ders_file.result()
+    if initial_state is not None:
+        files[INITIAL_STATE_FILE] = initial_state
+
+    summary: dict[str, Any] = {
+        "format_version": FORMAT_VERSION,
+        "grid": header.name,
+        "forecast_time": forecast_time,
+        "status": "published",
+        "objective": objective,
+        "master_iterations": int(statistics.master_iterations),
+        "gather_rounds": int(statistics.gather_rounds),
+        "warm_started": bool(statistics.warm_started),
+        "solve_seconds": float(solve_seconds),
+        "max_boundary_mismatch_pu": report.max_boundary_mismatch_pu,
+        "max_limit_violation_pu": report.max_limit_violation_pu,
+        "max_voltage_error_pu": report.max_voltage_error_pu,
+        "final_barrier": float(statistics.final_barrier),
+        "kkt_residual": kkt_residual,
+        "model_digest": model_digest,
+        "forecast_digest": forecast_digest,
+    }
+    summary["digest"] = compute_result_digest(summary, tables, (result.digest for result in feeder_results))
+    files[SUMMARY_FILE] = msgspec.json.format(msgspec.json.encode(summary), indent=2) + b"\n"
+    return AssembledResult(summary, files, node_footer, tuple(layout.byte_count for layout in layouts))
+
+
+def _describe_failure(violations: Sequence[Violation]) -> str:
+    remaining_count = len(violations) - _QUOTED_VIOLATION_COUNT
+    quoted = "; ".join(map(str, violations[:_QUOTED_VIOLATION_COUNT]))
+    return f"release check failed: {quoted}" + (f"; and {remaining_count} more" if remaining_count > 0 else "")
+
+
+def load_release_kernels() -> None:
+    """Compile every kernel of the release check, or load it from the cache. Starts no threads."""
+    feeder = build_minimal_feeder()
+    empty = np.empty(0)
+    release_feeder(feeder, feeder.conditions, FeederSolution(np.ones(1, complex), empty, empty, empty), 1.0, 100.0)

@@ -1,0 +1,1 @@
+"""Compiled assembly, factorization and solution of a feeder's KKT system."""

@@ -1,0 +1,181 @@
+"""The current limits' terms of the KKT system, and the ideal source's."""
+
+from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE, compute_limited_current
+from tdopf.solver.feeder.kernels.layout import (
+    BLOCK_A,
+    BLOCK_D,
+    BLOCK_P,
+    BLOCK_RESIDUALS,
+    BY_MARGINAL_P,
+    BY_MARGINAL_Q,
+    BY_VOLTAGE,
+    COLUMN_COUNT,
+    CURVATURE,
+    INEQUALITIES_PER_CONTROL,
+    LIMIT_C,
+    LIMIT_P,
+    LIMIT_RESIDUALS,
+    NEWTON,
+    RESIDUAL,
+    SCRATCH_BLOCK,
+    TERM_COUNT,
+    compute_limit_block_length,
+    compute_stride,
+    unpack_arrays,
+)
+from tdopf.solver.linalg.compilation import compile_subroutine, keep_loop_rolled
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import (
+    add_complex,
+    clear_range,
+    clear_vectors,
+    get_complex,
+    multiply_complex,
+    scale_complex,
+    set_complex,
+)
+from tdopf.solver.linalg.static_blocks import (
+    ONE,
+    TWO,
+    VECTOR,
+    VECTOR_LENGTH,
+    load_static,
+    make_static_diagonal,
+    resize_static,
+    store_static,
+)
+
+
+@compile_subroutine
+def assemble_current_limits(arrays: PackedArrays) -> None:
+    """Write the monitored clusters' limit blocks, for the limits ``(constant - scale * |current|**2) / 2``."""
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    matrices, point, terms, blocks = network.limit_matrices, iterate.point, work.terms, work.limit_blocks
+    position = INEQUALITIES_PER_CONTROL * len(problem.controls) + 2 * len(network.voltage_ports)
+    scale, block, rows, length = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, 0, work.rows, work.rows.shape[1]
+    for index in iterate.monitored:
+        cluster, work.limit_offsets[index] = network.clusters[index], block
+        count, size = cluster.conductor_count, 2 * cluster.conductor_count
+        stride, area = compute_stride(size), size * compute_stride(size)
+        clear_vectors(blocks, block, compute_limit_block_length(size))
+        clear_range(rows, 0, rows.size)
+        for limit in range(cluster.limit_count):
+            gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
+            multiplier, radial = terms[position, RESIDUAL], terms[position, CURVATURE]
+            # For the voltages and then the currents, three rows hold the derivatives of the limited current's real
+            # and imaginary part, and of the limit.
+            for side in range(2):
+                for conductor in range(count):
+                    keep_loop_rolled()
+                    value = matrices.flat[cluster.limit_matrix + size * limit + side * count + conductor]
+                    entry, by_limit = 3 * side * length + 2 * conductor, multiply_complex(gradient, value.conjugate())
+                    set_complex(rows, entry, value.conjugate())
+                    set_complex(rows, entry + length, complex(value.imag, value.real))
+                    set_complex(rows, entry + 2 * length, by_limit)
+                    at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
+                    add_complex(blocks, at_residual, scale_complex(multiplier, by_limit))
+            for side in range(2):
+                for column in range(side * 2 * cluster.carried_count, size, VECTOR_LENGTH):
+                    entry = 3 * side * length + column
+                    real = -scale * multiplier * load_static(rows, entry, 0, ONE, VECTOR)
+                    imaginary = -scale * multiplier * load_static(rows, entry + length, 0, ONE, VECTOR)
+                    outer = radial * load_static(rows, entry + 2 * length, 0, ONE, VECTOR)
+                    for row in range(2 * size):
+                        keep_loop_rolled()
+                        at_row = row if row < size else 3 * length + row - size
+                        if not (rows.flat[at_row] or rows.flat[at_row + length]):  # As for most carried copies.
+                            continue
+                        target = block + (LIMIT_C if side else LIMIT_P) * area + row * stride + column
+                        total = load_static(blocks, target, 0, ONE, VECTOR) + rows.flat[at_row + 2 * length] * outer
+                        total = total + rows.flat[at_row] * real + rows.flat[at_row + length] * imaginary
+                        store_static(blocks, target, 0, total)
+            right_sides = get_complex(terms, TERM_COUNT * position + NEWTON)
+            for row in range(2 * size):
+                keep_loop_rolled()
+                factor = rows.flat[2 * length + (row if row < size else 3 * length + row - size)]
+                add_complex(blocks, block + LIMIT_P * area + row * stride + size, scale_complex(factor, right_sides))
+            position += 1
+        block += compute_limit_block_length(size)
+
+
+@compile_subroutine
+def recover_current_limits(arrays: PackedArrays) -> None:
+    """Compute the sensitivity columns of the monitored current limits."""
+    network, problem, iterate, linearization, work = unpack_arrays(arrays)
+    matrices, point, blocks = network.limit_matrices, iterate.point, work.limit_blocks
+    scale, position = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, len(network.voltage_ports)
+    for index in iterate.monitored:
+        cluster, block = network.clusters[index], work.limit_offsets[index]
+        size = 2 * cluster.conductor_count
+        for limit in range(cluster.limit_count):
+            gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
+            total = make_static_diagonal(load_static(blocks, block, 0, ONE, VECTOR), 0.0)
+            for row in range(size):
+                keep_loop_rolled()
+                by_row = matrices.flat[cluster.limit_matrix + size * limit + row].conjugate() * gradient
+                real = load_static(blocks, block + 2 * row * VECTOR_LENGTH, 0, ONE, VECTOR)
+                imaginary = load_static(blocks, block + (2 * row + 1) * VECTOR_LENGTH, 0, ONE, VECTOR)
+                total = total + (by_row.real * real + by_row.imag * imaginary)
+            store_static(linearization.limits, COLUMN_COUNT * position, 0, total)
+            position += 1
+
+
+@compile_subroutine
+def close_source(arrays: PackedArrays, voltage: float, marginal: complex) -> None:
+    """Write the source's sensitivity columns, and the feeder's response at its boundary.
+
+    The source has voltages ``voltage * phasor`` and multipliers ``conj(marginal)`` times those. The response's rows
+    are the Lagrangian's derivative by ``voltage``, and the drawn P and Q. Its columns are their changes along each
+    sensitivity column, and last their values.
+    """
+    network, problem, _, linearization, work = unpack_arrays(arrays)
+    blocks, response, block, size = work.blocks, work.response, network.clusters[0].block, 2 * len(problem.phasor)
+    stride, entries, area = compute_stride(size), blocks.flat, size * compute_stride(size)
+    p, a, d = block + BLOCK_P * area, block + BLOCK_A * area, block + BLOCK_D * area
+    residuals, voltages, multipliers = (
+        block + BLOCK_RESIDUALS * area,
+        SCRATCH_BLOCK,
+        SCRATCH_BLOCK + size * VECTOR_LENGTH,
+    )
+    clear_range(blocks, SCRATCH_BLOCK, 2 * size * VECTOR_LENGTH)
+    power = 0j  # Per unit of voltage.
+    for conductor, unit in enumerate(problem.phasor):
+        keep_loop_rolled()
+        for start, value in (
+            (voltages + BY_VOLTAGE, unit),
+            (multipliers + BY_VOLTAGE, marginal.conjugate() * unit),
+            (multipliers + BY_MARGINAL_P, voltage * unit),
+            (multipliers + BY_MARGINAL_Q, -1j * voltage * unit),
+        ):
+            entries[start + 2 * conductor * VECTOR_LENGTH] = value.real
+            entries[start + (2 * conductor + 1) * VECTOR_LENGTH] = value.imag
+        power += unit * get_complex(blocks, residuals + stride + 2 * conductor).conjugate()
+    clear_range(response, 0, response.size)
+    response[0, BY_MARGINAL_P] = response[1, BY_VOLTAGE] = power.real
+    response[0, BY_MARGINAL_Q] = response[2, BY_VOLTAGE] = power.imag
+    for row in range(size):
+        by_voltage = resize_static(load_static(blocks, p + row * stride + size, 0, ONE, TWO), VECTOR)
+        by_multiplier = resize_static(load_static(blocks, a + row * stride + size, 0, ONE, TWO), VECTOR)
+        for other in range(size):
+            keep_loop_rolled()
+            v = load_static(blocks, voltages + other * VECTOR_LENGTH, 0, ONE, VECTOR)
+            m = load_static(blocks, multipliers + other * VECTOR_LENGTH, 0, ONE, VECTOR)
+            entry = row * stride + other
+            by_voltage = by_voltage + (entries[p + entry] * v + entries[a + other * stride + row] * m)
+            by_multiplier = by_multiplier + (entries[a + entry] * v - entries[d + entry] * m)
+        store_static(work.rows, 0, 0, by_voltage)
+        store_static(work.rows, VECTOR_LENGTH, 0, by_multiplier)
+        lanes = work.rows.flat
+        lanes[COLUMN_COUNT] = entries[residuals + row]
+        lanes[VECTOR_LENGTH + COLUMN_COUNT] = entries[residuals + stride + row]
+        for output in range(3):
+            entry = row * VECTOR_LENGTH + BY_VOLTAGE + output
+            first, second = entries[voltages + entry], entries[multipliers + entry]
+            for column in range(COLUMN_COUNT + 1):
+                response[output, column] += first * lanes[column] + second * lanes[VECTOR_LENGTH + column]
+    for row in range(2 * size):
+        keep_loop_rolled()
+        columns = load_static(blocks, SCRATCH_BLOCK + row * VECTOR_LENGTH, 0, ONE, VECTOR)
+        store_static(blocks, block + row * VECTOR_LENGTH, 0, columns)
+        if row >= size:
+            store_static(linearization.multipliers, (row - size) * COLUMN_COUNT, 0, columns)

@@ -1,0 +1,59 @@
+"""Factorization and solution of a feeder's KKT system, one chunk of clusters at a time.
+
+A chunk's terms are assembled just before its elimination, and the results that depend on its steps are computed just
+after its substitution, so its blocks never leave the L1 cache.
+"""
+
+from tdopf.solver.feeder.kernels.assembly import assemble_current_limits, close_source, recover_current_limits
+from tdopf.solver.feeder.kernels.controls import assemble_ders, recover_ders
+from tdopf.solver.feeder.kernels.inequalities import assemble_voltage_limits, recover_voltage_limits
+from tdopf.solver.feeder.kernels.layout import unpack_arrays
+from tdopf.solver.feeder.kernels.loads import assemble_loads
+from tdopf.solver.feeder.kernels.sweeps import KernelAddresses, eliminate_chunk, substitute_chunk
+from tdopf.solver.feeder.kernels.transfers import condense_ratio, recover_ratio
+from tdopf.solver.linalg.compilation import compile_subroutine
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import clear_range
+
+
+@compile_subroutine
+def factor_system(
+    arrays: PackedArrays, addresses: KernelAddresses, regularization: float
+) -> tuple[bool, float, float, float]:
+    """Sweep up, after ``condense_inequalities`` and ``evaluate_loads``.
+
+    Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, and the DERs' cost.
+    """
+    network, _, _, _, work = unpack_arrays(arrays)
+    assemble_current_limits(arrays)
+    clear_range(work.blocks, 0, len(work.blocks))
+    negative_count, balance_error, dual_error, der_cost = 0, 0.0, 0.0, 0.0
+    for index in range(len(network.chunks) - 1, 0, -1):
+        start, end = network.chunks[index - 1], network.chunks[index]
+        first = network.clusters[start.cluster]
+        assemble_voltage_limits(arrays, start.voltage, end.voltage)
+        assemble_loads(arrays, start.load, end.load)
+        cost, der_error = assemble_ders(arrays, start.der, end.der, regularization)
+        count, balance, network_error = eliminate_chunk(addresses, first, arrays, start.cluster, end.cluster)
+        negative_count, balance_error = negative_count + count, balance_error + balance
+        dual_error, der_cost = dual_error + der_error + network_error, der_cost + cost
+        if first.device >= 0:
+            count, ratio_error = condense_ratio(arrays, first, regularization)
+            negative_count, dual_error = negative_count + count, dual_error + ratio_error
+    return negative_count <= 0, balance_error, dual_error, der_cost
+
+
+@compile_subroutine
+def solve_sensitivities(arrays: PackedArrays, addresses: KernelAddresses, voltage: float, marginal: complex) -> None:
+    """Sweep down, after ``factor_system``. Write the sensitivity columns and ``Workspace.response``."""
+    network = unpack_arrays(arrays)[0]
+    close_source(arrays, voltage, marginal)
+    for index in range(1, len(network.chunks)):
+        start, end = network.chunks[index - 1], network.chunks[index]
+        first = network.clusters[start.cluster]
+        if first.device >= 0:
+            recover_ratio(arrays, first)
+        substitute_chunk(addresses, first, arrays, start.cluster, end.cluster)
+        recover_voltage_limits(arrays, start.voltage, end.voltage)
+        recover_ders(arrays, start.der, end.der)
+    recover_current_limits(arrays)

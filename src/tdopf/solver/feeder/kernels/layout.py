@@ -1,0 +1,215 @@
+"""The arrays that the feeder kernels share.
+
+Power is in MW. The objective is scaled so that the multiplier of a power balance is the master's scaled price.
+A cluster's size is twice its conductor count.
+"""
+
+from typing import Annotated, Any, NamedTuple
+
+import numpy as np
+from numba import from_dtype, types
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
+from tdopf.solver.linalg.packing import PackedArrays, count_packed_words, define_packing
+from tdopf.solver.linalg.static_blocks import count_lanes
+
+RecordArray = Any
+Record = Any
+
+TILE_CONDUCTOR_COUNT = 3
+
+CLUSTER = np.dtype(
+    [
+        ("parent", np.int32),  # Precedes the cluster. Cluster 0 is the ideal source.
+        ("conductor_count", np.int32),
+        ("slot", np.int32),
+        ("block", np.int32),  # Offset in Workspace.blocks.
+        ("factor", np.int32),  # Offset in Workspace.factors.
+        ("matrix", np.int32),  # Offset in Network.matrices.
+        ("transfer_start", np.int32),  # An identity has no transfers.
+        ("transfer_end", np.int32),
+        ("limit_matrix", np.int32),  # Offset of one voltage row and one current row per limit.
+        ("limit_count", np.int16),
+        ("carried_count", np.int16),  # Of the leading conductors that form a border. See border.py.
+        # No limited current exceeds loading_offset + loading_gain * (largest branch current) of its rating,
+        # and the DERs downstream can change that by about loading_range.
+        ("loading_offset", np.float32),
+        ("loading_gain", np.float32),
+        ("loading_range", np.float32),
+        ("device", np.int16),  # The ratio stage that forms the branch, or -1.
+        ("is_identity", np.bool_),  # The branch connects each conductor to the same conductor of the parent.
+        ("has_control", np.bool_),  # In the cluster's subtree.
+    ],
+    align=True,
+)
+# Consecutive clusters of one size whose blocks fit in the L1 cache. A ratio stage is a chunk of its own. The fields
+# are the chunk's first indices in Network.clusters, voltage_ports and the two orders. A last record marks the ends.
+CHUNK = np.dtype([("cluster", np.int32), ("voltage", np.int32), ("load", np.int32), ("der", np.int32)], align=True)
+# One entry of the map from the parent's voltages to the branch's: coefficient + (ratio - 1) * projector.
+TRANSFER = np.dtype(
+    [("coefficient", np.complex128), ("projector", np.float64), ("own", np.int32), ("upstream", np.int32)], align=True
+)
+# The first node is row `row` of its cluster. The second is `distance` slots after it, or ground if that is zero.
+# `block`, `size` and `stride` are the cluster's.
+PORT = np.dtype(
+    [("slot", np.int32), ("block", np.int32), *((name, np.int16) for name in ("distance", "row", "size", "stride"))],
+    align=True,
+)
+
+# A control is a DER's P or Q (alternating) or, after those, a device's ratio minus one.
+CONTROL = np.dtype(
+    [
+        ("lower", np.float64),  # Equal bounds fix the control. A redundant bound is infinite.
+        ("upper", np.float64),
+        ("scale", np.float64),  # The unit of the bounds' slacks.
+        ("weight", np.float64),  # Of the barrier terms.
+        ("linear_cost", np.float64),
+        ("quadratic_cost", np.float64),
+        ("inverse_rating_squared", np.float64),  # Zero if the apparent-power limit is absent or redundant.
+    ],
+    align=True,
+)
+INEQUALITIES_PER_CONTROL = 3  # Lower bound, upper bound, and for a DER's P the apparent-power limit.
+
+LOAD_PORT = np.dtype(
+    [("conjugate_power", np.complex128), ("inverse_rated_voltage", np.float64), ("shape", np.int64)], align=True
+)
+
+# Rows of Iterate.point.
+VOLTAGE, CURRENT, MULTIPLIER = range(3)
+# Sensitivity columns: the Newton step, then derivatives by the barrier, the boundary voltage and the marginal values.
+NEWTON, BY_BARRIER, BY_VOLTAGE, BY_MARGINAL_P, BY_MARGINAL_Q = range(5)
+COLUMN_COUNT = 5
+# In the sweep up, a cluster's block holds these matrices of recursion.py, then two rows with the derivatives of the
+# Lagrangian by its voltages and its multipliers. P and A are augmented by the right-hand sides NEWTON and BY_BARRIER.
+# In the sweep down, it holds one vector of sensitivity columns per voltage, then one per multiplier.
+BLOCK_P, BLOCK_A, BLOCK_D, BLOCK_RESIDUALS = range(4)
+SCRATCH_BLOCK = 0  # The offset of a block of the largest size that belongs to no cluster.
+# A monitored cluster's limit block holds its current limits' share of P and of C' (both augmented), C and W, then
+# two rows with the derivatives by its voltages and its currents. The sweep down leaves their sensitivity columns.
+LIMIT_P, LIMIT_C_TRANSPOSED, LIMIT_C, LIMIT_W, LIMIT_RESIDUALS = range(5)
+# Columns of Workspace.terms. The first three multiply an inequality's gradient in the right-hand sides NEWTON and
+# BY_BARRIER, and in the derivative of the Lagrangian.
+RESIDUAL, CURVATURE = 2, 3
+TERM_COUNT = 4
+# Rows of Workspace.steps.
+CHANGE, SLACK_STEP, DUAL_STEP = range(3)
+# Columns of Workspace.pivots after the two right-hand sides.
+INVERSE_PIVOT, P_MULTIPLIER = 2, 3
+
+_Scalar = Annotated[float, types.float64]
+_Vector = Annotated[FloatArray, types.float64[::1]]
+_Matrix = Annotated[FloatArray, types.float64[:, ::1]]
+_Tensor = Annotated[FloatArray, types.float64[:, :, ::1]]
+_ComplexVector = Annotated[ComplexArray, types.complex128[::1]]
+_Indices = Annotated[IndexArray, types.int32[::1]]
+_Ports = Annotated[RecordArray, from_dtype(PORT)[::1]]
+
+
+class Network(NamedTuple):
+    """What depends on the circuit alone."""
+
+    clusters: Annotated[RecordArray, from_dtype(CLUSTER)[::1]]
+    chunks: Annotated[RecordArray, from_dtype(CHUNK)[::1]]
+    transfers: Annotated[RecordArray, from_dtype(TRANSFER)[::1]]
+    # Per cluster, the branch impedance and the shunt admittance. With a border these cover only the bus, and the
+    # shunt's upper and lower tile follow for each tile of copies.
+    matrices: _ComplexVector
+    limit_matrices: _ComplexVector
+    load_ports: _Ports
+    der_ports: _Ports
+    der_offset: _Indices
+    voltage_ports: _Ports  # Sorted by slot.
+    voltage_scale: _Vector  # Multiplies the squared voltage of a limited port between two nodes.
+    # The indices of the load ports and the DERs, sorted by chunk.
+    load_order: _Indices
+    der_order: _Indices
+
+
+class Problem(NamedTuple):
+    """What depends on the forecast."""
+
+    loads: Annotated[RecordArray, from_dtype(LOAD_PORT)[::1]]
+    load_shapes: _Tensor
+    controls: Annotated[RecordArray, from_dtype(CONTROL)[::1]]
+    phasor: _ComplexVector  # The source's voltages per unit of the boundary voltage.
+    voltage_min: _Scalar
+    voltage_max: _Scalar
+    ampacity_scale: _Scalar
+    limit_weight: _Scalar  # Of the barrier terms of voltage and current limits.
+
+
+class Iterate(NamedTuple):
+    """Inequalities are ordered: controls, lower voltage limits, upper voltage limits, monitored current limits."""
+
+    point: _Matrix
+    control: _Vector
+    slack: _Vector
+    dual: _Vector  # Divided by the barrier weight, so that slack * dual is the barrier on the central path.
+    load_edges: _Tensor  # See loads.py.
+    monitored: _Indices  # The clusters whose current limits are inequalities.
+
+
+class Linearization(NamedTuple):
+    """The inequalities' values at the iterate, and the sensitivity columns as [entry, column] with padding."""
+
+    values: _Vector
+    controls: _Matrix
+    # Single precision suffices for the others, because the next Newton step corrects their rounding errors. The
+    # voltages follow from the currents.
+    limits: Annotated[Any, types.float32[:, ::1]]  # The lower voltage limits, then the monitored current limits.
+    currents: Annotated[Any, types.float32[:, ::1]]
+    multipliers: Annotated[Any, types.float32[:, ::1]]
+
+
+class Workspace(NamedTuple):
+    """Scratch memory, which all feeders of a thread share so that it stays in cache. The last two are a feeder's."""
+
+    blocks: _Vector  # Clusters share a block if the sweeps use it at different times.
+    rows: _Matrix  # Temporary vectors of one cluster.
+    response: _Matrix  # See assembly.close_source.
+    couplings: _Tensor  # [control, 2, slot in cluster]: second derivatives by the control and by v or lambda.
+    pivots: _Matrix  # [control, 4]
+    terms: _Matrix  # [inequality, term]. A lower voltage limit's row includes the upper limit's terms.
+    admittances: _Matrix  # Per load port, the three complex values that ports.add_port_current takes.
+    steps: _Matrix
+    slot_step: _Vector  # Of the currents or the multipliers.
+    control_step: _Vector
+    factors: _Vector  # Per cluster, what the sweep down needs. See recursion.py.
+    limit_blocks: _Vector
+    arena: _Vector  # For the dynamic blocks of one cluster.
+    limit_offsets: _Indices  # Of each monitored cluster's limit block.
+    is_monitored: Annotated[BoolArray, types.boolean[::1]]
+
+
+@compile_inline
+def compute_dot(first: complex, second: complex) -> float:
+    return first.real * second.real + first.imag * second.imag
+
+
+@compile_inline
+def compute_stride(size: int) -> int:
+    """Return the length of a row in the block and the limit block of a cluster."""
+    return count_lanes(size + 2)
+
+
+@compile_inline
+def compute_block_length(size: int) -> int:
+    return (BLOCK_RESIDUALS * size + 2) * compute_stride(size)
+
+
+@compile_inline
+def compute_limit_block_length(size: int) -> int:
+    return (LIMIT_RESIDUALS * size + 2) * compute_stride(size)
+
+
+_PACKED_CLASSES = (Network, Problem, Iterate, Linearization, Workspace)
+PACKED_LENGTH = count_packed_words(_PACKED_CLASSES)
+_store_tuples, unpack_arrays = define_packing(_PACKED_CLASSES)
+
+
+@compile_in_place
+def store_arrays(arrays: PackedArrays, tuples: tuple[tuple[Any, ...], ...]) -> None:
+    """Pack the five named tuples, given as plain tuples, whose types Numba resolves several times faster."""
+    _store_tuples(arrays, tuples)

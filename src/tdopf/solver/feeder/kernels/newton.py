@@ -1,0 +1,121 @@
+"""The computation and application of a Newton step, each as one compiled call."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.kernels.inequalities import (
+    combine_control_changes,
+    combine_limit_changes,
+    evaluate_inequalities,
+    recover_inequalities,
+)
+from tdopf.solver.feeder.kernels.layout import (
+    CHANGE,
+    CURRENT,
+    DUAL_STEP,
+    INEQUALITIES_PER_CONTROL,
+    MULTIPLIER,
+    SLACK_STEP,
+    RecordArray,
+    unpack_arrays,
+)
+from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS
+from tdopf.solver.feeder.kernels.steps import (
+    Weights,
+    add_scaled,
+    find_largest_magnitude,
+    set_boundary,
+    write_combination,
+)
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
+from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import copy_array, select_larger
+from tdopf.solver.messages import PRICE_SCALE
+
+Damping = tuple[float, float]  # See inequalities.py.
+
+_CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
+
+
+@compile_in_place
+def evaluate_limits(arrays: PackedArrays) -> None:
+    evaluate_inequalities(arrays)
+
+
+@compile_in_place
+def compute_step(
+    arrays: PackedArrays, weights: Weights, barrier: float, softness: float, damping: Damping, overshoot: float
+) -> tuple[float, float]:
+    """Combine the sensitivity columns into a step of the inequalities; return what ``recover_inequalities`` does."""
+    combine_control_changes(arrays, weights)
+    combine_limit_changes(arrays, weights)
+    return recover_inequalities(arrays, barrier, softness, damping, overshoot)
+
+
+@compile_inline
+def _clip_controls(controls: RecordArray, values: FloatArray) -> None:
+    """Undo an overshoot of the controls' own limits, so that the next linearization is about a feasible setting."""
+    for index in range(len(controls)):
+        values[index] = min(max(values[index], controls[index].lower), controls[index].upper)
+    for index in range(len(controls) - 1):
+        squared_loading = (values[index] ** 2 + values[index + 1] ** 2) * controls[index].inverse_rating_squared
+        if squared_loading > 1:
+            values[index] /= np.sqrt(squared_loading)
+            values[index + 1] /= np.sqrt(squared_loading)
+
+
+@compile_in_place
+def take_step(
+    arrays: PackedArrays, weights: Weights, barrier: float, length: float, voltage: float, marginal: complex
+) -> float:
+    """Take the fraction ``length`` of the step just computed, which ends at the boundary values given.
+
+    Return the largest change of a limited voltage in pu.
+    """
+    network, problem, iterate, linearization, work = unpack_arrays(arrays)
+    start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to set_boundary.
+    step = work.slot_step
+    write_combination(step[start:], linearization.currents[start:], weights)
+    add_scaled(iterate.point[CURRENT, start:], length, step[start:])
+    write_combination(step, linearization.multipliers, weights)
+    add_scaled(iterate.control, length, work.control_step)
+    _clip_controls(problem.controls, iterate.control)
+    # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
+    # weight the next Hessian, so they may lag.
+    radius = 0.3 * PRICE_SCALE + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
+    largest = max(find_largest_magnitude(step), radius)
+    add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), step)
+    if barrier:
+        step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
+    copy_array(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT])
+    set_boundary(arrays, voltage, marginal)
+    first = INEQUALITIES_PER_CONTROL * len(problem.controls)
+    return length * find_largest_magnitude(work.steps[CHANGE, first : first + len(network.voltage_ports)])
+
+
+@compile_inline
+def _project_controls(arrays: PackedArrays) -> None:
+    """Move the controls into new bounds. One that was at a bound follows it, as PV follows its available power."""
+    _, problem, iterate, _, _ = unpack_arrays(arrays)
+    for index, control in enumerate(problem.controls):
+        value = min(max(iterate.control[index], control.lower), control.upper)
+        for inequality, bound in enumerate((control.lower, control.upper), INEQUALITIES_PER_CONTROL * index):
+            if iterate.dual[inequality] > iterate.slack[inequality] and np.isfinite(bound):
+                value = bound
+        iterate.control[index] = value
+
+
+@compile_in_place
+def recenter_iterate(arrays: PackedArrays, barrier: float, voltage: float, marginal: complex) -> None:
+    """Adapt the controls to their bounds, and move the slacks and duals to the central path at ``barrier``."""
+    _, problem, iterate, linearization, _ = unpack_arrays(arrays)
+    _project_controls(arrays)
+    set_boundary(arrays, voltage, marginal)
+    evaluate_inequalities(arrays)
+    slack, dual, values = iterate.slack, iterate.dual, linearization.values
+    for index in range(len(slack)):
+        slack[index] = select_larger(values[index], 0.0)
+    hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
+    center_pairs(slack[:hard_count], dual[:hard_count], barrier, _CONTROL_DUAL_PER_SLACK)
+    center_pairs(slack[hard_count:], dual[hard_count:], barrier, _LIMIT_DUAL_PER_SLACK)

@@ -1,0 +1,218 @@
+"""Branches that are not the identity: laterals, transformers, carried copies and ratio stages.
+
+A branch sees the voltages ``T v`` and multipliers ``conj(T) lambda`` of its parent, and draws ``T^T i`` from it.
+"""
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.kernels.controls import (
+    condense_control,
+    get_bound_gradient,
+    get_control_curvature,
+    recover_control,
+)
+from tdopf.solver.feeder.kernels.layout import (
+    BLOCK_A,
+    BLOCK_D,
+    BLOCK_P,
+    BLOCK_RESIDUALS,
+    BY_BARRIER,
+    INVERSE_PIVOT,
+    MULTIPLIER,
+    NEWTON,
+    RESIDUAL,
+    SCRATCH_BLOCK,
+    VOLTAGE,
+    Record,
+    compute_stride,
+    unpack_arrays,
+)
+from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import (
+    add_complex,
+    clear_range,
+    get_complex,
+    mark_nonnegative,
+    multiply_complex,
+    scale_complex,
+)
+from tdopf.solver.linalg.static_blocks import ONE, VECTOR, VECTOR_LENGTH, Block, load_static, store_static
+
+
+@compile_inline
+def get_ratio_change(arrays: PackedArrays, cluster: Record) -> float:
+    network, _, iterate, _, _ = unpack_arrays(arrays)
+    return iterate.control.flat[2 * len(network.der_order) + cluster.device] if cluster.device >= 0 else 0.0
+
+
+@compile_inline
+def list_transfers(cluster: Record) -> range:
+    return range(mark_nonnegative(cluster.transfer_start), cluster.transfer_end)
+
+
+@compile_inline
+def get_coefficient(transfer: Record, ratio_change: float) -> complex:
+    return complex(transfer.coefficient.real + ratio_change * transfer.projector, transfer.coefficient.imag)
+
+
+@compile_inline
+def _add_product(blocks: FloatArray, entry: tuple[int, int], left: complex, first: complex, second: complex) -> None:
+    """Add ``left @ M`` for the 2x2 matrix with rows ``first`` and ``second``; ``entry`` is an offset and a stride."""
+    offset, stride = entry
+    add_complex(blocks, offset, scale_complex(left.real, first) - scale_complex(left.imag, second))
+    add_complex(blocks, offset + stride, scale_complex(left.imag, first) + scale_complex(left.real, second))
+
+
+@compile_inline
+def _add_transformed(
+    blocks: FloatArray, source: tuple[int, int], target: tuple[int, int], left: complex, right: complex
+) -> None:
+    """Add ``left @ M @ right`` for the 2x2 matrix ``M`` at ``source``."""
+    first = multiply_complex(right.conjugate(), get_complex(blocks, source[0]))
+    second = multiply_complex(right.conjugate(), get_complex(blocks, source[0] + source[1]))
+    _add_product(blocks, target, left, first, second)
+
+
+@compile_inline
+def _add_vector(blocks: FloatArray, offset: int, addend: Block) -> None:
+    store_static(blocks, offset, 0, load_static(blocks, offset, 0, ONE, VECTOR) + addend)
+
+
+@compile_inline
+def transfer_multipliers(arrays: PackedArrays, cluster: Record, size: int, parent: Record) -> None:
+    """Write the multipliers that the branch sees upstream to the start of ``Workspace.rows``."""
+    network, _, iterate, _, work = unpack_arrays(arrays)
+    transfers, point, rows, ratio_change = (
+        network.transfers,
+        iterate.point,
+        work.rows,
+        get_ratio_change(arrays, cluster),
+    )
+    clear_range(rows, 0, size)
+    for index in list_transfers(cluster):
+        keep_loop_rolled()
+        transfer = transfers[index]
+        value = get_complex(point, MULTIPLIER * point.shape[1] + parent.slot + transfer.upstream)
+        add_complex(rows, transfer.own, multiply_complex(get_coefficient(transfer, ratio_change).conjugate(), value))
+
+
+@compile_inline
+def transfer_to_parent(arrays: PackedArrays, cluster: Record, size: int, parent: Record) -> None:
+    """Add the scratch block, which holds the result of the cluster's elimination, to its parent's block."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    transfers, blocks, ratio_change = network.transfers, work.blocks, get_ratio_change(arrays, cluster)
+    parent_size, parent_block, has_control = 2 * parent.conductor_count, parent.block, cluster.has_control
+    stride, parent_stride = compute_stride(size), compute_stride(parent_size)
+    area, parent_area = size * stride, parent_size * parent_stride
+    for index in list_transfers(cluster):
+        row, left = transfers[index], get_coefficient(transfers[index], ratio_change)
+        own_row, upstream_row = SCRATCH_BLOCK + row.own * stride, parent_block + row.upstream * parent_stride
+        for matrix, factor in ((BLOCK_P, left.conjugate()), (BLOCK_A, left)):
+            residual = get_complex(blocks, SCRATCH_BLOCK + BLOCK_RESIDUALS * area + matrix * stride + row.own)
+            at_residual = parent_block + BLOCK_RESIDUALS * parent_area + matrix * parent_stride + row.upstream
+            add_complex(blocks, at_residual, multiply_complex(factor, residual))
+            own, upstream = own_row + matrix * area + size, upstream_row + matrix * parent_area + parent_size
+            first, second = get_complex(blocks, own), get_complex(blocks, own + stride)
+            _add_product(blocks, (upstream, parent_stride), factor, first, second)
+        for other in list_transfers(cluster):
+            keep_loop_rolled()
+            column, right = transfers[other], get_coefficient(transfers[other], ratio_change)
+            own, upstream = own_row + column.own, upstream_row + column.upstream
+            for matrix in range(BLOCK_RESIDUALS):
+                if matrix != BLOCK_D or has_control:
+                    _add_transformed(
+                        blocks,
+                        (own + matrix * area, stride),
+                        (upstream + matrix * parent_area, parent_stride),
+                        left.conjugate() if matrix == BLOCK_P else left,
+                        right.conjugate() if matrix == BLOCK_D else right,
+                    )
+
+
+@compile_inline
+def transfer_from_parent(arrays: PackedArrays, cluster: Record, size: int, parent: Record) -> None:
+    """Write the sensitivity columns that the branch sees upstream to the cluster's own block."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    transfers, blocks, ratio_change = network.transfers, work.blocks, get_ratio_change(arrays, cluster)
+    block, parent_block, parent_size = cluster.block, parent.block, 2 * parent.conductor_count
+    if cluster.device < 0:
+        clear_range(blocks, block, 2 * size * VECTOR_LENGTH)
+    for index in list_transfers(cluster):
+        keep_loop_rolled()
+        transfer, coefficient = transfers[index], get_coefficient(transfers[index], ratio_change)
+        for side, factor in enumerate((coefficient, coefficient.conjugate())):
+            own = block + (side * size + transfer.own) * VECTOR_LENGTH
+            upstream = parent_block + (side * parent_size + transfer.upstream) * VECTOR_LENGTH
+            real = load_static(blocks, upstream, 0, ONE, VECTOR)
+            imaginary = load_static(blocks, upstream + VECTOR_LENGTH, 0, ONE, VECTOR)
+            _add_vector(blocks, own, factor.real * real - factor.imag * imaginary)
+            _add_vector(blocks, own + VECTOR_LENGTH, factor.imag * real + factor.real * imaginary)
+
+
+@compile_subroutine
+def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float) -> tuple[int, float]:
+    """Eliminate the ratio of a just eliminated stage; return its negative pivot count and stationarity residual."""
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    transfers, controls, point = network.transfers, problem.controls, iterate.point
+    blocks, couplings, pivots, rows = work.blocks, work.couplings, work.pivots, work.rows
+    parent, index = network.clusters[cluster.parent], 2 * len(network.der_order) + cluster.device
+    size, stride = 2 * cluster.conductor_count, compute_stride(2 * cluster.conductor_count)
+    # The first two rows are the derivatives of the branch's voltages and multipliers by the ratio. The other two are
+    # their products with the stage's matrices.
+    clear_range(rows, 0, rows.size)
+    clear_range(couplings, 2 * index * couplings.shape[2], 2 * couplings.shape[2])
+    for entry in list_transfers(cluster):
+        keep_loop_rolled()
+        transfer = transfers[entry]
+        for side, row in enumerate((VOLTAGE, MULTIPLIER)):
+            value = get_complex(point, row * point.shape[1] + parent.slot + transfer.upstream)
+            add_complex(rows, side * rows.shape[1] + transfer.own, scale_complex(transfer.projector, value))
+    pivot = get_control_curvature(controls, work.terms, index, regularization)
+    for term in range(RESIDUAL + 1):
+        pivots[index, term] = get_bound_gradient(controls, work.terms, term, index)
+    entries, area = blocks[SCRATCH_BLOCK:].flat, size * stride
+    p, a, d, residuals = BLOCK_P * area, BLOCK_A * area, BLOCK_D * area, BLOCK_RESIDUALS * area
+    for row in range(size):
+        for column in range(size):
+            keep_loop_rolled()
+            voltage, multiplier, entry = rows[0, column], rows[1, column], row * stride + column
+            rows[2, row] += entries[p + entry] * voltage + entries[a + column * stride + row] * multiplier
+            rows[3, row] += entries[a + entry] * voltage - entries[d + entry] * multiplier
+        voltage, multiplier, entry = rows[0, row], rows[1, row], row * stride + size
+        pivot += voltage * rows[2, row] + multiplier * rows[3, row]
+        for term in (NEWTON, BY_BARRIER):
+            pivots[index, term] += voltage * entries[p + entry + term] + multiplier * entries[a + entry + term]
+        pivots[index, RESIDUAL] += voltage * entries[residuals + row] + multiplier * entries[residuals + stride + row]
+    for entry in list_transfers(cluster):
+        keep_loop_rolled()
+        transfer, coefficient = transfers[entry], get_coefficient(transfers[entry], iterate.control[index])
+        for side, factor in enumerate((coefficient.conjugate(), coefficient)):
+            value = factor * get_complex(rows, (2 + side) * rows.shape[1] + transfer.own)
+            value += transfer.projector * get_complex(blocks, SCRATCH_BLOCK + residuals + side * stride + transfer.own)
+            add_complex(couplings, (2 * index + side) * couplings.shape[2] + transfer.upstream, value)
+    control = controls[index]
+    is_free = control.lower < control.upper
+    residual = is_free * abs(pivots[index, RESIDUAL]) * control.scale
+    pivots[index, NEWTON] += pivots[index, RESIDUAL]
+    pivots[index, INVERSE_PIVOT] = 1 / pivot if is_free else 0.0
+    condense_control(work, index, parent.block + 0, 2 * parent.conductor_count)
+    return int(is_free and pivot <= 0), residual
+
+
+@compile_subroutine
+def recover_ratio(arrays: PackedArrays, cluster: Record) -> None:
+    """Compute the sensitivity columns of a stage's ratio, and write their effect on the branch to its block."""
+    network, _, iterate, linearization, work = unpack_arrays(arrays)
+    parent, index = network.clusters[cluster.parent], 2 * len(network.der_order) + cluster.device
+    point, blocks, size = iterate.point, work.blocks, 2 * cluster.conductor_count
+    columns = recover_control(work, index, parent.block + 0, 2 * parent.conductor_count)
+    store_static(linearization.controls, index * VECTOR_LENGTH, 0, columns)
+    clear_range(blocks, cluster.block, 2 * size * VECTOR_LENGTH)
+    for entry in list_transfers(cluster):
+        keep_loop_rolled()
+        transfer = network.transfers[entry]
+        for side, row in enumerate((VOLTAGE, MULTIPLIER)):
+            value = get_complex(point, row * point.shape[1] + parent.slot + transfer.upstream)
+            own = cluster.block + (side * size + transfer.own) * VECTOR_LENGTH
+            _add_vector(blocks, own, transfer.projector * value.real * columns)
+            _add_vector(blocks, own + VECTOR_LENGTH, transfer.projector * value.imag * columns)

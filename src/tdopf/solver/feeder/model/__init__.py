@@ -1,0 +1,1 @@
+"""Translation of a feeder's circuit into the kernels' arrays."""

@@ -1,0 +1,138 @@
+"""Translation of a feeder and its conditions into the kernels' arrays."""
+
+from typing import Any
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.solver.feeder.kernels.layout import CONTROL, LOAD_PORT, Problem, Record, RecordArray
+from tdopf.solver.feeder.kernels.loads import build_load_shapes
+from tdopf.solver.feeder.model.network import Device, compile_network
+from tdopf.solver.feeder.model.wiring import build_wiring
+from tdopf.solver.feeder.model.workspace import compute_workspace_layout
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
+
+# A control whose range is narrower than this, in MW, is fixed at its lower bound.
+_SMALLEST_RANGE_MW = 1e-9
+# The barrier weight of each voltage or current limit, per MVA of the feeder's size.
+_LIMIT_WEIGHT = 1e-3
+
+
+def convert_to_control(device: Device, setting: Any) -> Any:
+    """Return the control value that represents ``setting``, a number or an array."""
+    ratio = np.interp(setting, device.settings, device.ratios)
+    return (1 / ratio if device.is_reversed else ratio) - 1
+
+
+@compile_in_place
+def _fill_load_powers(
+    load_index: IndexArray, share: FloatArray, kw: FloatArray, kvar: FloatArray, ports: RecordArray
+) -> None:
+    for index, load in enumerate(load_index):
+        ports[index]["conjugate_power"] = complex(share[index] * kw[load], -share[index] * kvar[load])
+
+
+@compile_inline
+def _set_der_range(control: Record, lower: float, upper: float, reach: float, size: float) -> None:
+    control.lower, upper = min(max(lower, -reach), reach), min(max(upper, -reach), reach)
+    is_free = upper - control.lower > _SMALLEST_RANGE_MW
+    control.upper = upper if is_free else control.lower
+    control.scale = control.weight = min(upper - control.lower, 2 * size) if is_free else size
+
+
+@compile_inline
+def _compute_reach(rating: float, other_lower: float, other_upper: float) -> float:
+    """Return the largest magnitude of P or Q that ``rating`` allows when the other one is smallest."""
+    other = min(max(0.0, other_lower), other_upper)
+    return np.sqrt(max((rating - other) * (rating + other), 0.0))
+
+
+@compile_in_place
+def _fill_der_controls(limits: FloatArray, costs: FloatArray, size_mva: FloatArray, controls: RecordArray) -> None:
+    """Write each DER's P and Q. The rows of ``limits`` are the bounds of P, the bounds of Q and the rating."""
+    for der in range(len(size_mva)):
+        p, q = controls[2 * der], controls[2 * der + 1]
+        p_min, p_max, q_min, q_max, rating = limits[:, der]
+        p_reach, q_reach = _compute_reach(rating, q_min, q_max), _compute_reach(rating, p_min, p_max)
+        _set_der_range(p, p_min, p_max, p_reach, size_mva[der])
+        _set_der_range(q, q_min, q_max, q_reach, size_mva[der])
+        p.linear_cost, p.quadratic_cost = costs[0, der], costs[1, der]
+        if (
+            p.lower < p.upper
+            and q.lower < q.upper
+            and np.hypot(max(-p.lower, p.upper), max(-q.lower, q.upper)) > rating
+        ):
+            p.inverse_rating_squared = 1 / rating**2
+            for control, reach in ((p, p_reach), (q, q_reach)):
+                control.lower = -np.inf if control.lower <= -reach else control.lower
+                control.upper = np.inf if control.upper >= reach else control.upper
+
+
+class Formulation:
+    """The parts of a feeder's problem that outlast a case."""
+
+    _is_optimized: BoolArray
+
+    def __init__(self, feeder: Feeder) -> None:
+        self.circuit = circuit = feeder.circuit
+        self.phasor = circuit.source.phasor * feeder.source_ratio
+        ders = circuit.ders
+        largest_q = np.nan_to_num(np.maximum(-ders.q_min_kvar, ders.q_max_kvar), posinf=0.0)
+        self._der_size_mva = np.maximum(np.minimum(ders.rating_kva, np.hypot(ders.nominal_kw, largest_q)), 0.1) / 1e3
+        load_mva = np.hypot(feeder.conditions.load_kw, feeder.conditions.load_kvar).sum() / 1e3
+        self.size_mva = float(max(load_mva, self._der_size_mva.sum(), 1e-2))
+        self._load_shapes, self._load_shape_index = build_load_shapes(circuit.loads)
+        self._fixed_settings: FloatArray | None = None
+        self.update_network(feeder.conditions)
+
+    def update_network(self, conditions: FeederConditions) -> None:
+        """Compile the network again if a device that it treats as fixed has moved, or may now move."""
+        is_optimized = conditions.device_setting_min < conditions.device_setting_max
+        if self._fixed_settings is not None:
+            is_same = np.isnan(self._fixed_settings) | (self._fixed_settings == conditions.device_setting)
+            if is_same.all() and (is_optimized == self._is_optimized).all():
+                return
+        wiring = build_wiring(self.circuit, conditions.device_setting, is_optimized)
+        self.compiled = compile_network(self.circuit, wiring, self._der_size_mva)
+        loads, port_load = self.circuit.loads, self.compiled.port_load
+        rows = np.zeros(len(port_load), LOAD_PORT)
+        rows["inverse_rated_voltage"] = 1 / loads.rated_voltage_pu[port_load]
+        rows["shape"] = self._load_shape_index[port_load]
+        self._load_rows = rows.view(np.float64)  # NumPy copies records field by field.
+        self._load_share = 1e-3 / np.diff(loads.offset)[port_load]  # MW of the port per kW of the load.
+        self.largest_loading_gain = float(self.compiled.network.clusters["loading_gain"].max())
+        self._control_count = 2 * len(self._der_size_mva) + len(self.compiled.devices)
+        self.workspace_layout = compute_workspace_layout(self.compiled.network, self._control_count)
+        self._is_optimized, self._fixed_settings = is_optimized, conditions.device_setting.copy()
+        self._fixed_settings[[device.device_index for device in self.compiled.devices]] = np.nan
+
+    def build_problem(self, conditions: FeederConditions, price_scale: float) -> Problem:
+        """Build the case's problem; ``price_scale`` converts $/MWh to the objective's units."""
+        ders, devices = self.circuit.ders, self.compiled.devices
+        load_rows = self._load_rows.copy().view(LOAD_PORT)
+        kw, kvar = np.array([conditions.load_kw, conditions.load_kvar], np.float64)
+        _fill_load_powers(self.compiled.port_load, self._load_share, kw, kvar, load_rows)
+        controls = np.zeros(self._control_count, CONTROL)
+        limits = np.array(
+            [conditions.der_p_min_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar, ders.rating_kva]
+        )
+        costs = np.array([conditions.der_cost_per_mwh, conditions.der_cost_per_mw2h])
+        _fill_der_controls(limits / 1e3, price_scale * costs, self._der_size_mva, controls)
+        for control, device in zip(controls[len(controls) - len(devices) :], devices, strict=True):
+            bounds = (conditions.device_setting_min, conditions.device_setting_max)
+            control["lower"], control["upper"] = sorted(
+                convert_to_control(device, bound[device.device_index]) for bound in bounds
+            )
+            control["scale"] = control["upper"] - control["lower"]
+            control["weight"] = control["scale"] * self.size_mva
+        return Problem(
+            loads=load_rows,
+            load_shapes=self._load_shapes,
+            controls=controls,
+            phasor=self.phasor,
+            voltage_min=float(conditions.voltage_min_pu),
+            voltage_max=float(conditions.voltage_max_pu),
+            ampacity_scale=float(conditions.ampacity_scale),
+            limit_weight=_LIMIT_WEIGHT * self.size_mva,
+        )

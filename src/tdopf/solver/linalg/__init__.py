@@ -1,0 +1,1 @@
+"""Block types, factorizations and kernel compilation."""

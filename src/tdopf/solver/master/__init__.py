@@ -1,0 +1,1 @@
+"""The master's control layer: the loop, its decisions and the diagnosis."""

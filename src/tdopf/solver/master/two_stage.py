@@ -1,0 +1,114 @@
+"""The two-stage solve: a warm attempt, then colder and more cautious ones, and a diagnosis when they fail."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from tdopf.model.solution import SolveStatistics
+from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.interface import (
+    ConvergenceError,
+    Coupling,
+    FeederPool,
+    FeederStateLostError,
+    InfeasibleError,
+    MasterResult,
+)
+from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.master.central_path import Observer, follow_central_path
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.diagnosis import describe_infeasibility, minimize_violations
+from tdopf.solver.master.early_stop import create_stopping_observer
+from tdopf.solver.master.strategy import Strategy, list_strategies
+from tdopf.solver.messages import Reply
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.problem import MasterProblem
+from tdopf.solver.transmission.report import build_solution
+from tdopf.solver.transmission.start import export_iterate, import_iterate
+
+_WARM_START_VERSION = 1
+_LARGEST_WARM_BARRIER = 1.0
+_WARM_BARRIER = 5e-3
+
+
+def solve_two_stage(
+    network: TransmissionNetwork,
+    feeder_names: Sequence[str],
+    feeder_bus_numbers: Sequence[int],
+    pool: FeederPool,
+    *,
+    warm_start: bytes | None = None,
+    coupling: Coupling = Coupling.DEFAULT,
+    observe_iteration: Observer | None = None,
+) -> MasterResult:
+    """Return the optimum, or raise ``InfeasibleError`` or ``ConvergenceError``."""
+    problem = MasterProblem(network)
+    warm = _decode_warm_start(problem, warm_start) if warm_start else None
+    iterate = CoupledIterate(problem, Attachment(network, feeder_bus_numbers), pool)
+    strategies, is_warm = list_strategies(coupling, len(feeder_names)), None
+    while is_warm is None:
+        with suppress(FeederStateLostError):
+            is_warm = _run_attempts(iterate, warm, strategies, feeder_names, observe_iteration)
+    statistics = SolveStatistics(
+        objective=iterate.compute_objective(),
+        master_iterations=iterate.iteration_count,
+        gather_rounds=iterate.round_count,
+        final_barrier=iterate.barrier,
+        kkt_residual=max(iterate.residuals.dual, iterate.residuals.complementarity),
+        warm_started=is_warm,
+    )
+    stored = np.append([_WARM_START_VERSION, problem.cost_scale], export_iterate(problem, iterate.master))
+    return MasterResult(build_solution(problem, iterate.master, *iterate.power.T.copy()), statistics, stored.tobytes())
+
+
+def _decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterate | None:
+    """Return the stored iterate and adopt its cost scale, unless the format, network or costs differ too much."""
+    stored = np.frombuffer(warm_start)
+    if stored[0] != _WARM_START_VERSION or not 0.1 < stored[1] / problem.cost_scale < 10:
+        return None
+    problem.cost_scale = float(stored[1])
+    return import_iterate(problem, stored[2:], _WARM_BARRIER)
+
+
+def _start_warm(iterate: CoupledIterate, warm: MasterIterate) -> None:
+    """Start at a barrier in proportion to the change of load since the stored solution."""
+    iterate.start(_WARM_BARRIER, warm)
+    load = abs(iterate.problem.formulation.load.real).sum() + abs(iterate.point.draw[:, 0]).sum()
+    barrier = min(float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), _LARGEST_WARM_BARRIER)
+    if barrier > 10 * iterate.barrier:
+        iterate.start(barrier, warm)
+
+
+def _has_relaxed_devices(iterate: CoupledIterate) -> bool:
+    return bool(iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
+
+
+def _run_attempts(
+    iterate: CoupledIterate,
+    warm: MasterIterate | None,
+    strategies: Sequence[Strategy],
+    feeder_names: Sequence[str],
+    observe: Observer | None,
+) -> bool:
+    """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
+    attempts = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
+    has_devices = holds_devices = False
+    for index, (strategy, start) in enumerate(attempts):
+        try:
+            if start is not None:
+                _start_warm(iterate, start)
+            else:
+                iterate.start(strategy.cold_barrier, None, holds_devices=holds_devices)
+            has_devices = _has_relaxed_devices(iterate)
+            follow_central_path(iterate, strategy, observe if index else create_stopping_observer(iterate, observe))
+            return start is not None
+        except ConvergenceError as error:
+            failure = error
+        # Rounding can make a feasible case infeasible, so later attempts keep the present settings. One failure
+        # before the rounding is no evidence of that.
+        holds_devices |= has_devices and (index > 0 or not _has_relaxed_devices(iterate))
+        with suppress(ConvergenceError):
+            if index == 0 and minimize_violations(iterate, observe):
+                raise InfeasibleError(describe_infeasibility(iterate, feeder_names))
+    raise failure

@@ -1,0 +1,158 @@
+"""The guarantees that the requests alone decide. Each check yields one message per violation."""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from datetime import datetime
+from itertools import accumulate
+
+from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Operation, Phase
+
+_STALE_AFTER_SECONDS = 600.0  # Two default intervals.
+
+
+class CaseHistory:
+    """The events of one case, and the bounds that they put on the times of its transitions."""
+
+    def __init__(self, events):
+        self.events = events
+        self.successes = [event for event in events if event.is_success]
+        self.submissions = [event for event in events if event.operation is Operation.SUBMIT]
+        finals = [event for event in events if event.case_status in FINAL_STATUSES]
+        pending = [event for event in events if event.case_status in ("queued", "solving")]
+        self.final_statuses = {event.case_status for event in finals}
+        self.is_published = "published" in self.final_statuses
+        self.submitted_after = min((event.started for event in self.submissions), default=math.inf)
+        self.accepted_before = min((event.ended for event in self.successes), default=math.inf)
+        self.final_after = max((event.started for event in pending), default=self.submitted_after)
+        self.final_before = min((event.ended for event in finals), default=math.inf)
+        self.final_record = next((event.body for event in finals if "deadline_seconds" in event.body), None)
+
+    def select_successes(self, operation):
+        return [event for event in self.successes if event.operation is operation]
+
+
+def group_cases(events):
+    groups = defaultdict(list)
+    for event in events:
+        groups[event.case_id].append(event)
+    return {case_id: CaseHistory(groups[case_id]) for case_id in sorted(groups) if case_id}
+
+
+def index_newest_case(times_by_case):
+    """Return a function from a time to the newest case whose entry in ``times_by_case`` is earlier, or to ""."""
+    ordered = sorted((time, case_id) for case_id, time in times_by_case.items())
+    newest = list(accumulate((case_id for _, case_id in ordered), max, initial=""))
+    return lambda time: newest[bisect_left(ordered, (time, ""))]
+
+
+def check_latest_order(events, cases):
+    """``latest`` is linearizable: no older than any publication that any client had seen when the read started."""
+    get_newest = index_newest_case({case_id: case.final_before for case_id, case in cases.items() if case.is_published})
+    for event in events:
+        is_answer = event.operation is Operation.READ_LATEST and event.status_code in (200, 404)
+        if is_answer and event.case_id < (newest := get_newest(event.started)):
+            yield f"{event.url} returned latest={event.case_id or None} at {event.started} after {newest} was seen"
+    for case_id, case in cases.items():
+        if case.is_published and case_id < (newest := get_newest(case.final_after)):
+            yield f"{case_id} was published after the newer {newest}"
+
+
+def check_acceptance(cases):
+    """A time has one table, which was submitted and not refused, and times are accepted in order."""
+    get_newest = index_newest_case({case_id: case.accepted_before for case_id, case in cases.items()})
+    for case_id, case in cases.items():
+        stored = {event.digest for event in case.successes if event.digest and not event.file_name}
+        candidates = {event.digest for event in case.submissions if event.status_code not in (409, 422)}
+        if len(stored) > 1 or stored - candidates:
+            yield f"{case_id} has the tables {sorted(stored)}; submitted and not refused: {sorted(candidates)}"
+        if case.successes and case_id < (newest := get_newest(case.submitted_after)):
+            yield f"{case_id} was accepted after the newer {newest}"
+
+
+def check_final_status(cases):
+    """A final status never changes; in particular, a case that ended unpublished is never published."""
+    for case_id, case in cases.items():
+        if len(case.final_statuses) > 1:
+            yield f"{case_id} has several final statuses: {sorted(case.final_statuses)}"
+        if case.submissions and case.final_after > case.final_before:
+            yield f"{case_id} was pending at {case.final_after} after it was final at {case.final_before}"
+
+
+def check_durability(cases):
+    """Whatever was acknowledged or published stays readable, with the same bytes, to the end of the history."""
+    for case_id, case in cases.items():
+        digests = defaultdict(set)
+        for event in case.select_successes(Operation.READ_FILE):
+            digests[event.file_name].add(event.digest)
+        yield from (f"{case_id}/{name} has {len(seen)} contents" for name, seen in digests.items() if len(seen) > 1)
+
+        published_before = case.final_before if case.is_published else math.inf
+        for event in case.events:
+            is_result = event.operation in (Operation.READ_FILE, Operation.READ_INFO)
+            saved_before = published_before if is_result else case.accepted_before
+            if event.status_code in (404, 410) and event.started > saved_before:
+                yield f"{event.operation} of {case_id} gave {event.status_code} at {event.started}, after it was saved"
+
+        read_back = [event for event in case.successes if event.phase is Phase.READ_BACK]
+        expected = {Operation.READ_STATUS, Operation.READ_TABLE, *(RESULT_FILES if case.is_published else ())}
+        missing = expected - {event.file_name or event.operation for event in read_back}
+        if case.successes and missing:
+            yield f"{case_id} was acknowledged, but the read-back lacks {', '.join(sorted(missing))}"
+        elif case.successes and not case.final_statuses:
+            yield f"{case_id} was acknowledged, but has no final status"
+
+
+def check_stale_flag(events, cases, clock_tolerance_seconds):
+    """``latest`` is stale exactly if a newer case has failed or passed its deadline, or two intervals have passed."""
+    case_ids = list(cases)
+    get_newest_submitted = index_newest_case({case_id: case.submitted_after for case_id, case in cases.items()})
+    for event in events:
+        if event.operation is not Operation.READ_LATEST or not event.is_success:
+            continue
+        start, stop = (bisect_right(case_ids, key) for key in (event.case_id, get_newest_submitted(event.ended)))
+        newer = (cases[case_id] for case_id in case_ids[start:stop])
+        failures = [case for case in newer if case.final_statuses & {"failed", "missed_deadline"}]
+        result = cases[event.case_id]
+        if event.body["stale"]:
+            may_be_old = event.ended - result.submitted_after > _STALE_AFTER_SECONDS - clock_tolerance_seconds
+            if not may_be_old and not any(case.final_after < event.ended for case in failures):
+                yield f"latest={event.case_id} was stale at {event.started} with no cause: {event.body['stale_reason']}"
+        else:
+            expiries = [case.accepted_before + case.final_record["deadline_seconds"] for case in failures]
+            expiry = min([*expiries, result.final_before + _STALE_AFTER_SECONDS]) + clock_tolerance_seconds
+            if event.started > min([expiry, *(case.final_before for case in failures)]):
+                yield f"latest={event.case_id} was not stale at {event.started}, after a failure or an expiry"
+
+
+def check_deadlines(cases, clock_tolerance_seconds):
+    """A case is neither reported pending after its deadline nor ``missed_deadline`` before it."""
+    for case_id, case in cases.items():
+        if case.final_record:
+            deadline = case.final_record["deadline_seconds"]
+            if (age := case.final_after - case.accepted_before) > deadline + clock_tolerance_seconds:
+                yield f"{case_id} with deadline={deadline} s was pending after {age:.1f} s"
+            age = case.final_before - case.submitted_after
+            if "missed_deadline" in case.final_statuses and age < deadline - clock_tolerance_seconds:
+                yield f"{case_id} with deadline={deadline} s was missed_deadline after {age:.1f} s"
+
+
+def check_outages(cases, outages):
+    """Nothing is accepted or published within ``outages``: (start, end) Unix times without a majority."""
+    for case_id, case in cases.items():
+        intervals = [("accepted", case.submitted_after, case.accepted_before)]
+        if case.is_published:
+            intervals.append(("published", case.final_after, case.final_before))
+        if case.is_published and (record := case.final_record):
+            # Clients cannot observe a publication while etcd is down, so the cluster's own timestamp is checked too.
+            time = datetime.fromisoformat(record["received_at"]).timestamp() + record["latency_seconds"]
+            intervals.append(("published by its own timestamp", time, time))
+        for action, earliest, latest in intervals:
+            if any(start < earliest and latest < end for start, end in outages):
+                yield f"{case_id} was {action} between {earliest} and {latest}, without a majority"
+
+
+def check_status_codes(events):
+    for event in events:
+        if event.status_code not in (None, 200, 202, 404, 409, 429, 503):
+            yield f"{event.operation} of {event.case_id} at {event.started} gave {event.status_code}: {event.body}"

@@ -1,0 +1,166 @@
+"""Concurrent submitters and readers that use only the public HTTP API, and record every request, retries included."""
+
+import itertools
+import random
+import ssl
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import UTC, datetime
+
+import httpx
+
+from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Event, Operation, Phase
+
+INFEASIBLE_TABLE = b"feeder,element,scale\n,bus.*,50\n"
+_FIRST_CASE_ID = "2025-01-01T00:00:00Z"
+_REQUEST_TIMEOUT_SECONDS = 3.0
+_RECOVERY_TIMEOUT_SECONDS = 180.0
+_PATHS = {
+    Operation.SUBMIT: "forecasts/{case_id}",
+    Operation.READ_STATUS: "forecasts/{case_id}",
+    Operation.READ_LATEST: "latest",
+    Operation.READ_TABLE: "forecasts/{case_id}/table",
+    Operation.READ_INFO: "results/{case_id}",
+    Operation.READ_FILE: "results/{case_id}/{file_name}",
+}
+
+
+class Recorder:
+    """Drives a grid to which only this ``history`` has submitted. ``tables`` are feasible forecasts."""
+
+    def __init__(self, history, urls, token, grid_name, tables, ca_file=None):
+        self.history, self.urls, self.tables = history, list(urls), tables
+        self.phase = Phase.LOAD
+        self.published_ids = set()
+        self.grid_name = grid_name
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"},
+            verify=ssl.create_default_context(cafile=ca_file),
+            timeout=_REQUEST_TIMEOUT_SECONDS,
+            trust_env=False,
+        )
+        self._case_ids = sorted({event.case_id for event in history.read_events()} - {""})
+        newest = datetime.fromisoformat(max(self._case_ids, default=_FIRST_CASE_ID))
+        self._timestamps = itertools.count(int(newest.timestamp()) + 300, 300)
+
+    def allocate_case_id(self):
+        case_id = datetime.fromtimestamp(next(self._timestamps), UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+        self._case_ids.append(case_id)
+        return case_id
+
+    def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0):
+        path = f"{url}/v1/grids/{self.grid_name}/" + _PATHS[operation].format(case_id=case_id, file_name=file_name)
+        event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, phase=self.phase)
+        try:
+            if operation is Operation.SUBMIT:
+                event.digest = self.history.store_blob(table)
+                headers = {"Content-Type": "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"}
+                response = self._http.put(path, content=table, params={"deadline": deadline}, headers=headers)
+            else:
+                response = self._http.get(path)
+        except httpx.HTTPError as error:
+            event.ended, event.body = time.time(), {"error": repr(error)}
+        else:
+            event.ended, event.status_code = time.time(), response.status_code
+            if event.is_success and operation in (Operation.READ_TABLE, Operation.READ_FILE):
+                event.digest = self.history.store_blob(response.content)
+            else:
+                event.body = response.json() if event.is_success else {"error": response.text}
+            if event.is_success and operation is Operation.READ_LATEST:
+                event.case_id = event.body["forecast_time"]
+        if event.case_status == "published":
+            self.published_ids.add(event.case_id)
+        self.history.append_event(event)
+        return event
+
+    def retry_request(self, operation, case_id="", urls=None, **options):
+        """Repeat a request until it has a definite response. ``urls`` is rotated in place at each failure."""
+        urls = urls or list(self.urls)
+        expiry = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
+        while (event := self.send_request(urls[0], operation, case_id, **options)).status_code in (None, 429, 500, 503):
+            if time.monotonic() > expiry:
+                raise TimeoutError(f"no gateway answered within {_RECOVERY_TIMEOUT_SECONDS} s; last attempt: {event}")
+            urls.append(urls.pop(0))
+            time.sleep(0.05)
+        return event
+
+    def wait_for_case(self, event, urls=None):
+        expiry = time.monotonic() + event.body.get("deadline_seconds", 0) + _RECOVERY_TIMEOUT_SECONDS
+        while event.is_success and event.case_status not in FINAL_STATUSES and time.monotonic() < expiry:
+            time.sleep(0.05)
+            event = self.retry_request(Operation.READ_STATUS, event.case_id, urls)
+        return event
+
+    def solve_table(self, table, deadline=600.0):
+        case_id = self.allocate_case_id()
+        return self.wait_for_case(self.retry_request(Operation.SUBMIT, case_id, table=table, deadline=deadline))
+
+    def record_reference(self):
+        """Solve every table without faults. These objectives are the expected ones."""
+        self.phase = Phase.REFERENCE
+        for table in self.tables:
+            if (event := self.solve_table(table)).case_status != "published":
+                raise RuntimeError(f"a fault-free forecast was not published: {event}")
+        self.phase = Phase.LOAD
+
+    @contextmanager
+    def record_load(self, seed, submitter_count=3, reader_count=4):
+        """Run the submitters and readers for the duration of the block."""
+        is_stopped = threading.Event()
+        clients = [self._run_submitter] * submitter_count + [self._run_reader] * reader_count
+        with ThreadPoolExecutor(len(clients)) as executor:
+            futures = [
+                executor.submit(client, index, random.Random(f"{seed}-{index}"), is_stopped)
+                for index, client in enumerate(clients)
+            ]
+            try:
+                yield
+            finally:
+                is_stopped.set()
+        for future in futures:
+            future.result()
+
+    def record_read_back(self):
+        """Read every case's final status, table and result, and ``latest`` from every gateway."""
+        self.phase = Phase.READ_BACK
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(self._read_case, self._case_ids))
+        for url in self.urls:
+            self.retry_request(Operation.READ_LATEST, urls=[url])
+        self.phase = Phase.LOAD
+
+    def _read_case(self, case_id):
+        event = self.wait_for_case(self.retry_request(Operation.READ_STATUS, case_id))
+        if event.is_success:
+            self.retry_request(Operation.READ_TABLE, case_id)
+        if event.case_status == "published":
+            self.retry_request(Operation.READ_INFO, case_id)
+            for file_name in RESULT_FILES:
+                self.retry_request(Operation.READ_FILE, case_id, file_name=file_name)
+
+    def _run_submitter(self, _index, generator, is_stopped):
+        urls = list(self.urls)
+        while not is_stopped.wait(generator.uniform(0.0, 1.0)):
+            if generator.random() < 0.3:
+                generator.shuffle(urls)
+            table = INFEASIBLE_TABLE if generator.random() < 0.03 else generator.choice(self.tables)
+            # A deadline near the solve time makes expiry race with publication.
+            deadline = generator.uniform(0.05, 1.0) if generator.random() < 0.15 else 90.0
+            reuses_time = self._case_ids and generator.random() < 0.1
+            case_id = generator.choice(self._case_ids[-3:]) if reuses_time else self.allocate_case_id()
+            for _ in range(generator.choice([1, 1, 1, 2])):
+                event = self.retry_request(Operation.SUBMIT, case_id, urls, table=table, deadline=deadline)
+            self.wait_for_case(event, urls)
+
+    def _run_reader(self, index, generator, is_stopped):
+        """Read from one gateway only, so that a gateway that is cut off keeps receiving requests."""
+        url = self.urls[index % len(self.urls)]
+        while not is_stopped.wait(generator.uniform(0.0, 0.08)):
+            latest = self.send_request(url, Operation.READ_LATEST)
+            if self._case_ids and generator.random() < 0.3:
+                case_id = generator.choice(self._case_ids[-generator.choice([3, len(self._case_ids)]) :])
+                self.send_request(url, Operation.READ_STATUS, case_id)
+                for result_id in (case_id, latest.case_id or case_id):
+                    self.send_request(url, Operation.READ_FILE, result_id, generator.choice(RESULT_FILES))

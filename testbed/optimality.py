@@ -1,0 +1,76 @@
+"""Compare the decomposed solve of a seeded random grid with the monolithic one."""
+
+import json
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from tdopf.formats.result.files import SUMMARY_FILE, decode_table
+from tdopf.local.solve import solve_grid
+from testbed.oracle.monolithic import INITIAL_EDGE_WIDTH_PU, resolve_forecast, solve_monolithic
+from testbed.random_grids import create_random_grid, detect_features
+
+OBJECTIVE_TOLERANCE = 1e-6
+CONTROLLABLE_TOLERANCE = 1e-3
+PRICE_TOLERANCE = 1e-3
+_LOAD_STEP_MW = 0.25
+
+
+@dataclass(frozen=True)
+class Comparison:
+    objective_gap: float  # Ours minus the oracle's, over the oracle's objective.
+    controllable_gap: float  # The same difference, over the part of the cost that the feeders' controls change.
+    price_error: float  # Distance of a bus's price from the interval of its one-sided differences, over the price.
+    iteration_count: int
+    features: frozenset[str]
+
+    @property
+    def passed(self):
+        return (
+            abs(self.objective_gap) <= OBJECTIVE_TOLERANCE
+            and abs(self.controllable_gap) <= CONTROLLABLE_TOLERANCE
+            and self.price_error <= PRICE_TOLERANCE
+        )
+
+
+def compare_with_oracle(directory, seed):
+    grid, forecast = create_random_grid(directory, seed)
+    files = solve_grid(grid, forecast, process_count=1)
+    summary = json.loads(files[SUMMARY_FILE])
+    network, feeders, conditions = resolve_forecast(grid, forecast)
+    oracle = solve_monolithic(network, feeders, conditions)
+    difference = summary["objective"] - oracle.objective
+    controllable_cost = abs(_compute_cost_without_ders(network, feeders, conditions) - oracle.objective)
+
+    bus = feeders[seed % len(feeders)].bus_number - 1
+    price = decode_table(files["buses.parquet"])["price_per_mwh"][bus].as_py()
+    slopes = [
+        (_compute_cost_with_added_load(grid, forecast, bus, step_mw) - summary["objective"]) / step_mw
+        for step_mw in (-_LOAD_STEP_MW, _LOAD_STEP_MW)
+    ]
+    return Comparison(
+        objective_gap=difference / abs(oracle.objective),
+        controllable_gap=difference / controllable_cost if any(len(each.der_p_max_kw) for each in conditions) else 0.0,
+        price_error=max(min(slopes) - price, price - max(slopes), 0.0) / max(abs(price), 1.0),
+        iteration_count=summary["master_iterations"],
+        features=frozenset(detect_features(feeders, conditions, oracle)),
+    )
+
+
+def _compute_cost_without_ders(network, feeders, conditions):
+    """Hold every DER at zero. The feeders' limits are lifted, since some feeders need their DERs to meet them."""
+    idle_feeders, idle_conditions = [], []
+    for feeder, each in zip(feeders, conditions, strict=True):
+        zero = np.zeros_like(each.der_p_max_kw)
+        ders = replace(feeder.circuit.ders, q_min_kvar=zero, q_max_kvar=zero)
+        idle_feeders.append(replace(feeder, circuit=replace(feeder.circuit, ders=ders)))
+        limits = {"voltage_min_pu": 0.7, "voltage_max_pu": 1.3, "ampacity_scale": np.inf} if len(zero) else {}
+        idle_conditions.append(replace(each, der_p_min_kw=zero, der_p_max_kw=zero, **limits))
+    return solve_monolithic(network, idle_feeders, idle_conditions, edge_width_pu=INITIAL_EDGE_WIDTH_PU).objective
+
+
+def _compute_cost_with_added_load(grid, forecast, bus, load_mw):
+    buses = forecast.transmission.buses
+    buses = replace(buses, load_mw=buses.load_mw + load_mw * (np.arange(len(buses.number)) == bus))
+    forecast = replace(forecast, transmission=replace(forecast.transmission, buses=buses))
+    return json.loads(solve_grid(grid, forecast, process_count=1)[SUMMARY_FILE])["objective"]

@@ -1,0 +1,153 @@
+"""One feeder of the oracle, in rectangular voltages and currents.
+
+Every line and the source have their series current as a variable, so a switch of 1e-8 pu costs no accuracy.
+"""
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.linalg import spsolve
+
+from testbed.oracle.loads import compute_port_current, define_load_current
+from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
+
+_PORT_CURRENT = define_function("port_current", 4, 0, compute_port_current)
+_SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [voltage * p, voltage * q])
+
+
+class FeederModel:
+    """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
+
+    def __init__(self, feeder, conditions, edge_width_pu=1e-3):
+        self._circuit = circuit = feeder.circuit
+        self._conditions = conditions
+        node_count, conductor_count = len(circuit.nodes.name), len(circuit.lines.from_node)
+        state_count, der_count = node_count + conductor_count + len(circuit.source.node), len(circuit.ders.name)
+        self.program = Program(boundary=3, real=state_count, imaginary=state_count, p=der_count, q=der_count)
+        variables = self.program.variables
+        state = variables["real"] + 1j * variables["imaginary"]
+        self.voltage = state[:node_count]
+        series_current, source_current = state[node_count:][:conductor_count], state[node_count + conductor_count :]
+        self._node_rows = sparse.eye_array(node_count + 1, node_count, format="csr")  # GROUND selects the empty row.
+
+        lines, source = circuit.lines, circuit.source
+        end_admittance = _assemble_blocks(lines.offset, lines.end_admittance)
+        element_admittance = _assemble_blocks(circuit.elements.offset, _apply_device_settings(circuit, conditions))
+        line_limit = np.repeat(lines.current_max_pu, np.diff(lines.offset))
+        # Without shunt admittance both ends carry one current, and a repeated constraint would be degenerate.
+        to_end_limit = np.where(abs(end_admittance).sum(axis=1) > 0, line_limit, np.inf)
+        terminal_node = np.concatenate([lines.from_node, lines.to_node, circuit.elements.node])
+        terminal_current = sparse.vstack(
+            [
+                end_admittance @ self.voltage[lines.from_node] + series_current,
+                end_admittance @ self.voltage[lines.to_node] - series_current,
+                element_admittance @ self.voltage[circuit.elements.node],
+            ],
+            format="csr",
+        )
+        outflow = self._node_rows[terminal_node].T @ terminal_current - self._node_rows[source.node].T @ source_current
+        magnitude = feeder.source_ratio * variables["boundary"][[0]]
+        line_drop = _assemble_blocks(lines.offset, lines.impedance) @ series_current
+        source_drop = sparse.csr_array(source.impedance) @ source_current
+        voltage_laws = sparse.vstack(
+            [
+                self.voltage[lines.to_node] + line_drop - self.voltage[lines.from_node],
+                self.voltage[source.node] + source_drop - sparse.csr_array(source.phasor[:, None]) @ magnitude,
+            ]
+        )
+        load_current, linearized_load_current = self._add_loads(edge_width_pu)
+        self.program.add_constraints(outflow, load_current, -self._add_ders())
+        self.program.add_constraints(voltage_laws)
+        unit_draw = sparse.csr_array(source.phasor[None]) @ source_current.conj()
+        draw = self.program.apply_function(_SOURCE_POWER, [magnitude, unit_draw.real, unit_draw.imag])
+        self.program.add_constraints(sparse.vstack(draw), -variables["boundary"][1:])
+
+        limits = circuit.voltage_limits
+        port_voltage = self._build_port_matrix(limits.port) @ self.voltage
+        base = np.where(limits.is_line_to_line, np.sqrt(3), 1)
+        self._limit_magnitudes(port_voltage, base, conditions.voltage_min_pu**2, conditions.voltage_max_pu**2)
+        current_limit = np.concatenate([line_limit, to_end_limit, circuit.elements.current_max_pu])
+        self._limit_magnitudes(terminal_current, conditions.ampacity_scale * current_limit)
+
+        # Start from the solution at a bus voltage of 1 with the loads as admittances.
+        equations = sparse.vstack([outflow + linearized_load_current, voltage_laws], format="csc")
+        start = spsolve(equations[:, variables["real"].indices], -equations[:, [0]].toarray())
+        self.program.bound_variables("real", -np.inf, np.inf, start.real)
+        self.program.bound_variables("imaginary", -np.inf, np.inf, start.imag)
+        (start_draw,) = feeder.source_ratio * unit_draw @ self.program.start
+        self.program.bound_variables("boundary", -np.inf, np.inf, [1, start_draw.real, start_draw.imag])
+
+    def _build_port_matrix(self, port):
+        return self._node_rows[port[:, 0]] - self._node_rows[port[:, 1]]
+
+    def _limit_magnitudes(self, phasors, base, squared_min=-np.inf, squared_max=1.0):
+        limited = np.flatnonzero(np.isfinite(base))
+        relative = scale_rows(1 / base[limited], phasors[limited])
+        (squared,) = self.program.apply_function(SQUARED_MAGNITUDE, [relative.real, relative.imag])
+        return self.program.add_constraints(squared, lower=squared_min, upper=squared_max)
+
+    def _add_loads(self, edge_width_pu):
+        """Return the current that the loads draw from each node, and the same for constant admittances."""
+        loads, port_counts = self._circuit.loads, np.diff(self._circuit.loads.offset)
+        owner = np.repeat(np.arange(len(port_counts)), port_counts)
+        power = (self._conditions.load_kw + 1j * self._conditions.load_kvar) / port_counts / 1000
+        edges = [np.full(len(power), edge_width_pu), loads.vlow_pu, loads.vmin_pu, loads.vmax_pu]
+        parameters = np.column_stack([power.real, power.imag, loads.rated_voltage_pu, *edges, loads.parameters])
+        ports = self._build_port_matrix(loads.port)
+        voltage = ports @ self.voltage
+        currents = [sparse.csr_array(self.voltage.shape)]
+        for model in np.unique(loads.model).tolist():
+            rows = np.flatnonzero(loads.model[owner] == model)
+            inputs = [voltage[rows].real, voltage[rows].imag]
+            real, imaginary = self.program.apply_function(define_load_current(model), inputs, parameters[owner[rows]].T)
+            currents.append(ports[rows].T @ (real + 1j * imaginary))
+        admittance = power.conj() / loads.rated_voltage_pu**2
+        return self.program.sum_expressions(*currents), ports.T @ scale_rows(admittance[owner], voltage)
+
+    def _add_ders(self):
+        """Add the DERs' limits and costs, and return the current that they deliver to each node."""
+        program, ders, conditions = self.program, self._circuit.ders, self._conditions
+        bounds = np.array([conditions.der_p_min_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar])
+        bounds = np.clip(bounds, -ders.rating_kva, ders.rating_kva)
+        corner_kva = np.hypot(np.abs(bounds[:2]).max(axis=0), np.abs(bounds[2:]).max(axis=0))
+        unit_kva = np.where((corner_kva > 0) & np.isfinite(corner_kva), corner_kva, 1)
+        program.bound_variables("p", *bounds[:2] / unit_kva)
+        program.bound_variables("q", *bounds[2:] / unit_kva)
+        self.der_power_mva = power = scale_rows(unit_kva / 1000, program.variables["p"] + 1j * program.variables["q"])
+        self._limit_magnitudes(power, np.where(corner_kva > ders.rating_kva, ders.rating_kva / 1000, np.inf))
+        program.add_cost(conditions.der_cost_per_mwh, power.real)
+        program.add_cost(conditions.der_cost_per_mw2h, *program.apply_function(SQUARE, [power.real]))
+
+        port_counts = np.diff(ders.offset)
+        share = scale_rows(1 / port_counts, power)[np.repeat(np.arange(len(port_counts)), port_counts)]
+        ports = self._build_port_matrix(ders.port)
+        voltage = ports @ self.voltage
+        real, imaginary = program.apply_function(_PORT_CURRENT, [voltage.real, voltage.imag, share.real, share.imag])
+        return ports.T @ (real + 1j * imaginary)
+
+
+def compute_edge_distance_pu(loads, voltage_pu):
+    """Return the least distance of a load's voltage from ``vminpu`` or ``vmaxpu``; model 2 has no edges."""
+    owner = np.repeat(np.arange(len(loads.model)), np.diff(loads.offset))
+    magnitude = np.abs(np.append(voltage_pu, 0)[loads.port] @ [1, -1]) / loads.rated_voltage_pu[owner]
+    distance = np.abs(magnitude - [loads.vmin_pu[owner], loads.vmax_pu[owner]])
+    return distance[:, loads.model[owner] != 2].min(initial=np.inf)
+
+
+def _assemble_blocks(offset, entries):
+    """Return the block-diagonal matrix of concatenated row-major square blocks."""
+    sizes = np.diff(offset)
+    row_sizes = np.repeat(sizes, sizes)
+    row_starts = np.concatenate([[0], row_sizes.cumsum()])
+    columns = np.arange(len(entries)) + np.repeat(np.repeat(offset[:-1], sizes) - row_starts[:-1], row_sizes)
+    return sparse.csr_array((entries, columns, row_starts), shape=(offset[-1], offset[-1]))
+
+
+def _apply_device_settings(circuit, conditions):
+    entries = circuit.elements.admittance.copy()
+    blocks = np.split(entries, (np.diff(circuit.elements.offset) ** 2).cumsum())
+    taps, steps = np.split(conditions.device_setting, [len(circuit.regulators)])
+    for regulator, tap in zip(circuit.regulators, taps, strict=True):
+        blocks[regulator.element_index][:] = np.tensordot(tap ** -np.arange(3), regulator.admittance_terms, 1).ravel()
+    for capacitor, step_count in zip(circuit.capacitors, steps, strict=True):
+        blocks[capacitor.element_index][:] = capacitor.admittance_by_setting[round(step_count)].ravel()
+    return entries

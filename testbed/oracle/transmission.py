@@ -1,0 +1,123 @@
+"""The transmission part of the oracle: AC OPF in polar voltages, per unit of the case's base."""
+
+from functools import cache
+
+import casadi
+import numpy as np
+from scipy import sparse
+
+from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
+
+
+def _compute_terminal_flow(own_voltage, other_voltage, angle, own_g, own_b, mutual_g, mutual_b):
+    cosine, sine = own_voltage * other_voltage * casadi.cos(angle), own_voltage * other_voltage * casadi.sin(angle)
+    p = own_g * own_voltage**2 + mutual_g * cosine + mutual_b * sine
+    q = -own_b * own_voltage**2 + mutual_g * sine - mutual_b * cosine
+    return [p, q, p**2 + q**2]
+
+
+_TERMINAL_FLOW = define_function("terminal_flow", 3, 4, _compute_terminal_flow)
+
+
+@cache
+def _define_polynomial(coefficient_count):
+    return define_function(
+        "polynomial", 1, coefficient_count, lambda x, *terms: [sum(term * x**power for power, term in enumerate(terms))]
+    )
+
+
+def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=False):
+    """The first rows are the active power balances of the buses in service, with the load on the right negated.
+
+    Variable group ``boundary`` holds (bus voltage, MW, Mvar) of each feeder.
+    """
+    buses, generators, base_mva = network.buses, network.generators, network.base_mva
+    bus_count, generator_count = len(buses.number), len(generators.bus_index)
+    segments = np.flatnonzero(generators.in_service[generators.segment_generator])
+    piecewise_generators, segment_owner = np.unique(generators.segment_generator[segments], return_inverse=True)
+    flow_count = 2 * network.branches.in_service.sum() * use_flow_variables
+    program = Program(
+        voltage=bus_count,
+        angle=bus_count,
+        p=generator_count,
+        q=generator_count,
+        piecewise_cost=len(piecewise_generators),
+        flow_p=flow_count,
+        flow_q=flow_count,
+        boundary=3 * len(feeder_bus_numbers),
+    )
+    variables = program.variables
+    angle_bound = np.where(buses.is_reference, 0, np.inf)
+    for name, in_service, lower, upper, start in (
+        ("voltage", buses.in_service, buses.voltage_min_pu, buses.voltage_max_pu, 1),
+        ("angle", buses.in_service, -angle_bound, angle_bound, 0),
+        ("p", generators.in_service, generators.p_min_mw / base_mva, generators.p_max_mw / base_mva, 0),
+        ("q", generators.in_service, generators.q_min_mvar / base_mva, generators.q_max_mvar / base_mva, 0),
+    ):
+        program.bound_variables(name, np.where(in_service, lower, 0), np.where(in_service, upper, 0), start)
+    program.bound_variables("boundary", -np.inf, np.inf, np.tile([1, 0, 0], len(feeder_bus_numbers)))
+
+    branch_indices = np.flatnonzero(network.branches.in_service)
+    own_bus, angle_difference, (flow_p, flow_q, squared_flow) = _apply_branch_equations(
+        program, network, branch_indices
+    )
+    index_by_number = {number: index for index, number in enumerate(buses.number.tolist())}
+    host = np.array([index_by_number[number] for number in feeder_bus_numbers], dtype=int)
+    to_bus = sparse.eye_array(bus_count, format="csr")[buses.in_service].tocsc()
+    (squared_voltage,) = program.apply_function(SQUARE, [variables["voltage"]])
+    for name, flow, draw, shunt, load in (
+        ("p", flow_p, variables["boundary"][1::3], buses.shunt_mw, buses.load_mw),
+        ("q", flow_q, variables["boundary"][2::3], -buses.shunt_mvar, buses.load_mvar),
+    ):
+        program.add_constraints(
+            to_bus[:, own_bus] @ (variables[f"flow_{name}"] if use_flow_variables else flow),
+            to_bus @ scale_rows(shunt / base_mva, squared_voltage),
+            to_bus[:, host] @ draw / base_mva,
+            -to_bus[:, generators.bus_index] @ variables[name],
+            lower=-to_bus @ load / base_mva,
+            upper=-to_bus @ load / base_mva,
+        )
+    program.add_constraints(variables["boundary"][::3], -variables["voltage"][host])
+    if use_flow_variables:
+        program.add_constraints(flow_p, -variables["flow_p"])
+        program.add_constraints(flow_q, -variables["flow_q"])
+        (squared_flow,) = program.apply_function(SQUARED_MAGNITUDE, [variables["flow_p"], variables["flow_q"]])
+    rating = np.tile(network.branches.rating_mva[branch_indices], 2) / base_mva
+    program.add_constraints(squared_flow[rating < np.inf], lower=-np.inf, upper=rating[rating < np.inf] ** 2)
+    if use_flow_variables:
+        program.bound_variables("flow_p", -rating, rating)
+        program.bound_variables("flow_q", -rating, rating)
+    lower, upper = np.radians([network.branches.angle_min_deg, network.branches.angle_max_deg])[:, branch_indices]
+    limited = np.flatnonzero(np.isfinite(lower) | np.isfinite(upper))
+    program.add_constraints(angle_difference[limited], lower=lower[limited], upper=upper[limited])
+
+    p_mw = variables["p"] * base_mva
+    coefficients = generators.cost_polynomial[generators.in_service].T
+    (cost,) = program.apply_function(_define_polynomial(len(coefficients)), [p_mw[generators.in_service]], coefficients)
+    program.add_cost(1.0, cost)
+    program.add_cost(1.0, variables["piecewise_cost"])
+    program.add_constraints(
+        variables["piecewise_cost"][segment_owner],
+        -scale_rows(generators.segment_slope[segments], p_mw[generators.segment_generator[segments]]),
+        lower=generators.segment_intercept[segments],
+        upper=np.inf,
+    )
+    return program
+
+
+def _apply_branch_equations(program, network, indices):
+    """Return the bus, the angle difference and the flow expressions of all from ends, then of all to ends."""
+    branches, voltage, angle = network.branches, program.variables["voltage"], program.variables["angle"]
+    series = 1 / (branches.resistance_pu[indices] + 1j * branches.reactance_pu[indices])
+    total = series + 0.5j * branches.charging_pu[indices]
+    tap = branches.tap_ratio[indices] * np.exp(1j * np.radians(branches.shift_deg[indices]))
+    own = np.concatenate([total / np.abs(tap) ** 2, total])
+    mutual = np.concatenate([-series / tap.conj(), -series / tap])
+    own_bus = np.concatenate([branches.from_index[indices], branches.to_index[indices]])
+    other_bus = np.roll(own_bus, len(indices))
+    difference = angle[own_bus] - angle[other_bus]
+    inputs, parameters = (
+        [voltage[own_bus], voltage[other_bus], difference],
+        [own.real, own.imag, mutual.real, mutual.imag],
+    )
+    return own_bus, difference, program.apply_function(_TERMINAL_FLOW, inputs, parameters)

@@ -1,0 +1,69 @@
+"""A two-feeder grid, forecasts for it, and ways to reach a running cluster as a user does."""
+
+import json
+import os
+import subprocess
+import sys
+from datetime import UTC, datetime, timedelta
+
+import httpx
+
+from tdopf.model.forecast_time import format_time
+from testbed.grids import FEEDER_FIXTURES, write_grid_directory
+
+FEEDER_ROWS = (
+    {"feeder": "radial", "bus": 2, "model": FEEDER_FIXTURES["radial"]},
+    {
+        "feeder": "regulators",
+        "bus": 3,
+        "model": FEEDER_FIXTURES["regulators"],
+        "source_ratio": 0.98,
+    },
+)
+DER_COST_ROWS = ({"feeder": "*", "element": "generator.*", "cost_per_mwh": 10},)
+INFEASIBLE_FORECAST = b"feeder,element,ampacity_scale\nradial,limits,0.05\n"
+
+
+def write_grid(directory, name, feeder_rows=FEEDER_ROWS, **settings):
+    return write_grid_directory(directory, feeder_rows=feeder_rows, der_cost_rows=DER_COST_ROWS, name=name, **settings)
+
+
+def encode_forecast(load_scale=1.0):
+    return f"feeder,element,scale\n,bus.*,{load_scale}\n*,load.*,{load_scale}\n".encode()
+
+
+def format_interval(index):
+    return format_time(datetime(2025, 6, 21, 10, tzinfo=UTC) + timedelta(minutes=5 * index))
+
+
+def run_forecast(client, grid, interval_index, forecast=None, **options):
+    """Submit a forecast and return its finished case."""
+    table = encode_forecast() if forecast is None else forecast
+    return client.wait_for_case(client.submit_forecast(grid, table, format_interval(interval_index), **options))
+
+
+def wait_for_result(client, case):
+    case = client.wait_for_case(case)
+    assert case.status == "published", case.reason
+    return client.get_result(case.grid, case.case_id)
+
+
+def publish_forecast(client, grid, interval_index, forecast=None):
+    return wait_for_result(client, run_forecast(client, grid, interval_index, forecast))
+
+
+def open_http(cluster, token=None, gateway_index=0):
+    headers = {"Authorization": f"Bearer {token or cluster.tokens.admin}"}
+    return httpx.Client(base_url=cluster.urls[gateway_index], headers=headers, timeout=120)
+
+
+def run_tdopf(*arguments, cluster=None, expected_status=0):
+    """Run the command in a process of its own. With --json, return the decoded output; otherwise, all of the text."""
+    environment = {name: value for name, value in os.environ.items() if name not in ("TDOPF_URL", "TDOPF_TOKEN")}
+    if cluster:
+        environment |= {"TDOPF_URL": ",".join(cluster.urls), "TDOPF_TOKEN": cluster.tokens.admin}
+    command = [sys.executable, "-m", "tdopf", *map(str, arguments)]
+    process = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert process.returncode == expected_status, process.stdout + process.stderr
+    assert "Traceback" not in process.stderr
+    return json.loads(process.stdout) if "--json" in arguments else process.stdout + process.stderr

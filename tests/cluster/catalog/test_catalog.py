@@ -1,0 +1,266 @@
+"""The catalog's transactions against real etcd members and storage nodes."""
+
+import asyncio
+import time
+import uuid
+from datetime import UTC, datetime, timedelta
+from functools import partial
+
+import pytest
+from msgspec import json
+from msgspec.structs import asdict, replace
+
+from tdopf.cluster.catalog import errors, keys, transitions
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.catalog.grid_store import acquire_leadership
+from tdopf.cluster.catalog.manifests import Extent, ModelManifest, ResultManifest, StoredFile
+from tdopf.cluster.catalog.records import CaseKind, CaseStatus, GridPolicy, Publication
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
+
+START_TIME = datetime(2025, 6, 21, 10, tzinfo=UTC)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("catalog"), roles=INFRASTRUCTURE_ROLES) as running:
+        yield running
+
+
+class GridDriver:
+    """Acts as the gateway and the leader of one new grid."""
+
+    def __init__(self, context):
+        self.etcd, self.blobs = context.etcd, context.blobs
+        self.catalog = self.create_catalog()
+        self.name = uuid.uuid4().hex
+
+    def create_catalog(self):
+        return Catalog(self.etcd, self.blobs)
+
+    async def put_text(self, text):
+        return await self.blobs.put(f"{text} of {self.name}".encode())
+
+    async def register_model(self, content="model"):
+        blob = await self.put_text(content)
+        return await self.catalog.register_model(ModelManifest(self.name, content, blob, blob, 1, ()))
+
+    async def elect_leader(self):
+        self.leadership = await acquire_leadership(self.etcd, self.name, "leader", await self.etcd.grant_lease(600))
+
+    async def submit_case(self, minute, content="forecast", deadline=600.0, accept=None):
+        return await (accept or self.catalog.accept_forecast)(
+            self.name,
+            START_TIME + timedelta(minutes=minute),
+            await self.put_text(f"{content} {minute}"),
+            model=(await self.catalog.get_grid(self.name)).model,
+            received_at=time.time(),
+            deadline_seconds=deadline,
+        )
+
+    async def apply_transition(self, transition, **arguments):
+        await self.catalog.store.update_grid(self.name, partial(transition, **arguments), self.leadership)
+
+    async def prepare_publication(self, case):
+        """Store a result for ``case``, and return the transition that publishes it."""
+        tables, nodes = [await self.put_text(f"{name} {case.case_id}") for name in ("tables", "nodes")]
+        files = {
+            "summary.json": StoredFile((tables,), (Extent(0, 0, 6),)),
+            "nodes.parquet": StoredFile((nodes,), (Extent(0, 2, 3), Extent(0, 0, 2))),
+        }
+        result = await self.blobs.put(json.encode(ResultManifest({}, files, (), {}, {})))
+        case = replace(case, status=CaseStatus.PUBLISHED, finished_at=time.time(), result=result, tables=tables)
+        publication = Publication(case, 1, tables) if case.kind is CaseKind.FORECAST else None
+        return partial(transitions.publish_case, case=case, publication=publication)
+
+    async def publish_case(self, case):
+        await self.apply_transition(await self.prepare_publication(case))
+        return await self.reload_case(case)
+
+    async def reload_case(self, case):
+        return await self.catalog.get_case(self.name, case.case_id)
+
+    async def get_latest(self):
+        return await self.catalog.get_latest(self.name)
+
+
+def run_with_grid(test):
+    async def run_test(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.elect_leader()
+        await test(grid)
+
+    return lambda cluster: cluster.run(run_test)
+
+
+@run_with_grid
+async def test_resubmission_is_idempotent_and_conflicts_are_refused(grid):
+    first = await grid.publish_case(await grid.submit_case(5))
+    await grid.submit_case(10)
+    assert await grid.submit_case(5) == first
+    with pytest.raises(errors.ConflictError, match="different forecast"):
+        await grid.submit_case(5, "other")
+    with pytest.raises(errors.ConflictError, match="not after the newest"):
+        await grid.submit_case(7)
+
+
+@run_with_grid
+async def test_exactly_one_of_concurrent_submissions_is_accepted(grid):
+    outcomes = await asyncio.gather(*(grid.submit_case(0, str(index)) for index in range(8)), return_exceptions=True)
+    (accepted,) = [outcome for outcome in outcomes if not isinstance(outcome, errors.ConflictError)]
+    assert await grid.reload_case(accepted) == accepted
+
+
+@run_with_grid
+async def test_newer_forecast_supersedes_a_queued_case_but_not_a_solving_one(grid):
+    solving = await grid.submit_case(0)
+    await grid.apply_transition(transitions.start_case, case_id=solving.case_id, initial_state=None)
+    queued = await grid.submit_case(5)
+    await grid.submit_case(10)
+    assert [case.status for case in await grid.catalog.list_cases(grid.name)] == ["queued", "superseded", "solving"]
+    with pytest.raises(errors.CaseEndedError):
+        await grid.publish_case(queued)
+
+
+@run_with_grid
+async def test_latest_never_moves_back(grid):
+    older = await grid.submit_case(0)
+    await grid.apply_transition(transitions.start_case, case_id=older.case_id, initial_state=None)
+    newer = await grid.publish_case(await grid.submit_case(5))
+    with pytest.raises(errors.ConflictError):
+        await grid.publish_case(older)
+    assert (await grid.get_latest()).case == newer
+
+
+@run_with_grid
+async def test_delayed_commit_cannot_publish_a_case_that_was_reported_missed(grid):
+    case = await grid.submit_case(0, deadline=3.0)
+    before_deadline = await grid.catalog.store.read_grid(grid.name)
+    delayed_change = (await grid.prepare_publication(case))(before_deadline.record)
+    await asyncio.sleep(3.0)
+    assert (await grid.create_catalog().get_case(grid.name, case.case_id)).status == "missed_deadline"
+    assert not await grid.catalog.store.commit_change(before_deadline.revision, delayed_change, grid.leadership)
+    with pytest.raises(errors.NotFoundError):
+        await grid.get_latest()
+
+
+@run_with_grid
+async def test_replaced_leader_cannot_publish(grid):
+    case, old_leadership = await grid.submit_case(0), grid.leadership
+    await grid.elect_leader()
+    assert grid.leadership is None
+    await grid.etcd.revoke_lease(old_leadership.lease)
+    await grid.elect_leader()
+    assert grid.leadership.epoch > old_leadership.epoch
+    with pytest.raises(errors.LeadershipLostError):
+        await grid.catalog.store.update_grid(grid.name, await grid.prepare_publication(case), old_leadership)
+    assert (await grid.publish_case(case)).status == "published"
+
+
+@run_with_grid
+async def test_stale_flag_follows_failures_deadlines_and_age(grid):
+    await grid.publish_case(await grid.submit_case(0))
+    failing = await grid.submit_case(5)
+    assert (await grid.get_latest()).stale_reason is None
+    await grid.apply_transition(transitions.fail_case, case_id=failing.case_id, reason="infeasible: f1", now=0.0)
+    assert "infeasible: f1" in (await grid.get_latest()).stale_reason
+    await grid.submit_case(10, deadline=1e-9)
+    assert "missed its deadline" in (await grid.get_latest()).stale_reason
+    await grid.publish_case(await grid.submit_case(15))
+    assert (await grid.get_latest()).stale_reason is None
+    await grid.catalog.update_policy(grid.name, interval_seconds=1e-6)
+    assert "two intervals" in (await grid.get_latest()).stale_reason
+
+
+@run_with_grid
+async def test_studies_never_affect_latest(grid):
+    forecast = await grid.publish_case(await grid.submit_case(0))
+    accept = partial(grid.catalog.accept_study, request_id="one")
+    study = await grid.publish_case(await grid.submit_case(50, accept=accept))
+    assert await grid.submit_case(50, accept=accept) == study
+    missed = await grid.submit_case(60, deadline=1e-9, accept=grid.catalog.accept_study)
+    latest = await grid.get_latest()
+    assert (latest.case, latest.stale_reason) == (forecast, None)
+    assert (await grid.submit_case(5)).status == "queued"
+    assert await grid.catalog.list_cases(grid.name, studies=True) == [await grid.reload_case(missed), study]
+
+
+@run_with_grid
+async def test_full_study_queue_refuses_studies_but_not_forecasts(grid):
+    for _ in range(transitions.MAX_PENDING_STUDIES):
+        await grid.submit_case(0, accept=grid.catalog.accept_study)
+    with pytest.raises(errors.QueueFullError):
+        await grid.submit_case(0, accept=grid.catalog.accept_study)
+    forecast = await grid.submit_case(0)
+    assert transitions.select_next_case(await grid.catalog.get_grid(grid.name)) == forecast
+
+
+@run_with_grid
+async def test_new_model_keeps_forecast_order_and_a_replay_keeps_its_inputs(grid):
+    case, initial_state = await grid.submit_case(5), await grid.put_text("initial state")
+    await grid.apply_transition(transitions.start_case, case_id=case.case_id, initial_state=initial_state)
+    await grid.publish_case(await grid.reload_case(case))
+    for _ in range(2):
+        assert (await grid.register_model("changed")).model.number == 2
+    assert [model.number for model in await grid.catalog.list_model_versions(grid.name)] == [1, 2]
+    with pytest.raises(errors.ConflictError):
+        await grid.submit_case(0)
+    replay = await grid.catalog.accept_replay(grid.name, case.case_id, received_at=time.time(), deadline_seconds=60)
+    assert (replay.model, replay.forecast, replay.initial_state) == (case.model, case.forecast, initial_state)
+
+
+@run_with_grid
+async def test_pages_list_every_case_once_newest_first(grid):
+    expected = [(await grid.submit_case(minute)).case_id for minute in (0, 0.001, 1, 5, 600, 1e6)][::-1]
+    first_page = await grid.catalog.list_cases(grid.name, limit=4)
+    second_page = await grid.catalog.list_cases(grid.name, before=first_page[-1].case_id, limit=4)
+    assert [case.case_id for case in first_page + second_page] == expected
+
+
+@run_with_grid
+async def test_rolled_back_etcd_is_refused_until_the_loss_is_acknowledged(grid):
+    await grid.publish_case(await grid.submit_case(0))
+    old_record = await grid.etcd.get(keys.GRIDS + grid.name)
+    await grid.publish_case(await grid.submit_case(10))
+    await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
+    await grid.etcd.put(old_record.key, old_record.value)
+    grid.catalog = grid.create_catalog()
+    for operation in (grid.get_latest(), grid.submit_case(15), collect_garbage(grid.catalog, grid.blobs, 0.0)):
+        with pytest.raises(errors.MetadataBehindError):
+            await operation
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+    with pytest.raises(errors.NotFoundError):
+        await grid.get_latest()
+    with pytest.raises(errors.ConflictError):
+        await grid.submit_case(5)
+    assert await grid.publish_case(await grid.submit_case(15)) == (await grid.get_latest()).case
+
+
+@run_with_grid
+async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
+    old, latest = [await grid.publish_case(await grid.submit_case(minute)) for minute in (0, 5)]
+    (old_nodes,) = (await grid.catalog.read_result_manifest(old)).files["nodes.parquet"].blobs
+    unreferenced = await grid.put_text("refused forecast")
+
+    async def read_file(case, name):
+        return await grid.create_catalog().read_result_file(await grid.reload_case(case), name)
+
+    async def collect_under_policy(policy, expected_deleted):
+        await grid.catalog.update_policy(grid.name, **asdict(policy))
+        await asyncio.sleep(0.5)  # A put returns before its last replica has the blob.
+        await collect_garbage(grid.catalog, grid.blobs, 0.0)
+        await grid.catalog.update_policy(grid.name, **asdict(GridPolicy()))
+        assert await grid.blobs.retain(expected_deleted) == expected_deleted
+        assert await read_file(latest, "nodes.parquet") == b"desno"
+
+    await collect_under_policy(GridPolicy(), [unreferenced])
+    assert await read_file(old, "nodes.parquet") == b"desno"
+    await collect_under_policy(GridPolicy(nodes_retention_seconds=1e-6), [old_nodes])
+    with pytest.raises(errors.ExpiredError):
+        await read_file(old, "nodes.parquet")
+    assert await read_file(old, "summary.json") == b"tables"
+    await collect_under_policy(GridPolicy(result_retention_seconds=1e-6), [old.tables, old.result, old.forecast])
+    with pytest.raises(errors.ExpiredError):
+        await read_file(old, "summary.json")
+    assert await grid.blobs.get((await grid.create_catalog().read_model_manifest(latest.model)).header)

@@ -1,0 +1,311 @@
+"""Scripted and random faults against the coordinator's and the workers' protocol code, in virtual time."""
+
+import asyncio
+from contextlib import suppress
+from functools import wraps
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
+from tdopf.cluster.coordinator.settings import StandbyMode
+from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
+from tdopf.cluster.protocol.tags import COLD_START
+from tdopf.cluster.protocol.work import FeederComputationError
+from tdopf.cluster.transport.method import RemoteError
+from tdopf.cluster.worker import session
+from tdopf.solver.interface import FeederStateLostError
+from tests.support.simulated_cluster import (
+    HashingSolver,
+    SimulatedCluster,
+    SimulatedLeader,
+    replace_numerics,
+    run_in_virtual_time,
+)
+
+
+@pytest.fixture(autouse=True)
+def use_hashing_solver(monkeypatch):
+    replace_numerics(monkeypatch)
+
+
+def simulate(test):
+    return wraps(test)(lambda **arguments: run_in_virtual_time(test(**arguments)))
+
+
+async def start_warm_cluster(**options):
+    """Return a cluster, its leader, and the outcome of a first case whose warm starts have been replicated."""
+    cluster = SimulatedCluster(**options)
+    leader = SimulatedLeader(cluster)
+    await leader.wait_until_settled()
+    first = await leader.solve_case()
+    health = await leader.wait_until_settled()
+    assert health.replicated_feeder_count == health.feeder_count
+    return cluster, leader, first
+
+
+def run_at_round(round_index, *actions):
+    async def run_actions(index):
+        for action in actions if index == round_index else ():
+            if asyncio.iscoroutine(outcome := action()):
+                await outcome
+
+    return run_actions
+
+
+@simulate
+async def test_fault_free_solve_is_warm_and_sends_no_hedge():
+    _, leader, first = await start_warm_cluster()
+    second = await leader.solve_case()
+    assert (first.origins == 0).all() and (second.origins == first.states).all()
+    assert sum(audit.hedged_request_count for audit in second.audits) == 0
+
+
+@pytest.mark.parametrize(("solve_seconds", "is_moved_during_solve"), [(3.0, False), (8.0, True)])
+@simulate
+async def test_feeders_of_a_lost_worker_move_after_a_short_solve_or_during_a_long_one(
+    solve_seconds, is_moved_during_solve
+):
+    cluster, leader, _ = await start_warm_cluster()
+    placement = leader.placement
+
+    async def lose_worker(round_index):
+        if round_index == 0:
+            await cluster.kill_worker("worker-0")
+        elif round_index == 8:
+            await asyncio.sleep(solve_seconds)
+            assert (leader.placement != placement) == is_moved_during_solve
+            assert leader.replicator.is_settled == is_moved_during_solve
+
+    await leader.solve_case(before_round=lose_worker, publishes=False)
+    await asyncio.sleep(1)
+    health = leader.replicator.get_health("leader")
+    assert health.is_settled and health.replicated_feeder_count == health.feeder_count
+
+
+@pytest.mark.parametrize("standby_mode", StandbyMode)
+@pytest.mark.parametrize("round_index", [0, 5, 8])
+@pytest.mark.parametrize("fault", ["kill", "pause", "hold", "pause domain"])
+@simulate
+async def test_standby_continues_without_a_cold_start(fault, round_index, standby_mode):
+    cluster, leader, first = await start_warm_cluster(standby_mode=standby_mode, checkpoint_interval=2)
+    actions = {
+        "kill": [lambda: cluster.kill_worker("worker-0")],
+        "pause": [lambda: cluster.pause_worker("worker-0", 60)],
+        "hold": [lambda: cluster.hold_replies("worker-0", 2)],
+        "pause domain": [lambda: cluster.pause_worker("worker-0", 60), lambda: cluster.pause_worker("worker-3", 60)],
+    }
+    second = await leader.solve_case(before_round=run_at_round(round_index, *actions[fault]))
+    assert len(second.attempts) == 1 and (second.origins == first.states).all()
+    assert sum(audit.hedged_request_count for audit in second.audits) > 0
+    assert max(audit.seconds for audit in second.audits) < 0.5  # Virtual time.
+    third = await leader.solve_case()
+    assert (third.origins == second.states).all()
+
+
+@simulate
+async def test_late_replies_are_discarded_and_the_primary_resumes():
+    cluster, leader, _ = await start_warm_cluster()
+    outcome = await leader.solve_case(20, run_at_round(2, lambda: cluster.pause_worker("worker-0", 0.3)))
+    assert any(reason.startswith("stale") for audit in outcome.audits for reason in audit.discarded_counts)
+    assert all(audit.used_counts == {audit.tag: 24} for audit in outcome.audits)
+    assert outcome.audits[-1].hedged_request_count == 0
+
+
+@simulate
+async def test_losing_both_copies_starts_only_those_feeders_cold():
+    cluster, leader, first = await start_warm_cluster()
+    victims = set(leader.placement["f0"])
+    is_lost = np.array([set(replicas) == victims for replicas in leader.placement.values()])
+    kills = [lambda name=name: cluster.kill_worker(name) for name in victims]
+    second = await leader.solve_case(before_round=run_at_round(3, *kills))
+    assert len(second.attempts) == 2
+    assert (second.origins == np.where(is_lost, 0, first.states)).all()
+    assert (await leader.wait_until_settled()).replicated_feeder_count == 24
+
+
+@simulate
+async def test_replication_is_restored_before_the_next_loss():
+    cluster, leader, first = await start_warm_cluster()
+    for name in cluster.names:
+        await cluster.kill_worker(name)
+        cluster.start_worker(name)
+        assert (await leader.wait_until_settled()).replicated_feeder_count == 24
+    assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@simulate
+async def test_unpublished_case_leaves_the_warm_starts_unchanged():
+    _, leader, first = await start_warm_cluster()
+    await leader.solve_case(publishes=False)
+    await leader.wait_until_settled()
+    assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@simulate
+async def test_draining_both_replicas_hands_over_the_warm_starts():
+    cluster, leader, first = await start_warm_cluster()
+    drained = set(leader.placement["f0"])
+    nodes = tuple(replace(node, draining=node.name in drained) for node in cluster.config.nodes)
+    cluster.config = replace(cluster.config, nodes=nodes)
+    await leader.wait_until_settled()
+    assert all(cluster.workers[name].worker.get_details()["feeder_count"] == 0 for name in drained)
+    assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@simulate
+async def test_assignment_that_arrives_after_a_newer_one_drops_nothing():
+    cluster, leader, first = await start_warm_cluster()
+    delayed = Assignment(GridVersion("grid", leader.epoch, COLD_START), 0, {}, {})
+    for node in cluster.config.nodes:
+        with pytest.raises(RemoteError, match="FencedError"):
+            await cluster.call(node.address, ASSIGN_FEEDERS, delayed, timeout=1)
+    assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@simulate
+async def test_hundreds_of_workers_load_their_models_in_turn():
+    cluster = SimulatedCluster(worker_count=200, feeder_count=600)
+    get_many, readers = cluster.blobs.get_many, asyncio.Semaphore(64)
+    was_overloaded = []
+
+    async def read_with_limited_capacity(refs):
+        was_overloaded.append(readers.locked())
+        async with readers:
+            return await get_many(refs)
+
+    cluster.blobs.get_many = read_with_limited_capacity
+    health = await SimulatedLeader(cluster).wait_until_settled()
+    assert (health.loaded_model_number, health.feeders_without_standby) == (1, 0)
+    assert not any(was_overloaded)
+
+
+@simulate
+async def test_new_model_version_keeps_the_warm_starts_of_unchanged_feeders():
+    cluster, leader, first = await start_warm_cluster()
+    cluster.model = cluster.create_model(["added", *list(cluster.model.blobs)[:-1]], number=2)
+    leader.update_target()
+    assert (await leader.solve_case()).origins.tolist() == [0, *first.states[:-1]]
+
+
+@simulate
+async def test_repeatedly_slow_worker_is_demoted_and_later_restored():
+    cluster, leader, _ = await start_warm_cluster()
+    for expected in [(), ("worker-0",)]:
+        await leader.solve_case(before_round=run_at_round(0, lambda: cluster.hold_replies("worker-0", 2)))
+        assert (await leader.wait_until_settled()).demoted_workers == expected
+    assert not any("worker-0" in replicas for replicas in leader.placement.values())
+    await asyncio.sleep(100)
+    assert any(replicas.primary == "worker-0" for replicas in leader.placement.values())
+
+
+@simulate
+async def test_new_leader_keeps_the_placement_and_the_old_one_cannot_disturb_it():
+    cluster, old_leader, first = await start_warm_cluster()
+    new_leader = SimulatedLeader(cluster, epoch=2, published_id=old_leader.published_id)
+    await new_leader.wait_until_settled()
+    assert new_leader.placement == old_leader.placement
+
+    async def solve_as_old_leader():
+        with pytest.raises(WorkersUnavailableError):
+            await old_leader.solve_case()
+
+    second = await new_leader.solve_case(before_round=run_at_round(3, solve_as_old_leader))
+    assert len(second.attempts) == 1 and (second.origins == first.states).all()
+
+
+@simulate
+async def test_replica_that_replays_to_another_state_cannot_release(monkeypatch):
+    cluster, leader, _ = await start_warm_cluster()
+    execute_command = HashingSolver.execute_command
+
+    def perturb_arithmetic():
+        monkeypatch.setattr(
+            HashingSolver, "execute_command", lambda self, command, row: execute_command(self, command, row + 1e-15)
+        )
+
+    with pytest.raises(FeederStateLostError):
+        await leader.solve_case(8, run_at_round(8, perturb_arithmetic, lambda: cluster.kill_worker("worker-0")))
+
+
+@simulate
+async def test_exception_in_a_feeder_fails_the_case_by_name(monkeypatch):
+    _, leader, _ = await start_warm_cluster()
+    monkeypatch.setattr(HashingSolver, "execute_command", lambda *_: 1 / 0)
+    with pytest.raises(FeederComputationError, match=r"feeder f\d+: ZeroDivisionError"):
+        await leader.solve_case()
+
+
+async def inject_random_faults(cluster):
+    generator = cluster.random
+    while True:
+        await asyncio.sleep(generator.expovariate(5))
+        name, seconds = generator.choice(cluster.names), generator.choice([0.05, 0.2, 0.2, 1.0, 5.0])
+        match generator.randrange(6):
+            case 0:
+                await cluster.kill_worker(name)
+                cluster.loop.call_later(seconds, cluster.start_worker, name)
+            case 1 | 2:
+                cluster.pause_worker(name, seconds)
+            case 3:
+                cluster.hold_replies(name, seconds)
+            case _:
+                cluster.reset_connections(name)
+
+
+async def run_fault_campaign(seed):
+    mode = list(StandbyMode)[seed % 3]
+    cluster, leader, _ = await start_warm_cluster(seed=seed, standby_mode=mode, checkpoint_interval=3)
+    published_states = [np.zeros(24), (await leader.solve_case()).states]
+    await leader.wait_until_settled()
+    faults = asyncio.create_task(inject_random_faults(cluster))
+    for _ in range(8):
+        if cluster.random.random() < 0.2:  # The old leader keeps running, as after a pause.
+            leader = SimulatedLeader(cluster, leader.epoch + 1, leader.published_id)
+        publishes = cluster.random.random() < 0.8
+        with suppress(FeederStateLostError, WorkersUnavailableError):
+            outcome = await leader.solve_case(publishes=publishes)
+            assert (outcome.origins == published_states).any(axis=0).all(), "a warm start was never published"
+            published_states += [outcome.states] * publishes
+    faults.cancel()
+    await asyncio.sleep(10)
+    await leader.solve_case()
+    health = await leader.wait_until_settled()
+    assert health.replicated_feeder_count == 24 and not health.unreachable_workers
+
+
+@pytest.mark.parametrize("seed", range(45))
+def test_random_faults_never_give_the_master_a_wrong_row(seed):
+    run_in_virtual_time(run_fault_campaign(seed))
+
+
+@pytest.fixture
+def skip_replayed_steps(monkeypatch):
+    replay_steps = session.Session._replay_steps
+
+    def replay_first_and_last_step(self, request, steps, priority):
+        return replay_steps(self, request, [steps[0], steps[-1]], priority)
+
+    monkeypatch.setattr(session.Session, "_replay_steps", replay_first_and_last_step)
+
+
+@pytest.mark.usefixtures("skip_replayed_steps")
+@pytest.mark.parametrize("seed", range(5))
+@simulate
+async def test_simulation_detects_a_standby_that_skips_the_replay(seed):
+    cluster, leader, _ = await start_warm_cluster(seed=seed)
+    with pytest.raises(AssertionError, match="another state"):
+        await leader.solve_case(before_round=run_at_round(5, lambda: cluster.kill_worker("worker-0")))
+
+
+@pytest.mark.usefixtures("skip_replayed_steps")
+def test_most_fault_campaigns_detect_a_standby_that_skips_the_replay():
+    messages = []
+    for seed in range(15):
+        try:
+            run_in_virtual_time(run_fault_campaign(seed))
+        except AssertionError as error:
+            messages.append(str(error))
+    assert all("another state" in message for message in messages)
+    assert len(messages) >= 12  # A campaign can end without using any reply that follows a replay.

@@ -1,0 +1,126 @@
+import asyncio
+from contextlib import aclosing
+
+import pytest
+
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.binary import find_etcd
+from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, EtcdUnavailableError, Get, Put, get_prefix_end
+from tdopf.model.errors import InputError
+from testbed.cluster import find_etcd_leader, wait_until_async
+
+pytestmark = pytest.mark.anyio
+
+
+async def read_until_values(watch, expected):
+    async with asyncio.timeout(60):
+        async for snapshot in watch:
+            if {key: item.value for key, item in snapshot.items()} == expected:
+                return
+
+
+async def test_range_reads(context):
+    etcd = context.etcd
+    revisions = [await etcd.put(key, key.encode()) for key in ("range/a", "range/b", "range/é", "range0")]
+    item = await etcd.get("range/b")
+    assert item.value == b"range/b"
+    assert item.mod_revision >= revisions[1] > revisions[0]
+    assert await etcd.get("range/") is None
+    assert [item.key for item in (await etcd.get_prefix("range/")).items] == ["range/a", "range/b", "range/é"]
+    first = await etcd.get_range(Get("range/", get_prefix_end("range/"), limit=1))
+    assert [(item.key, item.value) for item in first.items] == [("range/a", b"range/a")]
+    await etcd.transact([], [Delete("range/", get_prefix_end("range/"))])
+    assert [item.key for item in (await etcd.get_prefix("range")).items] == ["range0"]
+
+
+async def test_transaction_runs_exactly_one_branch(context):
+    etcd = context.etcd
+    created = await etcd.transact([Compare.create_revision("cas", 0)], [Put("cas", b"5"), Get("cas")], [Get("cas")])
+    assert created.succeeded or created.was_retried
+    [[item]] = created.reads
+    for comparison, expected in (
+        (Compare.create_revision("cas", 0), False),
+        (Compare.mod_revision("cas", item.mod_revision), True),
+        (Compare.mod_revision("cas", item.mod_revision, "GREATER"), False),
+        (Compare.value("cas", b"6", "LESS"), True),
+        (Compare.value("absent", b"6", "LESS"), False),
+    ):
+        result = await etcd.transact([comparison], [Get("absent")], [Get("cas")])
+        assert (result.succeeded, result.reads) == (expected, [[]] if expected else [[item]])
+
+
+async def test_large_transaction_is_accepted(context):
+    await context.etcd.transact([], [Put(f"large/{index}", bytes(1000)) for index in range(2400)], timeout=60)
+    assert len((await context.etcd.get_prefix("large/", timeout=60)).items) == 2400
+
+
+async def test_rejected_request_is_not_reported_as_unavailable(context):
+    with pytest.raises(EtcdError, match="lease not found") as failure:
+        await context.etcd.put("key", b"", lease=12345)
+    assert not isinstance(failure.value, EtcdUnavailableError)
+
+
+async def test_expired_lease_fences_its_holder(context):
+    etcd = context.etcd
+    lease = await etcd.grant_lease(2)
+    revision = await etcd.put("leader", b"", lease=lease)
+
+    async def is_expired():
+        return await etcd.get("leader") is None
+
+    await wait_until_async(is_expired)
+    assert not (await etcd.transact([Compare.create_revision("leader", revision)], [Put("fenced", b"")])).succeeded
+    assert not await etcd.renew_lease(lease)
+    await etcd.revoke_lease(lease)
+
+
+async def test_held_lease_outlives_its_time_to_live_until_revoked(context):
+    lease = await context.etcd.grant_lease(3)
+    await context.etcd.put("held", b"", lease=lease)
+    holder = asyncio.create_task(context.etcd.hold_lease(lease, 3))
+    await asyncio.sleep(4)
+    assert (await context.etcd.get("held")).lease == lease
+    await context.etcd.revoke_lease(lease)
+    await asyncio.wait_for(holder, 60)
+    assert await context.etcd.get("held") is None
+
+
+async def test_requests_continue_while_the_leader_is_paused(cluster, context):
+    cluster.pause_node(await find_etcd_leader(context))
+    assert await context.etcd.get("after-pause", timeout=60) is None
+    await context.etcd.put("after-pause", b"1", timeout=60)
+    assert (await context.etcd.get("after-pause", timeout=60)).value == b"1"
+
+
+async def test_leader_without_a_quorum_answers_no_read(cluster, context):
+    leader = await find_etcd_leader(context)
+    for name in set(cluster.get_node_names(Role.ETCD)) - {leader}:
+        cluster.pause_node(name)
+    with pytest.raises(EtcdUnavailableError):
+        await context.etcd.get("any", timeout=1.5)
+
+
+async def test_watch_follows_changes_and_leaves_a_paused_member(cluster, context):
+    etcd = context.etcd
+    await etcd.put("watch/a", b"1")
+    async with aclosing(etcd.watch_prefix("watch/")) as watch:
+        assert list(await anext(watch)) == ["watch/a"]
+        await etcd.transact([], [Delete("watch/a"), Put("watch/b", bytes(500_000))])
+        await read_until_values(watch, {"watch/b": bytes(500_000)})
+        watched_address = etcd.endpoints.get_addresses()[0]
+        cluster.pause_node(next(node.name for node in cluster.config.nodes if node.address == watched_address))
+        await etcd.put("watch/b", b"2", timeout=60)
+        await read_until_values(watch, {"watch/b": b"2"})
+
+
+def test_etcd_setting_takes_precedence_over_path(tmp_path, monkeypatch):
+    for name in ("etcd", "custom-etcd"):
+        (tmp_path / name).touch(mode=0o700)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.delenv("TDOPF_ETCD", raising=False)
+    assert find_etcd() == tmp_path / "etcd"
+    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "custom-etcd"))
+    assert find_etcd() == tmp_path / "custom-etcd"
+    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "missing"))
+    with pytest.raises(InputError, match=r"TDOPF_ETCD=.*missing"):
+        find_etcd()

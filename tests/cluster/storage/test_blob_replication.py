@@ -1,0 +1,181 @@
+import asyncio
+import os
+import resource
+
+import pytest
+
+from tdopf.cluster.storage.digest import CHUNK_BYTES, compute_blob_ref
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from testbed.cluster import start_cluster, wait_until, wait_until_async
+
+pytestmark = pytest.mark.anyio
+
+REPLICAS = ["storage-0", "storage-1", "storage-2"]
+
+
+def list_holders(cluster, data):
+    paths = {name: cluster.get_blob_path(name, compute_blob_ref(data)) for name in REPLICAS}
+    return [name for name, path in paths.items() if path.exists() and path.read_bytes().startswith(data)]
+
+
+async def wait_for_replication(cluster, data):
+    await wait_until_async(lambda: list_holders(cluster, data) == REPLICAS)
+
+
+async def put_everywhere(cluster, context, size=3 * CHUNK_BYTES):
+    data = os.urandom(size)
+    ref = await context.blobs.put(data)
+    await wait_for_replication(cluster, data)
+    return data, ref
+
+
+def corrupt_byte(path, offset):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+async def test_blobs_and_ranges_are_read_back_identically(context):
+    blobs = [os.urandom(size) for size in (0, 1, CHUNK_BYTES, 5_000_001)]
+    refs = await context.blobs.put_many(blobs)
+    assert refs == [compute_blob_ref(data) for data in blobs]
+    assert await context.blobs.get_many(refs) == blobs
+    for offset, length in ((0, 0), (7, 1), (CHUNK_BYTES - 1, 2), (4_000_000, 1_000_001), (5_000_001, 0)):
+        assert await context.blobs.get_range(refs[-1], offset, length) == blobs[-1][offset : offset + length]
+    with pytest.raises(ValueError, match="outside a blob of 1 bytes"):
+        await context.blobs.get_range(refs[1], 1, 1)
+
+
+async def test_paused_replica_blocks_neither_writes_nor_reads(cluster, context):
+    cluster.pause_node("storage-1")
+    for data in (os.urandom(1000) for _ in range(10)):
+        ref = await context.blobs.put(data)
+        assert list_holders(cluster, data) == ["storage-0", "storage-2"]
+        assert await context.blobs.get(ref) == data
+
+
+async def test_write_is_not_acknowledged_by_a_minority(cluster, context):
+    cluster.stop_node("storage-0")
+    cluster.pause_node("storage-1")
+    data = os.urandom(1000)
+    put = asyncio.create_task(context.blobs.put(data))
+    await wait_until_async(lambda: list_holders(cluster, data))
+    await asyncio.sleep(0.3)
+    assert not put.done()
+    cluster.resume_node("storage-1")
+    await put
+    assert list_holders(cluster, data) == ["storage-1", "storage-2"]
+
+
+async def test_one_replica_serves_reads_and_refuses_writes(cluster, context):
+    data, ref = await put_everywhere(cluster, context)
+    with pytest.raises(BlobNotFoundError):
+        await context.blobs.get(compute_blob_ref(b"never stored"))
+    cluster.stop_node("storage-0")
+    cluster.stop_node("storage-2")
+    assert await context.blobs.get(ref) == data
+    for operation in (
+        context.blobs.put(b"new"),
+        context.blobs.get(compute_blob_ref(b"never stored")),
+        context.blobs.advance_mark("minority", 1),
+        context.blobs.read_marks(),
+    ):
+        with pytest.raises(StorageUnavailableError):
+            await operation
+
+
+async def test_corrupt_bytes_are_never_returned(cluster, context):
+    data, ref = await put_everywhere(cluster, context)
+    for name in REPLICAS:
+        corrupt_byte(cluster.get_blob_path(name, ref), CHUNK_BYTES + 5)
+    assert await context.blobs.get_range(ref, 10, 10) == data[10:20]
+    with pytest.raises(BlobNotFoundError):
+        await context.blobs.get_range(ref, CHUNK_BYTES, 10)
+    assert await context.blobs.retain([ref]) == [ref]
+    await context.blobs.put(data)
+    assert await context.blobs.get(ref) == data
+
+
+async def test_scrub_repairs_blobs_that_nobody_reads(cluster, context):
+    data, ref = await put_everywhere(cluster, context)
+    corrupt_byte(cluster.get_blob_path("storage-0", ref), 100)
+    os.truncate(cluster.get_blob_path("storage-1", ref), 1000)
+    await wait_for_replication(cluster, data)
+
+
+async def test_read_repairs_the_replicas_that_failed_it(tmp_path):
+    with start_cluster(tmp_path, roles=["storage"], settings={"storage": {"repair_interval_seconds": 3600}}) as cluster:
+        async with cluster.connect() as context:
+            data, ref = await put_everywhere(cluster, context, size=40 * CHUNK_BYTES)
+            cluster.get_blob_path("storage-0", ref).unlink()
+            cluster.get_blob_path("storage-1", ref).write_bytes(bytes(ref.size))
+            for offset in range(0, ref.size, CHUNK_BYTES):
+                assert await context.blobs.get_range(ref, offset, 10) == data[offset : offset + 10]
+            await wait_for_replication(cluster, data)
+
+
+@pytest.mark.parametrize("fault", ["old", "empty"])
+async def test_replica_with_a_damaged_disk_catches_up(cluster, context, fault):
+    old_copy = cluster.copy_disk("storage-1")
+    cluster.stop_node("storage-2")
+    data = os.urandom(1000)
+    await context.blobs.put(data)
+    await context.blobs.advance_mark(fault, 7)
+    cluster.stop_node("storage-1")
+    cluster.restore_disk("storage-1", old_copy) if fault == "old" else cluster.erase_disk("storage-1")
+    cluster.start_node("storage-1", wait=False)
+    cluster.start_node("storage-2", wait=False)
+    cluster.wait_until_ready()
+    await wait_for_replication(cluster, data)
+    cluster.stop_node("storage-0")
+    assert cluster.run(lambda other: other.blobs.read_marks())[fault] == 7
+
+
+async def test_empty_replica_does_not_vote_on_marks_before_it_catches_up(cluster, context):
+    cluster.stop_node("storage-2")
+    await context.blobs.advance_mark("unseen", 9)
+    cluster.stop_node("storage-0")
+    cluster.stop_node("storage-1")
+    cluster.erase_disk("storage-1")
+    cluster.start_node("storage-1", wait=False)
+    cluster.start_node("storage-2")
+    empty_replica = cluster.config.get_node("storage-1")
+    wait_until(lambda: cluster.run(lambda other: other.get_node_statuses([empty_replica]))["storage-1"])
+    with pytest.raises(StorageUnavailableError, match="not yet merged"):
+        cluster.run(lambda other: other.blobs.read_marks())
+    cluster.start_node("storage-0")
+    assert cluster.run(lambda other: other.blobs.read_marks())["unseen"] == 9
+
+
+async def test_replica_whose_writes_fail_acknowledges_nothing_and_recovers(cluster, context):
+    def limit_file_size(name, size):
+        resource.prlimit(cluster.get_pid(name), resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    data = os.urandom(2_000_000)
+    limit_file_size("storage-0", 1_000_000)
+    ref = await context.blobs.put(data)
+    limit_file_size("storage-1", 1_000_000)
+    with pytest.raises(StorageUnavailableError, match="File too large"):
+        await context.blobs.put(data[::-1])
+    assert list_holders(cluster, data) == ["storage-1", "storage-2"]
+    assert await context.blobs.get(ref) == data
+    for name in REPLICAS:
+        limit_file_size(name, resource.RLIM_INFINITY)
+    await wait_for_replication(cluster, data)
+
+
+async def test_garbage_collection_deletes_only_old_unreferenced_blobs(cluster, context):
+    live, garbage, rewritten, retained = [(await put_everywhere(cluster, context, 100))[0] for _ in range(4)]
+
+    async def list_live_digests():
+        # These writers race with the collector, which has not seen their references.
+        await context.blobs.put(rewritten)
+        assert await context.blobs.retain([compute_blob_ref(retained)]) == []
+        return [compute_blob_ref(live).digest]
+
+    async def is_garbage_deleted():
+        await context.blobs.collect_garbage(list_live_digests, grace_seconds=0)
+        return not list_holders(cluster, garbage)
+
+    assert await context.blobs.collect_garbage(list_live_digests, grace_seconds=3600) == 0
+    await wait_until_async(is_garbage_deleted)
+    assert all(len(list_holders(cluster, data)) >= 2 for data in (live, rewritten, retained))

@@ -1,0 +1,70 @@
+import os
+import socket
+
+import pytest
+
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
+from tdopf.cluster.supervisor import operations
+from tdopf.cluster.supervisor.status import ClusterError
+from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
+from testbed.deployment import create_loopback_host, start_deployment
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=INFRASTRUCTURE_ROLES) as deployment:
+        yield deployment
+
+
+async def replace_host(cluster, context, replica_index):
+    await operations.add_host(context, create_loopback_host("d"), worker_count=0)
+    cluster.start_host("d")
+    for role in INFRASTRUCTURE_ROLES:
+        await operations.move_node(context, f"{role}-{replica_index}", "d")
+    cluster.wait_until_ready()
+
+
+async def test_lost_host_is_replaced_while_serving_and_stays_out_when_it_returns(cluster, context):
+    data = os.urandom(100_000)
+    ref = await context.blobs.put(data)
+    await context.etcd.put("key", b"value")
+    cluster.get_host("a").kill_all()
+    surviving_pids = [cluster.get_pid(name) for name in ("etcd-1", "etcd-2")]
+
+    await replace_host(cluster, context, replica_index=0)
+    assert [cluster.get_pid(name) for name in ("etcd-1", "etcd-2")] == surviving_pids
+    wait_until(cluster.get_host("d").get_blob_path("storage-0", ref).exists)
+
+    cluster.start_host("a")
+    wait_until(lambda: cluster.get_host("a").config == cluster.config)
+    assert len(cluster.get_host("a").list_processes()) == 1
+
+    cluster.get_host("b").kill_all()
+    cluster.stop_node("storage-2")
+    assert (await context.etcd.get("key", timeout=60)).value == b"value"
+    assert await context.blobs.get(ref) == data
+
+
+async def test_full_outage_waits_for_a_missing_host_until_it_is_replaced(cluster, context):
+    await context.etcd.put("key", b"value")
+    for name in "abc":
+        cluster.get_host(name).kill_all()
+    cluster.start_host("a")
+    cluster.start_host("b")
+    wait_until(lambda: "recovery is blocked" in cluster.get_process_state("etcd-1").problem)
+    with pytest.raises(EtcdUnavailableError):
+        await context.etcd.get("key", timeout=1)
+
+    await replace_host(cluster, context, replica_index=2)
+    assert (await context.etcd.get("key", timeout=60)).value == b"value"
+
+
+def test_node_that_cannot_start_on_another_host_is_reported_with_that_host(cluster):
+    cluster.stop_node("storage-2")
+    with (
+        socket.create_server(cluster.config.get_node("storage-2").address),
+        pytest.raises(ClusterError, match=r"storage-2 fails to start.*see the logs on host c"),
+    ):
+        cluster.start_node("storage-2")

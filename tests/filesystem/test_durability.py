@@ -1,0 +1,45 @@
+"""The order of fsync calls. A file's fsync does not make its directory entry durable."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import pytest
+
+from tdopf.cluster.storage.disk import BlobStore
+from tdopf.cluster.storage.marks import MarkStore
+from tdopf.formats.result.files import write_result_directory
+
+
+@pytest.fixture
+def fsync_calls(monkeypatch, tmp_path):
+    """Record the path of each fsync, with the entries that ``tmp_path`` had at that time."""
+    calls = []
+
+    def record_fsync(descriptor):
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        calls.append((os.path.relpath(path, tmp_path), {entry.name for entry in tmp_path.iterdir()}))
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    return calls
+
+
+def test_summary_appears_only_after_the_result_is_durable(tmp_path, fsync_calls):
+    (tmp_path / "summary.json").write_bytes(b"old")
+    write_result_directory(tmp_path, {"summary.json": b"new", "buses.parquet": b"new"})
+    before_summary = [path for path, entries in fsync_calls if "summary.json" not in entries]
+    assert before_summary == [".", "summary.json.tmp", "buses.parquet", "."]
+    assert fsync_calls[-1] == (".", {"summary.json", "buses.parquet"})
+
+
+def test_restarted_blob_store_syncs_existing_buckets(tmp_path, fsync_calls):
+    (tmp_path / "blobs" / "00").mkdir(parents=True)
+    BlobStore(tmp_path / "blobs")
+    assert {path for path, _ in fsync_calls} == {"blobs", "."}
+
+
+def test_restarted_mark_store_syncs_the_existing_file_entry(tmp_path, fsync_calls):
+    asyncio.run(MarkStore(tmp_path / "marks").advance_marks({}))
+    fsync_calls.clear()
+    assert MarkStore(tmp_path / "marks").is_persisted
+    assert fsync_calls == [(".", {"marks"})]

@@ -1,0 +1,125 @@
+import re
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tdopf.formats.tables import parquet_input
+from tdopf.formats.tables.reader import Column, ColumnKind, parse_table
+from tdopf.model.errors import InputError
+from tests.support.fuzzing import fuzz_settings, mutate_bytes
+
+COLUMNS = (
+    Column("feeder", required=True),
+    Column("bus", ColumnKind.INTEGER, required=True),
+    Column("source_ratio", ColumnKind.NUMBER),
+    Column("hold", ColumnKind.BOOLEAN),
+)
+TEXT = "feeder,bus,source_ratio,hold\n007,1,1.025,true\nNA,20,,\n"
+RECORDS = [
+    {"feeder": "007", "bus": 1, "source_ratio": 1.025, "hold": True},
+    {"feeder": "NA", "bus": 20, "source_ratio": None, "hold": None},
+]
+
+
+def parse_records(data):
+    return parse_table(data.encode() if isinstance(data, str) else data, "table.csv", COLUMNS).to_records()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        TEXT.rstrip(),
+        "\ufeff" + TEXT.replace("\n", "\r\n"),
+        TEXT.replace("\n", "\r"),
+        TEXT.replace(",", "\t"),
+        TEXT.replace(",", ";"),
+        "sep=;\n" + TEXT.replace(",", ";").replace(".", ","),
+        "Feeder list, June; draft\n,,,\n\n" + TEXT.replace("\n", "\n\n,,,\n  \n"),
+        "Feeder\n" + TEXT,
+        ' Feeder , BUS ,Source Ratio,hold\n "007", 1.0 , +1.025E0 , YES\nNA ,"20", , \n',
+        "feeder,bus,source_ratio,hold,,\n007,1,1.025,1,,,,\nNA,20\n",
+        ',note,hold,source_ratio,bus,feeder\n0,"two\nlines, ""quoted""",TRUE,1.025,1,007\n1,,,,20,NA\n',
+    ],
+)
+def test_spreadsheet_variants_give_the_same_records(text):
+    assert parse_records(text) == RECORDS
+
+
+@pytest.mark.parametrize("types", [{}, {"feeder": "category", "bus": "float32"}, {"bus": "str", "hold": "float"}])
+def test_parquet_column_types_give_the_same_records(types):
+    assert parse_records(pd.DataFrame(RECORDS, index=[5, 3]).astype(types).to_parquet(row_group_size=1)) == RECORDS
+
+
+@pytest.mark.parametrize("text", ["feeder,bus", "feeder,bus\n", "feeder,bus\n\n", "feeder,bus\n , \n"])
+def test_header_alone_is_an_empty_table(text):
+    assert parse_records(text) == []
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [
+        ("", "no header row with the columns bus, feeder"),
+        ("feeder,model\na,b", "the required column 'bus' is missing"),
+        ("feeder,bus,Bus\na,1,2", "the column 'bus' appears 2 times"),
+        ("feeder,bus,sourceratio\na,1,2", "unknown column 'sourceratio'; did you mean 'source_ratio'?"),
+        ("feeder,bus,source_ratio\na,1,1,025", "has 4 cells, but the header has 3"),
+        ('feeder,bus,source_ratio\na,1,"1,025"', "'1,025'; its separator could mark decimals or thousands"),
+        ("feeder;bus;source_ratio\na;1;0,5\nb;1;1.025", "data row 2: source_ratio is '1.025'; its separator"),
+        ("feeder;bus;source_ratio\na;2.000;0,5", "bus is '2.000'; its separator"),
+        ("feeder,bus,source_ratio\na,1,2 pu", "data row 1: source_ratio is '2 pu'; expected a number"),
+        ("feeder,bus,source_ratio\na,1,NaN", "data row 1: source_ratio is nan"),
+        ("feeder,bus\na,1.5", "bus is 1.5; expected an integer"),
+        ("feeder,bus,hold\na,1,maybe", "hold is 'maybe'; expected true or false"),
+        ("feeder,bus\nsüd,1".encode("cp1252"), "UTF-8"),
+        (TEXT.encode("utf-16"), "UTF-8"),
+        (b"PAR1 truncated", "Parquet"),
+    ],
+)
+def test_bad_table_names_the_cause(data, message):
+    with pytest.raises(InputError, match=f"table.csv: .*{re.escape(message)}"):
+        parse_records(data)
+
+
+@pytest.mark.parametrize("cell", ["-1,240.5", "-1.240,5", "-1\u00a0240,5", "\u22121240.5", "-1240,5"])
+def test_unambiguous_number_formats_are_read(cell):
+    assert parse_records(f'feeder,bus,source_ratio\na,1,"{cell}"')[0]["source_ratio"] == -1240.5
+
+
+def test_nan_in_parquet_is_an_empty_cell(tmp_path):
+    columns = {"feeder": ["007", "NA"], "bus": [1, 20], "source_ratio": [1.025, np.nan], "hold": [1, np.nan]}
+    pq.write_table(pa.table(columns), tmp_path / "table.parquet")
+    assert parse_table((tmp_path / "table.parquet").read_bytes(), "table.parquet", COLUMNS).to_records() == RECORDS
+
+
+def test_row_limit_is_checked_before_decoding(monkeypatch):
+    monkeypatch.setattr(parquet_input, "MAX_ROW_COUNT", 1)
+    with pytest.raises(InputError, match="exceed the limit of 1 rows"):
+        parse_records(pd.DataFrame(RECORDS).to_parquet())
+
+
+@fuzz_settings
+@given(st.lists(st.floats(allow_nan=False), min_size=1), st.sampled_from([",.", ";,", ";.", "\t.", "|."]))
+def test_numbers_are_read_exactly(values, separators):
+    frame = pd.DataFrame({"feeder": "a", "bus": 1, "source_ratio": np.array(values)})
+    records = parse_records(frame.to_csv(sep=separators[0], decimal=separators[1]))
+    assert [record["source_ratio"] for record in records] == values
+
+
+@fuzz_settings
+@given(
+    mutate_bytes(TEXT.encode(), [b",", b";", b'"', b"\n", b"\r", b"\0", b"\xff", b"1e999", b" "])
+    | mutate_bytes(pd.DataFrame(RECORDS * 40).to_parquet(compression=None, store_schema=False))
+)
+def test_mutated_table_is_refused_or_has_the_declared_types(data):
+    try:
+        records = parse_records(data)
+    except InputError as error:
+        assert all(problem.startswith("table.csv: ") for problem in error.problems)
+    else:
+        for record in records:
+            assert all(map(isinstance, record.values(), (str | None, int | None, float | None, bool | None)))
