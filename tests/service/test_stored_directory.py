@@ -6,14 +6,15 @@ import pytest
 
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
-from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result
+from testbed.cluster import wait_until
+from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
 
 
-@pytest.mark.parametrize("version", range(1, DIRECTORY_FORMAT_VERSION + 1))
-def test_stored_directory_serves_its_results_and_solves_new_cases(version, tmp_path):
+@pytest.mark.parametrize("archive_path", sorted(ARCHIVE_DIRECTORY.iterdir()), ids=lambda path: path.name)
+def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, tmp_path):
     with (
-        start_archived_cluster(ARCHIVE_DIRECTORY / f"version-{version}.tar.xz", tmp_path) as cluster,
+        start_archived_cluster(archive_path, tmp_path) as cluster,
         Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
     ):
         expected = json.loads((tmp_path / "expected.json").read_text())
@@ -25,6 +26,15 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(version, tmp_p
         assert result.summary.objective == pytest.approx(first_case.objective, rel=1e-6)
         assert client.get_latest(GRID_NAME).digest == result.summary.digest
 
+        replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
+        assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)
+
+        assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
+        is_outdated = archive_path.name == "version-1.tar.xz"
+        assert [f"grid {GRID_NAME} " in warning for warning in client.get_health().warnings] == [True] * is_outdated
+        client.add_grid(write_grid(tmp_path / "grid", GRID_NAME))
+        wait_until(lambda: not client.get_health().warnings)
+        publish_forecast(client, GRID_NAME, 4, client.read_forecast(GRID_NAME, first_case.case_id))
         replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
         assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)
 

@@ -223,3 +223,4 @@ class ClusterHealth(Struct, frozen=True):
     problems: tuple[str, ...]
     nodes: tuple[NodeHealth, ...]
     grids: dict[str, GridHealth | None]
+    warnings: tuple[str, ...] = ()  # What an operator should change, although the cluster is healthy.

@@ -60,3 +60,5 @@ def _print_health(health: "ClusterHealth") -> None:
         print_table(["Grid", "Leader", "Feeders", "Warm", "Replicated"], grid_rows)
     click.echo()
     click.echo("\n".join(health.problems) or "No problems.")
+    for warning in health.warnings:
+        click.echo(f"Warning: {warning}")

@@ -8,8 +8,9 @@ from async_lru import alru_cache
 from tdopf.api.types import ClusterHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import GridHealth
+from tdopf.cluster.catalog.records import GridHealth, GridRecord
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 
 
@@ -31,7 +32,7 @@ class HealthProbe:
 
     async def _read_health(self) -> ClusterHealth:
         configs = self._context.config.nodes
-        statuses, (grids, grid_problems) = await asyncio.gather(
+        statuses, (grids, grid_problems, warnings) = await asyncio.gather(
             self._context.get_node_statuses(configs), self._read_grids()
         )
         nodes = tuple(
@@ -44,16 +45,25 @@ class HealthProbe:
             )
             for node, status in zip(configs, statuses.values(), strict=True)
         )
-        return ClusterHealth((*_find_node_problems(nodes), *grid_problems), nodes, grids)
+        return ClusterHealth((*_find_node_problems(nodes), *grid_problems), nodes, grids, tuple(warnings))
 
-    async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str]]:
-        """Return each grid's report and its problems. An outage of etcd is a problem to report, not an error."""
+    async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
+        """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""
         try:
-            names = [grid.name for grid in await self._catalog.list_grids()]
-            grids = {name: await monitoring.get_health(self._context.etcd, name) for name in names}
+            records = await self._catalog.list_grids()
+            grids = {grid.name: await monitoring.get_health(self._context.etcd, grid.name) for grid in records}
         except UNAVAILABLE_ERRORS as error:
-            return {}, [f"the catalog is unavailable: {error}"]
-        return grids, list(_find_grid_problems(grids))
+            return {}, [f"the catalog is unavailable: {error}"], []
+        return grids, list(_find_grid_problems(grids)), list(_find_outdated_models(records))
+
+
+def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:
+    for grid in grids:
+        if grid.model.blob_format_version < MODEL_FORMAT_VERSION:
+            yield (
+                f"grid {grid.name} was imported by an earlier tdopf version, so its model lacks limits such as "
+                "transformer ratings: add it again with `tdopf grid add`"
+            )
 
 
 def _find_node_problems(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:

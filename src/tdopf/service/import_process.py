@@ -26,7 +26,7 @@ from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.grid.bundle import unpack_grid_bundle
 from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.grid.directory import FeederBlob, stream_feeder_blobs
-from tdopf.formats.grid.model_blobs import compute_model_digest, decode_feeder, encode_header
+from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION, compute_model_digest, decode_feeder, encode_header
 from tdopf.model.element_index import FeederIndex, build_feeder_index
 from tdopf.model.errors import InputError
 from tdopf.service.errors import describe_error
@@ -68,7 +68,8 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
     index_blob = encode_value([feeders[name][1] for name in header.feeder_names])
     header_ref, index_ref = await context.blobs.put_many([header_blob, index_blob])
     model_digest = compute_model_digest(hashlib.sha256(header_blob).hexdigest(), (entry.digest for entry in entries))
-    manifest = ModelManifest(grid, model_digest, header_ref, index_ref, len(header.transmission.buses.number), entries)
+    bus_count = len(header.transmission.buses.number)
+    manifest = ModelManifest(grid, model_digest, header_ref, index_ref, bus_count, entries, MODEL_FORMAT_VERSION)
     return StoredModel(manifest, len(imported), tuple(warnings))
 
 
@@ -77,6 +78,8 @@ async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str
     catalog = Catalog(context.etcd, context.blobs)
     try:
         manifest = await catalog.read_model_manifest((await catalog.get_grid(grid)).model)
+        if manifest.blob_format_version != MODEL_FORMAT_VERSION:
+            return {}
         indexes = decode_value(await context.blobs.get(manifest.index), tuple[FeederIndex, ...])
     except (NotFoundError, MetadataBehindError, BlobNotFoundError):
         return {}

@@ -89,6 +89,7 @@ class Catalog(ManifestReader):
             feeder_count=len(manifest.feeders),
             node_count=sum(feeder.node_count for feeder in manifest.feeders),
             created_at=time.time(),
+            blob_format_version=manifest.blob_format_version,
         )
         first = await self.store.record_metadata_loss(GridRecord(manifest.grid, model, GridPolicy()))
         if await self.store.commit_change(0, Change(first, has_new_model=True)):

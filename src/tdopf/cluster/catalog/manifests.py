@@ -24,6 +24,7 @@ class ModelManifest(Struct, frozen=True, tag_field="format", tag="model/1"):
     index: BlobRef  # An encoded tuple[FeederIndex, ...].
     bus_count: int
     feeders: tuple[FeederEntry, ...]  # In the order of header.feeder_names.
+    blob_format_version: int = 1  # The MODEL_FORMAT_VERSION of the header and of every feeder.
 
 
 class Extent(NamedTuple):

@@ -35,6 +35,7 @@ class ModelVersion(Struct, frozen=True):
     feeder_count: int
     node_count: int
     created_at: float
+    blob_format_version: int = 1  # As in the manifest.
 
 
 class CaseRecord(Struct, frozen=True, omit_defaults=True):

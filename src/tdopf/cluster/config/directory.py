@@ -15,7 +15,7 @@ from tdopf.model.errors import InputError
 logger = logging.getLogger(__name__)
 
 # Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
-DIRECTORY_FORMAT_VERSION = 1
+DIRECTORY_FORMAT_VERSION = 2
 
 
 class Tokens(msgspec.Struct, frozen=True):
@@ -102,6 +102,11 @@ class ClusterDirectory:
         write_durably(self.config_path, msgspec.toml.encode(fields))
         self._config = None
 
+    def upgrade_format_version(self) -> None:
+        """Record the current format version, so that earlier releases refuse the data that this one will store."""
+        if msgspec.toml.decode(self.config_path.read_bytes()).get("format_version") != DIRECTORY_FORMAT_VERSION:
+            self.write_config(self.read_config())
+
     def create_tls_context(self, *, server_side: bool) -> ssl.SSLContext:
         """Return a context that presents this host's certificate and accepts only the cluster's own authority.
 
@@ -121,7 +126,7 @@ class ClusterDirectory:
     def _decode_config(self, data: bytes) -> ClusterConfig:
         """Check ``format_version`` before the schema, which another version does not have to match."""
         fields = msgspec.toml.decode(data)
-        if (version := fields.pop("format_version", 1)) != DIRECTORY_FORMAT_VERSION:
+        if (version := fields.pop("format_version", 1)) not in range(1, DIRECTORY_FORMAT_VERSION + 1):
             raise InputError(
                 f"{self.config_path}: format_version is {version!r}; expected {DIRECTORY_FORMAT_VERSION}: "
                 "open this directory with the tdopf release that wrote it, or a later one"

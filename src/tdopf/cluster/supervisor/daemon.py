@@ -46,6 +46,7 @@ def run_supervisor(directory: ClusterDirectory) -> None:
             fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
             raise InputError(f"a supervisor is already running on {directory.path}") from error
+        directory.upgrade_format_version()
         create_directory(directory.log_directory)
         directory.secrets_directory.chmod(0o700)  # Copying a directory to a host may have widened its mode.
         configure_logging(SUPERVISOR_NAME)

@@ -5,11 +5,12 @@ from collections.abc import Iterable
 from typing import TypeVar
 
 from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.grid.model_migration import ADDED_FEEDER_FIELDS, ADDED_HEADER_FIELDS, AddedFields, add_fields
 from tdopf.model.grid import Feeder, Grid, GridHeader
 
 T = TypeVar("T")
 
-MODEL_FORMAT_VERSION = 1
+MODEL_FORMAT_VERSION = 2
 
 # A blob is its magic bytes, one version byte and a MessagePack value.
 _FEEDER_MAGIC = b"TDOPFFDR"
@@ -20,13 +21,18 @@ def _encode_blob(magic: bytes, value: object) -> bytes:
     return magic + bytes([MODEL_FORMAT_VERSION]) + encode_value(value)
 
 
-def _decode_blob(magic: bytes, data: bytes | memoryview, value_type: type[T]) -> T:
+def _decode_blob(magic: bytes, data: bytes | memoryview, value_type: type[T], added_fields: AddedFields) -> T:
     view = memoryview(data)
     if len(view) <= len(magic) or view[: len(magic)] != magic:
         raise ValueError(f"the blob is not an encoded {value_type.__name__}")
-    if (version := view[len(magic)]) != MODEL_FORMAT_VERSION:
-        raise ValueError(f"model format version {version} is not supported; expected {MODEL_FORMAT_VERSION}")
-    return decode_value(view[len(magic) + 1 :], value_type)
+    if (version := view[len(magic)]) not in range(1, MODEL_FORMAT_VERSION + 1):
+        raise ValueError(f"model format version {version} is not supported; expected at most {MODEL_FORMAT_VERSION}")
+    payload = view[len(magic) + 1 :]
+    if version == MODEL_FORMAT_VERSION:
+        return decode_value(payload, value_type)
+    fields = decode_value(payload, dict)
+    add_fields(fields, added_fields)
+    return decode_value(encode_value(fields), value_type)
 
 
 def encode_feeder(feeder: Feeder) -> bytes:
@@ -34,7 +40,7 @@ def encode_feeder(feeder: Feeder) -> bytes:
 
 
 def decode_feeder(data: bytes | memoryview) -> Feeder:
-    return _decode_blob(_FEEDER_MAGIC, data, Feeder)
+    return _decode_blob(_FEEDER_MAGIC, data, Feeder, ADDED_FEEDER_FIELDS)
 
 
 def encode_header(header: GridHeader) -> bytes:
@@ -42,7 +48,7 @@ def encode_header(header: GridHeader) -> bytes:
 
 
 def decode_header(data: bytes | memoryview) -> GridHeader:
-    return _decode_blob(_HEADER_MAGIC, data, GridHeader)
+    return _decode_blob(_HEADER_MAGIC, data, GridHeader, ADDED_HEADER_FIELDS)
 
 
 def compute_model_digest(header_digest: str, feeder_digests: Iterable[str]) -> str:

@@ -134,11 +134,11 @@ function createNodeIndicator({ name, failure_domain, is_up }, grid) {
   return createElement("span", { class: `node ${color}`, role: "img", title: `${name} in ${failure_domain}: ${state}` });
 }
 
-export function renderHealth({ problems, nodes, grids }, gridName) {
+export function renderHealth({ problems, warnings, nodes, grids }, gridName) {
   const grid = Object.hasOwn(grids, gridName) ? grids[gridName] : null;
   setContent("health-state", problems.length ? createBadge("degraded", "warning") : createBadge("healthy", "good"));
   setContent("health-note", grid ? `Led by ${grid.leader}` : "");
-  setContent("health-problems", ...problems.map((problem) => createElement("li", {}, problem)));
+  setContent("health-problems", ...[...problems, ...warnings].map((text) => createElement("li", {}, text)));
   const rows = Object.entries(Object.groupBy(nodes, (node) => node.role)).map(([role, members]) => {
     const indicators = createElement("div", { class: "nodes" }, ...members.map((node) => createNodeIndicator(node, grid)));
     return createHealthRow(ROLE_LABELS[role], indicators, members.filter((node) => node.is_up).length, members.length);
