@@ -1,7 +1,6 @@
 """What the cluster benchmarks share: their options, a cluster with a grid on it, and the timing of one forecast."""
 
 import argparse
-import json
 import math
 import sys
 import tempfile
@@ -9,16 +8,18 @@ import threading
 import time
 import tomllib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-import psutil
-
+from benchmarks.measurement import print_report as print_report
+from benchmarks.measurement import sum_cpu_seconds as sum_cpu_seconds
+from benchmarks.measurement import sum_memory_gib as sum_memory_gib
+from benchmarks.measurement import summarize_values as summarize_values
 from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid
@@ -160,23 +161,6 @@ class GridJob:
         return sample
 
 
-def sum_cpu_seconds(cluster: RunningCluster) -> float:
-    return _sum_over_processes(cluster, lambda process: sum(process.cpu_times()[:4]))
-
-
-def sum_memory_gib(cluster: RunningCluster) -> float:
-    """Return the proportional set size, which counts a page that processes share once."""
-    return _sum_over_processes(cluster, lambda process: process.memory_full_info().pss) / 2**30
-
-
-def _sum_over_processes(cluster: RunningCluster, measure: Callable[[psutil.Process], float]) -> float:
-    total = 0.0
-    for process in cluster.list_processes():
-        with suppress(psutil.NoSuchProcess):
-            total += measure(process)
-    return total
-
-
 @contextmanager
 def repeat_in_background(function: Callable[[], Any], interval_seconds: float = 0.0) -> Iterator[list[Any]]:
     """Call ``function`` repeatedly on another thread, and yield the growing list of its results."""
@@ -194,20 +178,3 @@ def repeat_in_background(function: Callable[[], Any], interval_seconds: float = 
         finally:
             is_stopped.set()
         repetition.result()
-
-
-def summarize_values(values: Iterable[float]) -> dict[str, float]:
-    """Return nearest-rank percentiles, which are observed values even when some are infinite."""
-    ordered = sorted(values)
-    ranks = {"p50": 0.5, "p99": 0.99, "max": 1.0}
-    percentiles = {name: ordered[math.ceil(rank * len(ordered)) - 1] for name, rank in ranks.items() if ordered}
-    return {"count": len(ordered), **percentiles}
-
-
-def print_report(report: dict[str, Any], samples: Any, json_path: Path | None) -> None:
-    width = max(map(len, report))
-    for name, value in report.items():
-        entries = value.items() if isinstance(value, dict) else [("", value)]
-        print(f"{name:{width}}  " + "  ".join(f"{key} {number:.4g}".strip() for key, number in entries))
-    if json_path:
-        json_path.write_text(json.dumps({"report": report, "samples": samples}, default=vars, indent=1))

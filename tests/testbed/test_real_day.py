@@ -13,6 +13,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.model.element_index import index_grid
 from testbed.grids import FEEDER_FIXTURES
+from testbed.real_day.devices import DeviceCounter
 from testbed.real_day.feeders import FeederModel, solve_peak_flow
 from testbed.real_day.forecasts import BATTERY_ELEMENT, INTERVAL_COUNT, RealDay, format_forecast_time
 from testbed.real_day.grid import write_real_grid
@@ -61,3 +62,17 @@ def test_next_forecast_has_the_energy_that_the_setpoints_leave(directory):
     day.advance_storage(ders[::-1].to_parquet(index=False))
     stored_kwh = pd.read_parquet(io.BytesIO(day.encode_forecast(1))).stored_kwh.dropna().to_numpy()
     assert stored_kwh - initial_kwh == pytest.approx([-1.0, 0.95, 0.0])
+
+
+def test_device_counter_counts_steps_and_immediate_reversals():
+    counter = DeviceCounter()
+
+    def count_operations(first_tap, second_tap, capacitor_steps):
+        settings = [1 + 0.00625 * first_tap, 1 + 0.00625 * second_tap, capacitor_steps]
+        devices = pd.DataFrame({"element": ["transformer.a", "transformer.b", "capacitor.c"], "setting": settings})
+        return tuple(counter.count_operations(devices.to_parquet()).values())
+
+    assert count_operations(0, 0, 0) == ()
+    assert count_operations(2, -1, 1) == (3, 0, 1)
+    assert count_operations(1, -1, 0) == (1, 1, 1)
+    assert count_operations(1, 3, 0) == (4, 0, 0)

@@ -1,0 +1,159 @@
+"""The real day: 288 forecasts of a PGLib network with public feeders, PV, batteries and wind at negative offers.
+
+    python -m benchmarks.real_day --feeders 2400
+    python -m benchmarks.real_day --feeders 200 --case case2312_goc --local --hours 6-8 17.5-19
+    PYTHONPATH=OTHER_CHECKOUT/src python -m benchmarks.real_day
+
+Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
+after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
+latency and iterations, and makes the exit status 1. The third form measures another version's cluster.
+"""
+
+import argparse
+import json
+import math
+import os
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from benchmarks.measurement import print_report, summarize_values
+from testbed.real_day.devices import DeviceCounter
+from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealDay, format_forecast_time
+
+_GRID_OPTIONS = ("feeders", "case", "seed", "secondary_cost_scale")
+_MAX_LISTED_FAILURES, _MAX_REASON_LENGTH = 6, 130
+
+
+@dataclass
+class Sample:
+    time: str
+    is_cold: bool  # No earlier forecast of its range was published.
+    elapsed_seconds: float
+    core_seconds: float
+    reason: str
+    summary: dict[str, Any] = field(default_factory=dict)  # Empty unless published.
+    operations: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def latency_seconds(self) -> float:
+        return self.elapsed_seconds if self.summary else math.inf
+
+    @property
+    def iteration_count(self) -> float:
+        return self.summary.get("master_iterations", math.inf)
+
+
+def parse_hours(text: str) -> range:
+    start, stop = (round(float(hour) * INTERVALS_PER_HOUR) for hour in text.split("-"))
+    if not 0 <= start < stop <= INTERVAL_COUNT:
+        raise argparse.ArgumentTypeError(f"expected START-END with 0 <= START < END <= 24, got {text!r}")
+    return range(start, stop)
+
+
+def write_grid(directory: Path, options: argparse.Namespace) -> None:
+    """Write the grid with this checkout's tdopf, whichever version PYTHONPATH selects for the measurement."""
+    values = {name.replace("_", "-"): getattr(options, name) for name in _GRID_OPTIONS}
+    arguments = [f"--{name}={value}" for name, value in values.items() if value is not None]
+    root = Path(__file__).resolve().parents[2]
+    environment = os.environ | {"PYTHONPATH": f"{root}:{root / 'src'}"}
+    subprocess.run([sys.executable, "-m", "testbed.real_day.grid", directory, *arguments], env=environment, check=True)
+
+
+def open_driver(directory: Path, options: argparse.Namespace) -> AbstractContextManager:
+    if options.local:
+        from benchmarks.real_day import local
+
+        return local.open_driver(directory, options.processes)
+    from benchmarks.real_day import cluster
+
+    return cluster.open_driver(directory, options.processes, options.set)
+
+
+def run_intervals(driver: Any, day: RealDay, indices: range) -> Iterator[Sample]:
+    devices, is_cold = DeviceCounter(), True
+    for index in indices:
+        forecast_time = format_forecast_time(index)
+        outcome = driver.solve_forecast(day.encode_forecast(index), forecast_time)
+        sample = Sample(forecast_time[11:16], is_cold, outcome.elapsed_seconds, outcome.core_seconds, outcome.reason)
+        if outcome.files:
+            is_cold = False
+            sample.summary = json.loads(outcome.files["summary.json"])
+            sample.operations = devices.count_operations(outcome.files["devices.parquet"])
+            day.advance_storage(outcome.files["ders.parquet"])
+        print(format_sample(sample), flush=True)
+        yield sample
+
+
+def format_sample(sample: Sample) -> str:
+    details = sample.reason or (
+        f"{sample.iteration_count:4} iterations {sample.summary['gather_rounds']:4} rounds  "
+        f"{'warm' if sample.summary['warm_started'] else 'cold'} {sample.summary['objective']:14.2f} $/h  "
+        f"{sample.operations.get('tap steps', 0)} tap steps"
+    )
+    return f"{sample.time} {sample.elapsed_seconds:7.2f} s  {details}"
+
+
+def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
+    cold, warm = ([sample for sample in samples if sample.is_cold == is_cold] for is_cold in (True, False))
+    published = [sample for sample in samples if sample.summary]
+    report: dict[str, Any] = {"forecasts": {"submitted": len(samples), "published": len(published)}}
+    for kind, group in (("warm", warm), ("cold", cold)):
+        report[f"{kind} latency, s"] = summarize_values(sample.latency_seconds for sample in group)
+        report[f"{kind} iterations"] = summarize_values(sample.iteration_count for sample in group)
+    report["core-seconds per warm interval"] = summarize_values(sample.core_seconds for sample in warm)
+    report["warm starts abandoned"] = sum(not sample.summary["warm_started"] for sample in warm if sample.summary)
+    operations: Counter[str] = Counter()
+    for sample in published:
+        operations.update(sample.operations)
+    report |= operations
+    report["results in which no device moved"] = sum(
+        not any(sample.operations.values()) for sample in published if sample.operations
+    )
+    if held := [sample.summary["held_device_count"] for sample in published if "held_device_count" in sample.summary]:
+        report["held devices"] = {"results": sum(map(bool, held)), "total": sum(held), "max": max(held)}
+    return report
+
+
+def print_failures(samples: Sequence[Sample]) -> None:
+    failures = [sample for sample in samples if not sample.summary]
+    for sample in failures[:_MAX_LISTED_FAILURES]:
+        print(f"failed at {sample.time}: {sample.reason[:_MAX_REASON_LENGTH]}")
+    if others := failures[_MAX_LISTED_FAILURES:]:
+        print(f"{len(others)} more failures, from {others[0].time} to {others[-1].time}, are listed above")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--feeders", type=int, default=200)
+    parser.add_argument("--case", help="a PGLib case; default: case2000_goc, or case10192_epigrids above 600 feeders")
+    parser.add_argument("--seed", type=int, default=7)
+    parser.add_argument("--secondary-cost-scale", type=float, help="default: the grid setting's default")
+    parser.add_argument("--hours", type=parse_hours, nargs="+", default=[range(INTERVAL_COUNT)], metavar="START-END")
+    parser.add_argument("--local", action="store_true", help="solve with LocalSolver, without a cluster or a deadline")
+    parser.add_argument("--processes", type=int, help="workers or local processes; default: one per core")
+    parser.add_argument("--set", action="append", default=[], metavar="SECTION.NAME=VALUE", help="a cluster setting")
+    parser.add_argument("--json", type=Path, metavar="FILE", help="also write the report and every sample to FILE")
+    options = parser.parse_args()
+
+    samples: list[Sample] = []
+    with tempfile.TemporaryDirectory(prefix="tdopf-benchmark-") as temporary:
+        directory = Path(temporary)
+        write_grid(directory, options)
+        for indices in options.hours:
+            with open_driver(directory, options) as driver:
+                samples += run_intervals(driver, RealDay(directory), indices)
+    print()
+    print_failures(samples)
+    print_report(summarize_samples(samples), samples, options.json)
+    sys.exit(not all(sample.summary for sample in samples))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,14 @@
+"""What a driver returns for one forecast."""
+
+import math
+from dataclasses import dataclass, field
+
+RESULT_FILES = ("summary.json", "ders.parquet", "devices.parquet")
+
+
+@dataclass(frozen=True)
+class Outcome:
+    elapsed_seconds: float  # Until the result was read, or until the failure.
+    core_seconds: float = math.nan  # Of all processes, over the five-minute interval.
+    files: dict[str, bytes] = field(default_factory=dict)  # At least RESULT_FILES; empty after a failure.
+    reason: str = ""
