@@ -11,9 +11,7 @@ import sys
 from benchmarks import local_job
 from benchmarks.cluster_job import print_report, summarize_values
 from benchmarks.local_job import Workload, summarize_samples, time_solve
-from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state
 from tdopf.local.solve import LocalSolver
-from tdopf.model.element_index import index_grid
 from testbed.discrete_controls import enable_discrete_controls
 
 LATENCY_RATIO_MAX = 2.0
@@ -28,16 +26,12 @@ def main() -> None:
     with local_job.open_grid_directory(options.grid, options, **sizes) as directory:
         workload = Workload(directory, options.forecasts, options.processes)
     grid = enable_discrete_controls(workload.grid)
-    grid_index = index_grid(grid)
 
-    pairs, initial_state = [], None
+    pairs = []
     with LocalSolver(workload.grid, options.processes) as fixed_solver, LocalSolver(grid, options.processes) as solver:
         for index, forecast in enumerate(workload.iterate_forecasts()):
             continuous, _ = time_solve(f"continuous #{index}", fixed_solver, forecast)
-            if initial_state:
-                forecast = apply_initial_state(forecast, grid_index, initial_state)
-            discrete, files = time_solve(f"discrete #{index}", solver, forecast)
-            initial_state = encode_initial_state(grid.header.settings, files) if files else initial_state
+            discrete, _ = time_solve(f"discrete #{index}", solver, forecast)
             pairs.append((continuous, discrete))
 
     report = summarize_samples("continuous", [continuous for continuous, _ in pairs])

@@ -60,7 +60,7 @@ def pin_to_one_core() -> Iterator[None]:
 def run_tdopf(grid: Grid, forecast: Forecast | None) -> Run:
     with LocalSolver(grid, len(os.sched_getaffinity(0))) as solver:
         solver.solve_forecast(forecast)  # Keeps first-call costs out of the timed solve.
-        solver.warm_start = None
+        solver.warm_start = solver.initial_state = None
         start_time = time.perf_counter()
         summary = json.loads(solver.solve_forecast(forecast)[SUMMARY_FILE])
         return Run(time.perf_counter() - start_time, summary["objective"], summary["master_iterations"])

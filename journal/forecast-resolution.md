@@ -39,4 +39,4 @@ to a factor of two, so only large differences mean anything.
 - Reading `element` as a dictionary saved about 17 ms, but is slow for unique names, and choosing needs column metadata that is
   unsafe to read (see input-tables.md). Only `feeder` is a dictionary now. That, and one copy of the input, came after version 4's figures.
 
-The result is three to four times the roofline. `python -m benchmarks.forecast_and_release GRID_DIR` repeats the measurement.
+The result is three to four times the roofline. `python -m benchmarks.forecast_and_result GRID_DIR` repeats the measurement.

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.monitoring import get_health
 from tdopf.cluster.config.layout import merge_settings
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.supervisor.status import get_process_states
+from tdopf.results.warm_starts import COLD_START
 from testbed.cluster import wait_until, wait_until_async
 
 _CONFIG_RELOAD_SECONDS = 1.2

@@ -161,6 +161,11 @@ class Client:
         """Return the table of a case, as it was submitted."""
         return self._gateways.get_bytes(format_path("grids", grid, "forecasts", _format_case_id(case_id), "table"))
 
+    def read_initial_state(self, grid: str, case_id: CaseId) -> bytes:
+        """Return the Parquet table of the state that a case started from, also if it failed."""
+        path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "initial-state")
+        return self._gateways.get_bytes(path)
+
     def get_latest(self, grid: str) -> types.LatestSummary:
         return self._gateways.request_json("GET", format_path("grids", grid, "latest"), types.LatestSummary)
 

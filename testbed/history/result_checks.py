@@ -91,5 +91,5 @@ def check_tags(cases, rounds):
     for case_id, info in collect_result_infos(cases).items():
         attempt = attempts[case_id, info["counters"]["epoch"], info["counters"]["attempt"]]
         operations = {entry["operation"] for entry in attempt.values() if entry["seconds"] is not None}
-        if not {"START", "RELEASE"} <= operations or len(attempt) != max(attempt) - min(attempt) + 1:
+        if not {"START", "FINALIZE"} <= operations or len(attempt) != max(attempt) - min(attempt) + 1:
             yield f"the audit logs have only the rounds {sorted(attempt)} of the attempt that published {case_id}"

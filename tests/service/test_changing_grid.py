@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tdopf.api.errors import NotFoundError
 from tdopf.client import Client
 from testbed.service import (
     FEEDER_ROWS,
@@ -10,6 +11,8 @@ from testbed.service import (
     encode_forecast,
     format_interval,
     publish_forecast,
+    run_forecast,
+    run_tdopf,
     wait_for_result,
     write_grid,
 )
@@ -134,6 +137,24 @@ def test_ramp_limit_applies_from_the_last_result_and_in_its_replay(client, tmp_p
     assert np.diff([get_generation_mw(result)[1] for result in results]) == pytest.approx([-2, -2], abs=1e-3)
     replay = wait_for_result(client, client.replay_case("ramps", format_interval(1)))
     assert get_generation_mw(replay) == pytest.approx(get_generation_mw(results[1]), abs=1e-3)
+
+
+def test_exported_inputs_reproduce_a_failure_that_the_ramp_limit_causes(cluster, client, tmp_path):
+    (tmp_path / "ramps.csv").write_text("element,ramp_mw\ngen.1,1\ngen.2,1\n")
+    client.add_grid(write_grid(tmp_path, "steep", generator_ramps="ramps.csv"))
+    first = publish_forecast(client, "steep", 0)
+    failed = run_forecast(client, "steep", 1, encode_forecast(1.1))
+    assert failed.reason.startswith("infeasible:")
+    with pytest.raises(NotFoundError, match="has taken over no state"):
+        client.read_initial_state("steep", first.case.case_id)
+
+    for name in ("forecast", "initial-state"):
+        run_tdopf("export", name, "steep", "--time", failed.case_id, "--output", tmp_path / name, cluster=cluster)
+    first.download_files(tmp_path / "first")
+    solve = ("solve", tmp_path, "--forecast", tmp_path / "forecast", "--output", tmp_path / "result", "--json")
+    assert run_tdopf(*solve)["status"] == "published"
+    for state in ("initial-state", "first"):
+        assert run_tdopf(*solve, "--initial-state", tmp_path / state, expected_status=1)["reason"] == failed.reason
 
 
 def test_discrete_controls_move_by_whole_limited_steps_unless_held(client, base, tmp_path):

@@ -22,8 +22,8 @@ from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, 
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
-from tdopf.cluster.protocol.tags import COLD_START, CaseTag
-from tdopf.cluster.protocol.work import Release
+from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.transport.method import RemoteError, UnavailableError
@@ -32,6 +32,9 @@ from tdopf.cluster.worker import replicas, scheduler, session
 from tdopf.cluster.worker.node import Worker
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
+from tdopf.results import lifecycle
+from tdopf.results.pipeline import FeederFinalizer
+from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
 
@@ -96,10 +99,10 @@ class HashingSolver:
 def replace_numerics(monkeypatch):
     monkeypatch.setattr(scheduler, "_SLICE_SECONDS", float("inf"))  # This and the CPU clock are real time.
     monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=lambda: asyncio.get_running_loop().time()))
-    monkeypatch.setattr(replicas, "FeederSolver", HashingSolver)
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
-    monkeypatch.setattr(session, "apply_overrides", lambda *_: None)
-    monkeypatch.setattr(session, "release_feeder", lambda feeder, conditions, solution, *_: (solution, b"part"))
+    monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
+    monkeypatch.setattr(lifecycle, "apply_overrides", lambda *_: None)
+    monkeypatch.setattr(FeederFinalizer, "finalize_solution", lambda _, conditions, solution, *__: (solution, b"part"))
 
 
 class MemoryBlobs(dict):
@@ -147,7 +150,7 @@ class SimulatedCluster:
     def create_model(self, keys, number=1):
         blobs = {key: self.blobs.add_blob(key.encode()) for key in keys}
         version = ModelVersion(number, "", compute_blob_ref(b""), 1, len(keys), len(keys), 0.0)
-        return LoadedModel(version, SimpleNamespace(settings=GridSettings()), None, None, blobs, dict.fromkeys(keys, 1))
+        return LoadedModel(version, SimpleNamespace(settings=GridSettings()), None, blobs, dict.fromkeys(keys, 1))
 
     def start_worker(self, name):
         if name not in self.workers:
@@ -235,7 +238,7 @@ class SimulatedLeader:
     async def solve_case(self, iteration_count=8, before_round=None, publishes=True):
         """Return the attempts, and each feeder's warm start and final state.
 
-        ``before_round(index)`` is awaited before each iteration, and with ``iteration_count`` before the release.
+        ``before_round(index)`` is awaited before each iteration, and with ``iteration_count`` before finalization.
         """
         pool = ClusterFeederPool(await self._create_attempt(), self._create_attempt)
         try:
@@ -244,14 +247,14 @@ class SimulatedLeader:
                 replies = await self._iterate_with_restarts(pool, iteration_count, before_round)
                 if before_round:
                     await before_round(iteration_count)
-                batches = await pool.release_feeders(Release(100.0, keeps_warm_start=True), np.ones(len(replies)))
+                batches = await pool.finalize_feeders(Finalize(100.0, keeps_warm_start=True), np.ones(len(replies)))
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
         finally:
             pool.close()
-        released = sorted(
+        finalized = sorted(
             pair for batch in batches for pair in zip(batch.feeder_indices, batch.feeders.results, strict=True)
         )
-        assert released == list(enumerate(replies.tolist()))
+        assert finalized == list(enumerate(replies.tolist()))
         if publishes:
             self.published_id = pool.attempts[-1].tag.solve_id
             self.update_target()

@@ -8,7 +8,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.model.grid import Grid
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
 from tdopf.model.transmission import find_bus_indices
-from tdopf.results.pipeline import assemble_result, release_feeder
+from tdopf.results.pipeline import FeederFinalizer, assemble_result
 from testbed.grids import SMALL_GRID_DIRECTORY
 from testbed.oracle.monolithic import solve_monolithic_grid
 
@@ -27,20 +27,21 @@ class SolvedGrid:
         (bus_index,) = find_bus_indices(self.grid.header.transmission.buses, [feeder.bus_number])
         return feeder, self.feeders[index], self.transmission.voltage_pu[bus_index]
 
-    def release_feeders(self):
+    def finalize_feeders(self):
         """Return each feeder's result and node part."""
+        base_mva = self.grid.header.transmission.base_mva
         return [
-            release_feeder(feeder, feeder.conditions, solution, voltage_pu, self.grid.header.transmission.base_mva)
+            FeederFinalizer(feeder).finalize_solution(feeder.conditions, solution, voltage_pu, base_mva)
             for feeder, solution, voltage_pu in map(self.get_feeder, self.grid.header.feeder_names)
         ]
 
-    def release_files(self, released_feeders=None, network=None, **options):
-        header, released_feeders = self.grid.header, released_feeders or self.release_feeders()
+    def assemble_files(self, finalized_feeders=None, network=None, **options):
+        header, finalized_feeders = self.grid.header, finalized_feeders or self.finalize_feeders()
         options = {"model_digest": "m", "forecast_digest": "f", "forecast_time": None, "solve_seconds": 1} | options
-        results = [result for result, _ in released_feeders]
+        results = [result for result, _ in finalized_feeders]
         network = network or header.transmission
         assembled = assemble_result(header, network, self.transmission, self.statistics, results, **options)
-        return assembled.join_files(part for _, part in released_feeders)
+        return assembled.join_files(part for _, part in finalized_feeders)
 
 
 @cache

@@ -10,20 +10,20 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.formats.result.files import decode_table
 from tdopf.model.solution import SolveStatistics
-from tdopf.results.pipeline import assemble_result, release_feeder
+from tdopf.results.pipeline import FeederFinalizer, assemble_result
 from testbed.grids import SMALL_GRID_DIRECTORY, read_itd_cases, write_itd_grid
 from testbed.oracle.monolithic import resolve_forecast, solve_monolithic, solve_monolithic_grid
 from testbed.public_data import requires_public_data
 from testbed.random_grids import create_forecast
 
 
-def release_optimum(grid, forecast):
-    """Return the oracle's result and its released files; the release raises if the verifier rejects them."""
+def assemble_optimum(grid, forecast):
+    """Return the oracle's result and its files; raise if the release check rejects them."""
     network, feeders, conditions = resolve_forecast(grid, forecast)
     result = solve_monolithic(network, feeders, conditions)
     voltage_pu = dict(zip(network.buses.number, result.transmission.voltage_pu, strict=True))
     feeder_results = [
-        release_feeder(feeder, each, solution, voltage_pu[feeder.bus_number], network.base_mva)[0]
+        FeederFinalizer(feeder).finalize_solution(each, solution, voltage_pu[feeder.bus_number], network.base_mva)[0]
         for feeder, each, solution in zip(feeders, conditions, result.feeders, strict=True)
     ]
     statistics = SolveStatistics(result.objective, result.iteration_count, 0, 1e-9, 1e-8, False)
@@ -55,13 +55,13 @@ def test_price_is_the_derivative_of_the_objective():
 
 
 def test_optimum_of_the_fixture_grid_passes_the_release_check():
-    _, released = release_optimum(read_grid_directory(SMALL_GRID_DIRECTORY, process_count=1), None)
-    assert released.summary["max_boundary_mismatch_pu"] < 1e-7
+    _, finalized = assemble_optimum(read_grid_directory(SMALL_GRID_DIRECTORY, process_count=1), None)
+    assert finalized.summary["max_boundary_mismatch_pu"] < 1e-7
 
 
 def test_generated_optimum_has_reverse_flow_and_binding_limits_of_every_kind(generated):
-    result, released = release_optimum(generated.grid, create_forecast(generated.directory, generated.grid, 24))
-    limits = decode_table(released.files["limits.parquet"]).to_pylist()
+    result, finalized = assemble_optimum(generated.grid, create_forecast(generated.directory, generated.grid, 24))
+    limits = decode_table(finalized.files["limits.parquet"]).to_pylist()
     binding = {(row["feeder"] is not None, row["element"].split(".")[0]) for row in limits}
     assert binding >= {(False, "bus"), (False, "branch"), (True, "node"), (True, "line")}
     assert result.transmission.boundary_p_mw.min() < 0

@@ -35,7 +35,7 @@ def find_violations(solved, files, forecast=None):
 
 def test_forked_processes_give_the_same_report(solved, monkeypatch):
     monkeypatch.setattr("tdopf.local.verify._FEEDERS_PER_TASK", 2)
-    files = solved.release_files()
+    files = solved.assemble_files()
     corrupted = edit_table(files, "nodes", lambda frame: frame.assign(vm_pu=frame["vm_pu"] * 1.001))
     assert verify_result(solved.grid, None, files, process_count=3).passed
     report = verify_result(solved.grid, None, corrupted, process_count=3).to_dict()
@@ -43,7 +43,7 @@ def test_forked_processes_give_the_same_report(solved, monkeypatch):
 
 
 def test_optimum_passes_with_the_figures_of_its_summary(solved):
-    files = solved.release_files()
+    files = solved.assemble_files()
     report, summary = verify_result(solved.grid, None, files).to_dict(), json.loads(files["summary.json"])
     assert report["passed"]
     assert report["objective"] == pytest.approx(summary["objective"], rel=1e-9)
@@ -73,7 +73,7 @@ def test_optimum_passes_with_the_figures_of_its_summary(solved):
     ],
 )
 def test_error_of_two_tolerances_or_nan_in_any_column_is_rejected(solved, name, column, change, expected):
-    files = solved.release_files()
+    files = solved.assemble_files()
     assert find_violations(solved, add_to_cell(files, name, column, 0)) == set()
     assert expected in find_violations(solved, add_to_cell(files, name, column, change))
     limits = {limit for *_, limit in find_violations(solved, add_to_cell(files, name, column, np.nan))}
@@ -93,7 +93,7 @@ def test_error_of_two_tolerances_or_nan_in_any_column_is_rejected(solved, name, 
     ],
 )
 def test_missing_repeated_and_misnamed_rows_are_rejected(solved, name, key, unknown):
-    files = solved.release_files()
+    files = solved.assemble_files()
     for edit, expected in (
         (lambda frame: frame[1:], {"missing_row"}),
         (lambda frame: pd.concat([frame, frame[:1]]), {"duplicate_row"}),
@@ -128,18 +128,18 @@ def test_transmission_limit_binds_within_tolerance_and_fails_beyond(solved, elem
         "angle_difference_max": (network.branches.angle_max_deg, angle, np.degrees(1)),
     }[limit]
     bound[0] = value - 5e-7 * base
-    binding = pd.read_parquet(io.BytesIO(solved.release_files()["limits.parquet"])).set_index(["element", "limit"])
+    binding = pd.read_parquet(io.BytesIO(solved.assemble_files()["limits.parquet"])).set_index(["element", "limit"])
     row = binding[binding.feeder.isna()].to_dict("index")[element, limit]
     assert (row["value"], row["bound"]) == (value, bound[0])
     bound[0] = value - 2e-6 * base
     with pytest.raises(VerificationError, match=f"{element}: {limit} violated by {abs(2e-6 * base):.3g}"):
-        solved.release_files()
+        solved.assemble_files()
 
 
 def test_nonzero_reference_angle_is_rejected(solved):
     solved.transmission.angle_deg[:] += 1
     with pytest.raises(VerificationError, match=r"bus\.1: reference_angle violated by 1 deg$"):
-        solved.release_files()
+        solved.assemble_files()
 
 
 @pytest.mark.parametrize(
@@ -149,39 +149,39 @@ def test_nonzero_reference_angle_is_rejected(solved):
 def test_wrong_objective_or_unconverged_point_is_rejected(solved, field, factor):
     solved.statistics = replace(solved.statistics, **{field: getattr(solved.statistics, field) * factor})
     with pytest.raises(VerificationError, match=f"summary: {field}"):
-        solved.release_files()
+        solved.assemble_files()
 
 
 def test_feeder_checked_at_another_iterate_is_rejected(solved):
     solved.transmission.voltage_pu[1] += 1e-7
-    released = solved.release_feeders()
+    finalized = solved.finalize_feeders()
     solved.transmission.voltage_pu[1] -= 1e-7
     with pytest.raises(VerificationError, match="feeder radial, boundary: boundary_voltage"):
-        solved.release_files(released)
+        solved.assemble_files(finalized)
 
 
 def test_feeder_results_must_be_complete_and_in_order(solved):
-    released = solved.release_feeders()
-    for wrong in (released[1:], released[::-1]):
+    finalized = solved.finalize_feeders()
+    for wrong in (finalized[1:], finalized[::-1]):
         with pytest.raises(ValueError, match="one entry per feeder"):
-            solved.release_files(wrong)
+            solved.assemble_files(wrong)
 
 
 def test_output_of_a_generator_in_outage_is_rejected(solved):
     forecast = parse_forecast(b"element,in_service\ngen.2,false", index_grid(solved.grid))
-    assert (None, "gen.2", "out_of_service") in find_violations(solved, solved.release_files(), forecast)
+    assert (None, "gen.2", "out_of_service") in find_violations(solved, solved.assemble_files(), forecast)
 
 
 def test_ramp_limit_is_checked_from_the_stored_initial_state(solved):
     settings = GridSettings(generator_ramp_mw=np.full(2, 5.0))
     solved.grid = replace(solved.grid, header=replace(solved.grid.header, settings=settings))
     at_limit, beyond_limit = (
-        encode_initial_state(settings, add_to_cell(solved.release_files(), "generators", "p_mw", change_mw))
+        encode_initial_state(settings, add_to_cell(solved.assemble_files(), "generators", "p_mw", change_mw))
         for change_mw in (-5, -5.0002)
     )
     forecast = apply_initial_state(create_empty_forecast(solved.grid.header), index_grid(solved.grid), at_limit)
     for state, expected in ((at_limit, set()), (beyond_limit, {(None, "gen.2", "p_max")})):
-        files = solved.release_files(network=forecast.transmission, initial_state=state)
+        files = solved.assemble_files(network=forecast.transmission, initial_state=state)
         assert find_violations(solved, files) == expected
 
 
@@ -196,7 +196,7 @@ def test_piecewise_linear_cost_is_the_maximum_over_segments(solved):
 
 
 def test_other_forecast_fails_with_a_warning(solved, tmp_path):
-    write_result_directory(tmp_path, solved.release_files())
+    write_result_directory(tmp_path, solved.assemble_files())
     assert verify_result_directory(solved.grid, tmp_path).passed
     (tmp_path / "forecast.csv").write_text("feeder,element,scale\nloops,load.*,1.01")
     report = verify_result_directory(solved.grid, tmp_path, tmp_path / "forecast.csv")
@@ -218,13 +218,13 @@ def test_other_forecast_fails_with_a_warning(solved, tmp_path):
     ],
 )
 def test_binding_limits_are_recomputed(solved, edit, expected):
-    files = edit_table(solved.release_files(), "limits", edit)
+    files = edit_table(solved.assemble_files(), "limits", edit)
     assert {limit for *_, limit in find_violations(solved, files)} == expected
 
 
 @pytest.mark.parametrize("name", RESULT_FILES)
 def test_missing_or_truncated_file_is_bad_input(solved, name):
-    files = solved.release_files()
+    files = solved.assemble_files()
     data = files.pop(name)
     for damaged in (files, files | {name: data[:-20]}):
         with pytest.raises(InputError, match=name):

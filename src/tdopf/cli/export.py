@@ -23,7 +23,7 @@ _output_file_option = click.option(
 
 @click.group("export")
 def command() -> None:
-    """Export a result for MATPOWER or OpenDSS, or the forecast that it was solved for."""
+    """Export a result for MATPOWER or OpenDSS, or the inputs of a case."""
 
 
 @command.command("matpower")
@@ -67,6 +67,17 @@ def export_opendss(
 def export_forecast(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the CSV or Parquet table of a case, as it was submitted."""
     _write_file(output_path, client.read_forecast(grid, time))
+    _report_files([output_path], as_json)
+
+
+@command.command("initial-state")
+@click.argument("grid")
+@time_option
+@_output_file_option
+@pass_client
+def export_initial_state(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
+    """Write the Parquet table of the state that a case started from, also if it failed."""
+    _write_file(output_path, client.read_initial_state(grid, time))
     _report_files([output_path], as_json)
 
 

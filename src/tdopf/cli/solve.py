@@ -41,11 +41,27 @@ def read_grid(grid_directory: Path, process_count: int | None, uses_cache: bool)
         )
 
 
+def _load_initial_state(path: Path, grid: "Grid") -> bytes | None:
+    from tdopf.formats.forecast.initial_state import read_initial_state
+    from tdopf.formats.result.files import read_result_directory
+    from tdopf.results.lifecycle import derive_initial_state
+
+    if path.is_dir():
+        return derive_initial_state(grid.header.settings, read_result_directory(path))
+    return read_initial_state(path)
+
+
 @click.command("solve")
 @grid_directory_argument
 @_forecast_option
 @click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, required=True, help="The result directory.")
 @click.option("--time", help="The forecast time to record in the result.")
+@click.option(
+    "--initial-state",
+    "initial_state_path",
+    type=click.Path(exists=True, path_type=Path),
+    help="What the case starts from: an initial state table, or the previous interval's result directory.",
+)
 @click.option(
     "--coupling",
     type=click.Choice(["default", "exact", "single-step"]),
@@ -60,6 +76,7 @@ def solve_locally(
     forecast_path: Path | None,
     output_directory: Path,
     time: str | None,
+    initial_state_path: Path | None,
     coupling: str,
     process_count: int | None,
     uses_cache: bool,
@@ -77,6 +94,7 @@ def solve_locally(
 
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
+    initial_state = _load_initial_state(initial_state_path, grid) if initial_state_path else None
     try:
         with show_progress("Solving, iteration") as report_progress:
             files = solve_grid(
@@ -85,6 +103,7 @@ def solve_locally(
                 model_digest=model_digest,
                 forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
                 forecast_time=forecast_time,
+                initial_state=initial_state,
                 coupling=Coupling(coupling),
                 process_count=process_count,
                 observe_iteration=lambda report: report_progress(report.iteration, None),

@@ -2,7 +2,7 @@
 
 import gc
 import multiprocessing
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from multiprocessing.connection import Connection
 from typing import Any, Self, get_type_hints
 
@@ -82,6 +82,10 @@ class LocalPool:
                 results[index] = result
         return results
 
+    def broadcast_call(self, name: str, *arguments: object) -> None:
+        """Call a method of ``FeederShard`` with the same ``arguments`` on every shard."""
+        self._send_calls(name, [list(map(encode_value, arguments))] * len(self._shards))
+
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         replies = np.concatenate(self._scatter("execute_command", rows, (command,)))
         return replies[np.argsort(np.concatenate(self._shards))]
@@ -91,14 +95,20 @@ class LocalPool:
         return [descriptions[index] for index in feeder_indices]
 
     def _scatter(self, name: str, values: Any, shared: Sequence[object]) -> list[Any]:
+        """Call a method on every shard, with the shard's part of ``values`` and then ``shared``."""
+        parts = (
+            values[indices] if isinstance(values, np.ndarray) else [values[index] for index in indices]
+            for indices in self._shards
+        )
         encoded = [encode_value(argument) for argument in shared]
+        return self._send_calls(name, ([encode_value(part), *encoded] for part in parts))
+
+    def _send_calls(self, name: str, arguments_by_shard: Iterable[list[bytes]]) -> list[Any]:
         results = []
         try:
-            for shard, connection in enumerate(self._connections):
-                indices = self._shards[shard]
-                part = values[indices] if isinstance(values, np.ndarray) else [values[index] for index in indices]
-                for message in (name.encode(), encode_value(part), *encoded):
-                    connection.send_bytes(message)
+            for shard, arguments in enumerate(arguments_by_shard):
+                for message in (name.encode(), *arguments):
+                    self._connections[shard].send_bytes(message)
             for shard in range(len(self._shards)):
                 results.append(decode_value(self._connections[shard].recv_bytes(), _METHODS[name]["return"]))
         except (EOFError, OSError) as error:

@@ -1,27 +1,30 @@
-"""The feeders of one local process. Each method takes one value per feeder first, and returns one per feeder."""
+"""The feeders of one local process."""
 
 from collections.abc import Sequence
 
 from tdopf.model.arrays import BoolArray, FloatArray
-from tdopf.model.forecast import FeederOverrides, apply_overrides
+from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import Feeder, GridSettings
-from tdopf.results.pipeline import FeederResult, release_feeder
-from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.results.lifecycle import LoadedFeeder
+from tdopf.results.pipeline import FeederResult
+from tdopf.results.warm_starts import WarmStart, WarmStartStore
 from tdopf.solver.interface import FeederCommand
 from tdopf.solver.serial_pool import SerialPool
 
 
 class FeederShard:
+    """Each method but ``adopt_warm_starts`` takes one value per feeder first, and returns one per feeder."""
+
     def __init__(self, feeders: Sequence[Feeder], settings: GridSettings) -> None:
-        self._feeders, self._settings = feeders, settings
-        self._solvers = [FeederSolver(feeder) for feeder in feeders]
-        self._conditions = [feeder.conditions for feeder in feeders]
-        self._warm_starts: list[FloatArray | None] = [None] * len(feeders)
+        self._settings = settings
+        self._feeders = list(map(LoadedFeeder, feeders))
+        self._solvers = [feeder.solver for feeder in self._feeders]
+        self._warm_starts = WarmStartStore()
 
     def begin_case(self, overrides: list[FeederOverrides]) -> list[None]:
-        for index, feeder in enumerate(self._feeders):
-            self._conditions[index] = apply_overrides(feeder, overrides[index], self._settings)
-            self._solvers[index].begin_case(self._conditions[index], self._warm_starts[index])
+        for feeder, feeder_overrides in zip(self._feeders, overrides, strict=True):
+            warm_start = self._warm_starts.adopted.get(feeder.name)
+            feeder.begin_case(feeder_overrides, self._settings, warm_start.values if warm_start else None)
         return [None] * len(overrides)
 
     def execute_command(self, rows: FloatArray, command: FeederCommand) -> FloatArray:
@@ -36,11 +39,14 @@ class FeederShard:
             for index, solver in enumerate(self._solvers)
         ]
 
-    def release_solutions(self, bus_voltage_pu: FloatArray, base_mva: float) -> list[tuple[FeederResult, bytes]]:
-        """Encode and verify the converged solutions, and keep them as the next case's warm starts."""
-        self._warm_starts = [solver.get_warm_start() for solver in self._solvers]
-        cases = zip(self._feeders, self._conditions, self._solvers, bus_voltage_pu.tolist(), strict=True)
-        return [
-            release_feeder(feeder, conditions, solver.get_solution(), voltage, base_mva)
-            for feeder, conditions, solver, voltage in cases
-        ]
+    def finalize_case(
+        self, bus_voltage_pu: FloatArray, base_mva: float, solve_id: int
+    ) -> list[tuple[FeederResult, bytes]]:
+        """Encode and verify the converged solutions, and propose them as the warm starts of ``solve_id``."""
+        for feeder in self._feeders:
+            self._warm_starts.propose_warm_start(feeder.name, WarmStart(solve_id, feeder.solver.get_warm_start()))
+        voltages = zip(self._feeders, bus_voltage_pu.tolist(), strict=True)
+        return [feeder.finalize_case(voltage, base_mva) for feeder, voltage in voltages]
+
+    def adopt_warm_starts(self, published_id: int) -> None:
+        self._warm_starts.adopt_warm_starts(published_id)

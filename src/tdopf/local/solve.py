@@ -1,29 +1,37 @@
 """A verified solve on one machine."""
 
+import itertools
 import time
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any
 
 from tdopf.local.pool import LocalPool
+from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
-from tdopf.model.transmission import find_bus_indices
-from tdopf.results.pipeline import assemble_result, load_release_kernels
+from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state
+from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.interface import Coupling, IterationReport
-from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.warmup import load_kernels
 
 
 class LocalSolver(LocalPool):
-    """Solves consecutive forecasts of one grid, each from the warm start that the last success left."""
+    """Solves consecutive forecasts of one grid as the cluster does: each starts from the last verified result."""
 
-    def __init__(self, grid: Grid, process_count: int | None = None) -> None:
+    def __init__(self, grid: Grid, process_count: int | None = None, initial_state: bytes | None = None) -> None:
         if grid.feeders:
             load_kernels()
-            load_release_kernels()
+            load_result_kernels()
         super().__init__(grid, process_count)
-        self._header = grid.header
+        self._grid = grid
+        self._solve_ids = itertools.count(1)
         self.warm_start: bytes | None = None  # Set it to None to make the next solve cold.
+        self.initial_state = initial_state  # Set it to None to make the next case independent of the last result.
+
+    @cached_property
+    def index(self) -> GridIndex:
+        return index_grid(self._grid)
 
     def solve_forecast(
         self,
@@ -35,41 +43,30 @@ class LocalSolver(LocalPool):
         coupling: Coupling = Coupling.DEFAULT,
         observe_iteration: Callable[[IterationReport], None] | None = None,
     ) -> dict[str, bytes]:
-        """Return the verified result's files, or raise ``SolveError``."""
-        header, start_time = self._header, time.perf_counter()
-        forecast = forecast or create_empty_forecast(header)
-        network = forecast.transmission
-        self.call_shards("begin_case", forecast.feeders)
-        master = solve_two_stage(
-            network,
-            header.feeder_names,
-            header.feeder_bus_numbers,
-            self,
-            warm_start=self.warm_start,
-            coupling=coupling,
-            observe_iteration=observe_iteration,
-        )
+        """Return the verified result's files, or raise ``SolveError`` and leave the next case unaffected."""
+        header, solve_id = self._grid.header, next(self._solve_ids)
+        identity = CaseIdentity(model_digest, forecast_digest, forecast_time)
+        case = create_case(self.index, forecast or create_empty_forecast(header), self.initial_state, identity)
+        start_time = time.perf_counter()
+        self.call_shards("begin_case", case.forecast.feeders)
+        master = case.solve_master(self, self.warm_start, observe_iteration, coupling)
         solve_seconds = time.perf_counter() - start_time
-        bus_index = find_bus_indices(network.buses, header.feeder_bus_numbers)
-        released = self.call_shards("release_solutions", master.solution.voltage_pu[bus_index], network.base_mva)
-        result = assemble_result(
-            header,
-            network,
-            master.solution,
-            master.statistics,
-            [feeder_result for feeder_result, _ in released],
-            model_digest=model_digest,
-            forecast_digest=forecast_digest,
-            forecast_time=forecast_time,
-            solve_seconds=solve_seconds,
-        )
-        self.warm_start = master.warm_start
-        return result.join_files(node_part for _, node_part in released)
+        base_mva = case.forecast.transmission.base_mva
+        finalized = self.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, solve_id)
+        result = case.assemble_result(master, [feeder_result for feeder_result, _ in finalized], solve_seconds)
+        self.broadcast_call("adopt_warm_starts", solve_id)
+        self.warm_start, self.initial_state = master.warm_start, derive_initial_state(header.settings, result.files)
+        return result.join_files(node_part for _, node_part in finalized)
 
 
 def solve_grid(
-    grid: Grid, forecast: Forecast | None, *, process_count: int | None = None, **options: Any
+    grid: Grid,
+    forecast: Forecast | None,
+    *,
+    process_count: int | None = None,
+    initial_state: bytes | None = None,
+    **options: Any,
 ) -> dict[str, bytes]:
     """Solve one forecast from a cold start; ``options`` are those of ``LocalSolver.solve_forecast``."""
-    with LocalSolver(grid, process_count) as solver:
+    with LocalSolver(grid, process_count, initial_state) as solver:
         return solver.solve_forecast(forecast, **options)

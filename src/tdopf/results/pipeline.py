@@ -1,4 +1,4 @@
-"""From a solution to verified result files. Feeders are released in parallel, then one process assembles them."""
+"""From a solution to verified result files. Feeders are finalized in parallel, then one process assembles them."""
 
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -87,44 +87,38 @@ class AssembledResult:
         return self.files | {NODES_FILE: b"".join([*parts, self.node_footer])}
 
 
-class ReleaseCache:
-    """The parts of a feeder's release that depend on its model alone, computed on first use."""
+class FeederFinalizer:
+    """Encodes and verifies one feeder's solutions. What depends on its model alone is computed on first use."""
 
     def __init__(self, feeder: Feeder) -> None:
         self._feeder = feeder
 
     @cached_property
-    def name_columns(self) -> tuple[EncodedColumn, ...]:
+    def _name_columns(self) -> tuple[EncodedColumn, ...]:
         return encode_name_columns(self._feeder.name, self._feeder.circuit.nodes.name)
 
     @cached_property
-    def jacobian_pattern(self) -> SparsePattern:
+    def _jacobian_pattern(self) -> SparsePattern:
         return analyze_jacobian(self._feeder.circuit)
 
-
-def release_feeder(
-    feeder: Feeder,
-    conditions: FeederConditions,
-    solution: FeederSolution,
-    bus_voltage_pu: float,
-    base_mva: float,
-    cache: ReleaseCache | None = None,
-) -> tuple[FeederResult, bytes]:
-    """Encode and verify one feeder at the master's ``bus_voltage_pu``; return its result and its node part."""
-    cache = cache or ReleaseCache(feeder)
-    tables = build_feeder_tables(feeder.circuit, solution)
-    node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], cache.name_columns)
-    tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
-    check, binding_limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva, cache.jacobian_pattern)
-    result = FeederResult(
-        check=check,
-        digest=compute_tables_digest(tables, FEEDER_SCHEMAS),
-        ders=pack_columns(tables["ders"], FEEDER_SCHEMAS["ders"]),
-        devices=pack_columns(tables["devices"], FEEDER_SCHEMAS["devices"]),
-        binding_limits=pack_columns(binding_limits, LIMITS_SCHEMA),
-        node_layout=node_layout,
-    )
-    return result, node_part
+    def finalize_solution(
+        self, conditions: FeederConditions, solution: FeederSolution, bus_voltage_pu: float, base_mva: float
+    ) -> tuple[FeederResult, bytes]:
+        """Encode ``solution`` and verify it at the master's ``bus_voltage_pu``; return its result and node part."""
+        feeder = self._feeder
+        tables = build_feeder_tables(feeder.circuit, solution)
+        node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], self._name_columns)
+        tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
+        check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva, self._jacobian_pattern)
+        result = FeederResult(
+            check=check,
+            digest=compute_tables_digest(tables, FEEDER_SCHEMAS),
+            ders=pack_columns(tables["ders"], FEEDER_SCHEMAS["ders"]),
+            devices=pack_columns(tables["devices"], FEEDER_SCHEMAS["devices"]),
+            binding_limits=pack_columns(limits, LIMITS_SCHEMA),
+            node_layout=node_layout,
+        )
+        return result, node_part
 
 
 def assemble_result(
@@ -199,8 +193,9 @@ def _describe_failure(violations: Sequence[Violation]) -> str:
     return f"release check failed: {quoted}" + (f"; and {remaining_count} more" if remaining_count > 0 else "")
 
 
-def load_release_kernels() -> None:
+def load_result_kernels() -> None:
     """Compile every kernel of the release check, or load it from the cache. Starts no threads."""
     feeder = build_minimal_feeder()
     empty = np.empty(0)
-    release_feeder(feeder, feeder.conditions, FeederSolution(np.ones(1, complex), empty, empty, empty), 1.0, 100.0)
+    solution = FeederSolution(np.ones(1, complex), empty, empty, empty)
+    FeederFinalizer(feeder).finalize_solution(feeder.conditions, solution, 1.0, 100.0)

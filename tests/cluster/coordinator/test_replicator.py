@@ -6,9 +6,9 @@ import pytest
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.results.warm_starts import COLD_START
 from testbed.cluster import wait_until_async
 
 pytestmark = pytest.mark.anyio

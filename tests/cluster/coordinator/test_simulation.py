@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
 from tdopf.cluster.coordinator.settings import StandbyMode
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.protocol.work import FeederComputationError
 from tdopf.cluster.transport.method import RemoteError
 from tdopf.cluster.worker import session
+from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
 from tests.support.simulated_cluster import (
     HashingSolver,
@@ -216,7 +216,7 @@ async def test_new_leader_keeps_the_placement_and_the_old_one_cannot_disturb_it(
 
 
 @simulate
-async def test_replica_that_replays_to_another_state_cannot_release(monkeypatch):
+async def test_replica_that_replays_to_another_state_cannot_finalize(monkeypatch):
     cluster, leader, _ = await start_warm_cluster()
     execute_command = HashingSolver.execute_command
 

@@ -55,7 +55,7 @@ def test_concatenated_node_parts_are_one_parquet_file(feeders, repeat_count):
 
 
 def test_files_have_the_documented_columns(solved):
-    files = solved.release_files()
+    files = solved.assemble_files()
     assert set(files) == set(RESULT_FILES)
     assert {name: decode_table(files[name]).column_names for name in EXPECTED_COLUMNS} == EXPECTED_COLUMNS
 
@@ -64,27 +64,27 @@ def test_grid_without_feeders_has_empty_feeder_tables(solved):
     grid = Grid(replace(solved.grid.header, feeder_names=(), feeder_bus_numbers=()), ())
     optimum = solve_monolithic(grid.header.transmission)
     statistics = replace(solved.statistics, objective=optimum.objective)
-    files = SolvedGrid(grid, optimum.transmission, [], statistics).release_files()
+    files = SolvedGrid(grid, optimum.transmission, [], statistics).assemble_files()
     assert {name: decode_table(files[name]).column_names for name in EXPECTED_COLUMNS} == EXPECTED_COLUMNS
     assert verify_result(grid, None, files).passed
 
 
 def test_bytes_are_the_same_after_transport_of_feeder_results(solved):
-    received = [(decode_value(encode_value(result), FeederResult), part) for result, part in solved.release_feeders()]
-    assert solved.release_files(received) == solved.release_files()
+    received = [(decode_value(encode_value(result), FeederResult), part) for result, part in solved.finalize_feeders()]
+    assert solved.assemble_files(received) == solved.assemble_files()
 
 
 def test_digest_covers_the_case_but_not_the_timing(solved):
     def get_digest(**options):
-        return decode_summary(solved.release_files(**options))["digest"]
+        return decode_summary(solved.assemble_files(**options))["digest"]
 
     assert get_digest() == get_digest(solve_seconds=2) != get_digest(forecast_time="2025-01-01T00:00:00Z")
 
 
 def test_one_feeder_is_readable_from_its_part_or_from_the_whole_file(solved):
-    released = solved.release_feeders()
-    files = solved.release_files(released)
-    for feeder, expected, (_, part) in zip(solved.grid.feeders, solved.feeders, released, strict=True):
+    finalized = solved.finalize_feeders()
+    files = solved.assemble_files(finalized)
+    for feeder, expected, (_, part) in zip(solved.grid.feeders, solved.feeders, finalized, strict=True):
         filtered = pq.read_table(io.BytesIO(files["nodes.parquet"]), filters=[("feeder", "=", feeder.name)])
         assert decode_table(part) == decode_table(files["nodes.parquet"], feeder.name.upper()) == filtered
         solution = decode_feeder_solution(feeder, files | {"nodes.parquet": part})
@@ -95,7 +95,7 @@ def test_one_feeder_is_readable_from_its_part_or_from_the_whole_file(solved):
 
 def test_solution_of_another_model_version_is_refused(solved):
     with pytest.raises(InputError, match="another model version"):
-        decode_feeder_solution(replace(solved.grid.feeders[0], name="loops"), solved.release_files())
+        decode_feeder_solution(replace(solved.grid.feeders[0], name="loops"), solved.assemble_files())
 
 
 def test_newer_format_version_is_refused():
@@ -111,7 +111,7 @@ def test_writing_a_directory_leaves_no_file_of_the_previous_result(tmp_path):
 
 def test_exported_matpower_case_is_a_solved_power_flow(solved):
     header = solved.grid.header
-    text = export_matpower(header, header.transmission, solved.release_files())
+    text = export_matpower(header, header.transmission, solved.assemble_files())
     bus, gen, branch = (evaluate_case(text, "export.m")[name] for name in ("bus", "gen", "branch"))
     assert encode_value(parse_matpower(text, "export.m").branches) == encode_value(header.transmission.branches)
     solution = solved.transmission

@@ -18,10 +18,10 @@ from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, 
 from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.model.errors import InputError
+from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError, SolveError
 
 logger = logging.getLogger(__name__)

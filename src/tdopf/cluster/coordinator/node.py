@@ -23,7 +23,7 @@ from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.model.errors import InputError
-from tdopf.results.pipeline import load_release_kernels
+from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.warmup import load_kernels
 
 logger = logging.getLogger(__name__)
@@ -124,7 +124,7 @@ class _Coordinator:
 def preload() -> None:
     load_kernels()
     load_forecast_kernels()
-    load_release_kernels()
+    load_result_kernels()
 
 
 async def run_coordinator(context: NodeContext) -> None:

@@ -6,7 +6,7 @@ from tdopf.cluster.catalog.manifests import FeederEntry
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method
-from tdopf.model.arrays import FloatArray
+from tdopf.results.warm_starts import WarmStart
 
 
 def format_feeder_key(feeder: FeederEntry) -> str:
@@ -38,11 +38,6 @@ class Assignment(Struct, frozen=True):
     sequence_number: int  # Increases within an epoch. A connection that was given up on may still deliver an older one.
     replicas: Inventory
     warm_sources: dict[str, Address]  # By feeder key: a worker that has the warm start that this one lacks.
-
-
-class WarmStart(Struct, frozen=True, array_like=True):
-    solve_id: int
-    values: FloatArray
 
 
 class WarmStartRequest(Struct, frozen=True):

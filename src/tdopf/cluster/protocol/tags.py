@@ -2,8 +2,6 @@
 
 from msgspec import Struct
 
-# The solve ID of a feeder that has no warm start.
-COLD_START = 0
 _ATTEMPT_BITS = 24
 
 

@@ -14,7 +14,7 @@ from tdopf.model.grid import GridSettings
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand, Operation
 
-# Hedging and heartbeats bound the wait for a worker; this only releases a call that nothing else has ended.
+# Hedging and heartbeats bound the wait for a worker; this timeout only ends a call that they have not.
 WORK_TIMEOUT_SECONDS = 600.0
 
 
@@ -48,7 +48,7 @@ class DescribeViolations(Struct, frozen=True, tag=True):
     """Return each feeder's description of its worst limit violation."""
 
 
-class Release(Struct, frozen=True, tag=True):
+class Finalize(Struct, frozen=True, tag=True):
     """Encode, verify and store each feeder's result.
 
     A row is the final voltage of the feeder's bus, followed by the reply that the master accepted last. The worker
@@ -59,7 +59,7 @@ class Release(Struct, frozen=True, tag=True):
     keeps_warm_start: bool
 
 
-Task = Prepare | Exchange | DescribeViolations | Release
+Task = Prepare | Exchange | DescribeViolations | Finalize
 
 
 class FeederSetup(Struct, frozen=True, array_like=True):
@@ -97,7 +97,7 @@ class WorkRequest(Struct, frozen=True, array_like=True):
     checkpoint_targets: list[Address | None] | None = None  # Per feeder: where to copy its state after this step.
 
 
-class ReleasedFeeders(Struct, frozen=True):
+class FinalizedFeeders(Struct, frozen=True):
     node_parts: BlobRef  # The feeders' node parts, concatenated.
     results: list[FeederResult]
     cpu_seconds: list[float]  # Of the whole solve.
@@ -109,7 +109,7 @@ class WorkReply(Struct, frozen=True, array_like=True):
     tag: RoundTag
     rows: FloatArray
     descriptions: tuple[str, ...] = ()
-    released: ReleasedFeeders | None = None
+    finalized: FinalizedFeeders | None = None
 
 
 class Checkpoint(Struct, frozen=True):

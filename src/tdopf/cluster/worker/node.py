@@ -17,7 +17,6 @@ from tdopf.cluster.protocol.replication import (
     Assignment,
     GridVersion,
     Inventory,
-    WarmStart,
     WarmStartRequest,
 )
 from tdopf.cluster.protocol.tags import CaseTag
@@ -30,7 +29,8 @@ from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.session import Session
 from tdopf.cpu import count_cores
-from tdopf.results.pipeline import load_release_kernels
+from tdopf.results.pipeline import load_result_kernels
+from tdopf.results.warm_starts import WarmStart
 from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10
@@ -89,7 +89,7 @@ class Worker:
 
     def _enter_version(self, version: GridVersion) -> _GridState:
         grid = self._enter_epoch(version.grid, version.epoch)
-        grid.replicas.adopt_warm_starts(version.published_id)
+        grid.replicas.warm_starts.adopt_warm_starts(version.published_id)
         return grid
 
     def _enter_session(self, tag: CaseTag) -> Session:
@@ -122,7 +122,7 @@ class Worker:
 
 def preload() -> None:
     load_kernels()
-    load_release_kernels()
+    load_result_kernels()
 
 
 def _lower_cpu_priority(context: NodeContext) -> None:

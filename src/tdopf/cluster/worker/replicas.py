@@ -3,7 +3,6 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.replication import (
@@ -11,10 +10,8 @@ from tdopf.cluster.protocol.replication import (
     Assignment,
     Inventory,
     Replica,
-    WarmStart,
     WarmStartRequest,
 )
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.protocol.work import FeederComputationError, MissingStateError
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
@@ -25,20 +22,12 @@ from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.arrays import FloatArray
-from tdopf.model.grid import Feeder
-from tdopf.results.pipeline import ReleaseCache
-from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.results.lifecycle import LoadedFeeder
+from tdopf.results.warm_starts import COLD_START, WarmStart, WarmStartStore
 
 _TRANSFER_BATCH_SIZE = 16
 _CONCURRENT_FETCHES = 4
 _FETCH_TIMEOUT_SECONDS = 5.0
-
-
-@dataclass(frozen=True, slots=True)
-class LoadedFeeder:
-    feeder: Feeder
-    solver: FeederSolver
-    release_cache: ReleaseCache
 
 
 class ReplicaStore:
@@ -48,14 +37,12 @@ class ReplicaStore:
         self._scheduler = scheduler
         self.assigned: Inventory = {}
         self._models: dict[BlobRef, LoadedFeeder] = {}
-        self._warm_starts: dict[str, WarmStart] = {}
-        # The warm starts of a solve that is not known to be published. They are never read until it is.
-        self._candidates: dict[str, WarmStart] = {}
+        self.warm_starts = WarmStartStore()
 
     def get_inventory(self) -> Inventory:
         inventory = {}
-        for key in self.assigned.keys() | self._warm_starts.keys():
-            assigned, warm_start = self.assigned.get(key), self._warm_starts.get(key)
+        for key in self.assigned.keys() | self.warm_starts.adopted.keys():
+            assigned, warm_start = self.assigned.get(key), self.warm_starts.adopted.get(key)
             inventory[key] = Replica(
                 model=assigned.model if assigned and assigned.model in self._models else None,
                 is_primary=bool(assigned and assigned.is_primary),
@@ -66,7 +53,9 @@ class ReplicaStore:
     async def apply_assignment(self, assignment: Assignment) -> None:
         """Drop the feeders that ``assignment`` omits, and fetch what it adds. An unavailable source is skipped."""
         self.assigned = assignment.replicas
-        self._warm_starts = {key: value for key, value in self._warm_starts.items() if key in self.assigned}
+        self.warm_starts.adopted = {
+            key: value for key, value in self.warm_starts.adopted.items() if key in self.assigned
+        }
         self.drop_unassigned_models()
         replicas = sorted(self.assigned.values(), key=lambda replica: not replica.is_primary)
         models = [replica.model for replica in replicas if replica.model]
@@ -87,29 +76,22 @@ class ReplicaStore:
         assigned_models = {replica.model for replica in self.assigned.values()}
         self._models = {ref: model for ref, model in self._models.items() if ref in assigned_models}
 
-    def propose_warm_start(self, key: str, warm_start: WarmStart) -> None:
-        self._candidates[key] = warm_start
-
-    def adopt_warm_starts(self, published_id: int) -> None:
-        for key in [key for key, candidate in self._candidates.items() if candidate.solve_id == published_id]:
-            self._warm_starts[key] = self._candidates.pop(key)
-
     def get_warm_start(self, key: str, warm_id: int) -> FloatArray | None:
         if warm_id == COLD_START:
             return None
-        warm_start = self._warm_starts.get(key)
+        warm_start = self.warm_starts.adopted.get(key)
         if warm_start is None or warm_start.solve_id != warm_id:
             raise MissingStateError(f"feeder {key} has no warm start from solve {warm_id}")
         return warm_start.values
 
     def export_warm_starts(self, keys: list[str]) -> dict[str, WarmStart]:
-        return {key: self._warm_starts[key] for key in keys if key in self._warm_starts}
+        return {key: self.warm_starts.adopted[key] for key in keys if key in self.warm_starts.adopted}
 
     def _build_model(self, ref: BlobRef, data: bytes) -> LoadedFeeder:
         if ref not in self._models:
             feeder = decode_feeder(data)
             try:
-                self._models[ref] = LoadedFeeder(feeder, FeederSolver(feeder), ReleaseCache(feeder))
+                self._models[ref] = LoadedFeeder(feeder)
             except Exception as error:
                 raise FeederComputationError(f"feeder {feeder.name}: {error!r}") from error
         return self._models[ref]
@@ -130,7 +112,10 @@ class ReplicaStore:
                 except RpcError:
                     return  # The leader sees the gap in the inventory, and assigns again.
                 for key, warm_start in fetched.items():
-                    if key not in self._warm_starts or warm_start.solve_id > self._warm_starts[key].solve_id:
-                        self._warm_starts[key] = warm_start
+                    if (
+                        key not in self.warm_starts.adopted
+                        or warm_start.solve_id > self.warm_starts.adopted[key].solve_id
+                    ):
+                        self.warm_starts.adopted[key] = warm_start
 
         await map_concurrently(fetch_from_source, keys_by_source, _CONCURRENT_FETCHES)

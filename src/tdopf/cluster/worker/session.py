@@ -11,7 +11,6 @@ from typing import TypeVar
 import numpy as np
 
 from tdopf.cluster.config.schema import Address
-from tdopf.cluster.protocol.replication import WarmStart
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import (
     STORE_CHECKPOINT,
@@ -20,10 +19,10 @@ from tdopf.cluster.protocol.work import (
     Exchange,
     FeederComputationError,
     FencedError,
+    Finalize,
+    FinalizedFeeders,
     History,
     MissingStateError,
-    Release,
-    ReleasedFeeders,
     Step,
     WorkReply,
     WorkRequest,
@@ -32,13 +31,12 @@ from tdopf.cluster.protocol.work import (
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import BULK_CHANNEL
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.worker.replicas import LoadedFeeder, ReplicaStore
+from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.model.arrays import FloatArray
-from tdopf.model.forecast import apply_overrides
-from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.results.pipeline import FeederResult, ReleaseCache, release_feeder
-from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.results.lifecycle import LoadedFeeder
+from tdopf.results.pipeline import FeederResult
+from tdopf.results.warm_starts import WarmStart
 from tdopf.solver.interface import FeederCommand
 
 T = TypeVar("T")
@@ -50,17 +48,14 @@ _CHECKPOINT_TIMEOUT_SECONDS = 2.0
 @dataclass(slots=True)
 class _FeederState:
     key: str
-    feeder: Feeder
-    solver: FeederSolver
-    release_cache: ReleaseCache
-    conditions: FeederConditions
+    feeder: LoadedFeeder
     reply: FloatArray  # Of state_round.
     state_round: int = 0  # The last round that changed the solver's state.
     cpu_seconds: float = 0.0
 
     def execute_command(self, round_number: int, command: FeederCommand, row: FloatArray) -> FloatArray:
         start = time.thread_time()
-        reply = self.solver.execute_command(command, row)
+        reply = self.feeder.solver.execute_command(command, row)
         self.cpu_seconds += time.thread_time() - start
         if changes_state(command):
             self.state_round, self.reply = round_number, reply.copy()
@@ -107,13 +102,13 @@ class Session:
                 case DescribeViolations():
                     texts = await self._map_feeders(request, priority, _describe_violation)
                     return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(texts))
-                case Release() as task:
-                    outputs = await self._map_feeders(request, priority, partial(self._release_feeder, task))
+                case Finalize() as task:
+                    outputs = await self._map_feeders(request, priority, partial(self._finalize_feeder, task))
                 case _:
                     return WorkReply(request.tag, _NO_ROWS)
         results, node_parts, cpu_seconds = zip(*outputs, strict=True)
         stored = await self._blobs.put(b"".join(node_parts))
-        return WorkReply(request.tag, _NO_ROWS, released=ReleasedFeeders(stored, list(results), list(cpu_seconds)))
+        return WorkReply(request.tag, _NO_ROWS, finalized=FinalizedFeeders(stored, list(results), list(cpu_seconds)))
 
     def get_cpu_seconds(self, round_number: int) -> float:
         own_round, started = self._own_round_start
@@ -124,10 +119,10 @@ class Session:
             self._checkpoints |= {index: (checkpoint.tag.round_number, x) for index, x in checkpoint.states.items()}
 
     def close(self) -> None:
-        """Release the solvers to the next session. Queued and later requests fail with ``FencedError``."""
+        """Free the solvers for the next session. Queued and later requests fail with ``FencedError``."""
         self._is_closed = True
         for state in self._feeders.values():
-            state.solver.end_case()
+            state.feeder.solver.end_case()
         self._feeders.clear()
         self._checkpoints.clear()
         self._replicas.drop_unassigned_models()
@@ -144,11 +139,9 @@ class Session:
             self._check_open()
             if index not in self._feeders:
                 setup = setups[index]
-                conditions = apply_overrides(model.feeder, setup.overrides, history.settings)
-                model.solver.begin_case(conditions, self._replicas.get_warm_start(setup.key, setup.warm_id))
-                self._feeders[index] = _FeederState(
-                    setup.key, model.feeder, model.solver, model.release_cache, conditions, np.empty(0)
-                )
+                warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
+                model.begin_case(setup.overrides, history.settings, warm_start)
+                self._feeders[index] = _FeederState(setup.key, model, np.empty(0))
 
         self._check_open()
         models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)
@@ -184,7 +177,7 @@ class Session:
     async def _replay_steps(self, request: WorkRequest, steps: list[Step], priority: Priority) -> None:
         """Execute the steps that each feeder has not. Each is scheduled alone, so that it delays no urgent request."""
         indices = request.feeder_indices.tolist()
-        # The last step is always executed here, because a release compares its reply.
+        # The last step is always executed here, because finalization compares its reply.
         checkpoint_rounds = {step.round_number for step in steps[:-1]}
 
         def replay_step(state: _FeederState, row_index: int, step: Step) -> None:
@@ -192,7 +185,7 @@ class Session:
                 raise MissingStateError(f"round {request.tag.round_number} ended without this replay")
             checkpoint_round, checkpoint = self._checkpoints.pop(indices[row_index], (0, _NO_ROWS))
             if checkpoint_round > state.state_round and checkpoint_round in checkpoint_rounds:
-                state.solver.import_state(checkpoint)
+                state.feeder.solver.import_state(checkpoint)
                 state.state_round = checkpoint_round
             if step.round_number > state.state_round:
                 state.execute_command(step.round_number, step.command, step.rows[row_index])
@@ -200,22 +193,22 @@ class Session:
         items = [(index, row_index, step) for row_index, index in enumerate(indices) for step in steps]
         await self._scheduler.map_items(priority, lambda item: self._call_feeder(replay_step, *item), items)
 
-    def _release_feeder(self, task: Release, state: _FeederState, row: FloatArray) -> tuple[FeederResult, bytes, float]:
+    def _finalize_feeder(
+        self, task: Finalize, state: _FeederState, row: FloatArray
+    ) -> tuple[FeederResult, bytes, float]:
         if state.reply.tobytes() != row[1:].tobytes():
             raise MissingStateError(f"the state of feeder {state.key} did not give the reply that the master accepted")
-        solution = state.solver.get_solution()
-        result, node_part = release_feeder(
-            state.feeder, state.conditions, solution, float(row[0]), task.base_mva, state.release_cache
-        )
+        result, node_part = state.feeder.finalize_case(float(row[0]), task.base_mva)
         if task.keeps_warm_start:
-            self._replicas.propose_warm_start(state.key, WarmStart(self.tag.solve_id, state.solver.get_warm_start()))
+            warm_start = WarmStart(self.tag.solve_id, state.feeder.solver.get_warm_start())
+            self._replicas.warm_starts.propose_warm_start(state.key, warm_start)
         return result, node_part, state.cpu_seconds
 
     def _send_checkpoints(self, request: WorkRequest, targets: list[Address | None]) -> None:
         states: dict[Address, dict[int, FloatArray]] = defaultdict(dict)
         for index, target in zip(request.feeder_indices.tolist(), targets, strict=True):
             if target and index in self._feeders:
-                states[target][index] = self._feeders[index].solver.export_state()
+                states[target][index] = self._feeders[index].feeder.solver.export_state()
         for target, batch in states.items():
             checkpoint = Checkpoint(request.tag, batch)
             self._rpc.call(
@@ -235,4 +228,4 @@ def _execute_exchange(round_number: int, command: FeederCommand, state: _FeederS
 
 
 def _describe_violation(state: _FeederState, _row: FloatArray) -> str:
-    return state.solver.describe_violation()
+    return state.feeder.solver.describe_violation()

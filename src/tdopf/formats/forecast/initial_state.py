@@ -4,6 +4,7 @@ A result stores its initial state as a table, so that the case can be verified a
 """
 
 from collections.abc import Mapping
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -41,6 +42,11 @@ def encode_initial_state(settings: GridSettings, previous_files: Mapping[str, by
     if settings.optimize_discrete_controls:
         parts.append(decode_table(previous_files["devices.parquet"]))
     return encode_table(pa.concat_tables(parts, promote_options="default"))
+
+
+def read_initial_state(path: Path) -> bytes:
+    """Return the CSV or Parquet table at ``path`` as a result stores it."""
+    return encode_table(parse_table(path.read_bytes(), str(path), _COLUMNS).data)
 
 
 def apply_initial_state(forecast: Forecast, index: GridIndex, initial_state: bytes) -> Forecast:

@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
-from tdopf.cluster.catalog.errors import ConflictError, ExpiredError
+from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
@@ -108,6 +108,28 @@ async def get_forecast_table(
         raise ExpiredError(f"the table of case {case.case_id} of grid {grid!r} is past its retention period")
     table = await gateway.context.blobs.get(case.forecast)
     return await send_file(request, table, detect_table_media_type(table))
+
+
+@ROUTES.add(
+    "GET",
+    "/v1/grids/{grid}/forecasts/{time}/initial-state",
+    Access.READ,
+    other_statuses=(410,),
+    response_media_types=(PARQUET_MEDIA_TYPE,),
+)
+async def get_initial_state(
+    gateway: Gateway, request: web.Request, grid: GridName, time: CaseName
+) -> web.StreamResponse:
+    """Download the state that a case started from.
+
+    Unlike the result's `initial_state.parquet`, it is also available for a case that failed.
+    """
+    case = await gateway.find_case(grid, time)
+    if case.result_expired:
+        raise ExpiredError(f"the initial state of case {case.case_id} of grid {grid!r} is past its retention period")
+    if case.initial_state is None:
+        raise NotFoundError(f"case {case.case_id} of grid {grid!r} has taken over no state from an earlier result")
+    return await send_file(request, await gateway.context.blobs.get(case.initial_state), PARQUET_MEDIA_TYPE)
 
 
 @ROUTES.add("POST", "/v1/grids/{grid}/forecasts/{time}/replays", Access.SUBMIT, status=202, other_statuses=(409, 410))

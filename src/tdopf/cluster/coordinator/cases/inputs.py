@@ -14,18 +14,15 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast.initial_state import encode_initial_state, needs_initial_state
+from tdopf.formats.forecast.initial_state import needs_initial_state
 from tdopf.formats.forecast.reader import compute_forecast_digest, parse_forecast
 from tdopf.formats.grid.model_blobs import decode_header
-from tdopf.model.arrays import IntegerArray
 from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
 from tdopf.model.forecast import Forecast
 from tdopf.model.grid import GridHeader
-from tdopf.model.transmission import find_bus_indices
+from tdopf.results.lifecycle import INITIAL_STATE_SOURCES, derive_initial_state
 
 logger = logging.getLogger(__name__)
-
-_INITIAL_STATE_SOURCES = ("generators.parquet", "devices.parquet")
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,7 +30,6 @@ class LoadedModel:
     version: ModelVersion
     header: GridHeader
     index: GridIndex
-    feeder_bus_indices: IntegerArray
     # By feeder key, in feeder order.
     blobs: dict[str, BlobRef]
     node_counts: dict[str, int]
@@ -69,8 +65,9 @@ class CaseInputs:
         settings = (await self.load_model(case.model)).header.settings
         if grid.latest is None or not needs_initial_state(settings):
             return None
-        files = {name: await self._catalog.read_result_file(grid.latest.case, name) for name in _INITIAL_STATE_SOURCES}
-        return await self._blobs.put(await asyncio.to_thread(encode_initial_state, settings, files))
+        files = {name: await self._catalog.read_result_file(grid.latest.case, name) for name in INITIAL_STATE_SOURCES}
+        initial_state = await asyncio.to_thread(derive_initial_state, settings, files)
+        return await self._blobs.put(initial_state) if initial_state else None
 
     async def _read_model(self, version: ModelVersion) -> LoadedModel:
         manifest = await self._catalog.read_model_manifest(version)
@@ -81,7 +78,6 @@ class CaseInputs:
             version,
             header,
             index,
-            find_bus_indices(header.transmission.buses, header.feeder_bus_numbers),
             {format_feeder_key(feeder): feeder.blob for feeder in manifest.feeders},
             {format_feeder_key(feeder): feeder.node_count for feeder in manifest.feeders},
         )

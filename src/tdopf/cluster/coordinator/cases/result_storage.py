@@ -1,14 +1,14 @@
 """Stores the part of a result that the coordinator assembles, and lays out its files over the blobs."""
 
 from tdopf.cluster.catalog.manifests import Extent, StoredFile
-from tdopf.cluster.coordinator.rounds.feeder_pool import ReleasedBatch
+from tdopf.cluster.coordinator.rounds.feeder_pool import FinalizedBatch
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.formats.result.files import NODES_FILE
 from tdopf.results.pipeline import AssembledResult
 
 
 async def store_files(
-    blobs: BlobClient, result: AssembledResult, batches: list[ReleasedBatch]
+    blobs: BlobClient, result: AssembledResult, batches: list[FinalizedBatch]
 ) -> dict[str, StoredFile]:
     """Return each file's layout once all are on a majority. Workers stored the node parts of ``batches``."""
     tables, footer = await blobs.put_many([b"".join(result.files.values()), result.node_footer])

@@ -20,19 +20,17 @@ from tdopf.cluster.coordinator.cases.result_storage import store_files
 from tdopf.cluster.coordinator.replication.placement import update_costs
 from tdopf.cluster.coordinator.replication.replicator import Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
-from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, ReleasedBatch, WorkersUnavailableError
+from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.protocol.tags import CaseTag
-from tdopf.cluster.protocol.work import Release
+from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.formats.codec import encode_value
-from tdopf.formats.forecast.initial_state import apply_initial_state
 from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.model.forecast import Forecast
 from tdopf.model.forecast_time import format_time
-from tdopf.results.pipeline import assemble_result
+from tdopf.results.lifecycle import Case, CaseIdentity, create_case
 from tdopf.solver.interface import IterationReport, MasterResult
-from tdopf.solver.master.two_stage import solve_two_stage
 
 logger = logging.getLogger(__name__)
 
@@ -78,20 +76,21 @@ class CaseRunner:
             self._inputs.load_warm_state(self._grid.latest),
             self._mark_solving(),
         )
-        forecast = loaded.forecast
-        if initial_state is not None:
-            forecast = await asyncio.to_thread(apply_initial_state, forecast, model.index, initial_state)
+        identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
+        prepared = await asyncio.to_thread(create_case, model.index, loaded.forecast, initial_state, identity)
 
         progress.start_phase("route")
-        create_attempt = partial(self._create_attempt, model, forecast)
+        create_attempt = partial(self._create_attempt, model, prepared.forecast)
         pool = ClusterFeederPool(await create_attempt(), create_attempt)
         try:
             progress.start_phase("solve")
             with self._replicator.hold_placement():
-                master = await self._solve_case(model, forecast, warm_state, pool)
+                master = await self._solve_case(prepared, warm_state, pool)
                 progress.start_phase("verify")
-                release = Release(forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST)
-                batches = await pool.release_feeders(release, master.solution.voltage_pu[model.feeder_bus_indices])
+                task = Finalize(
+                    prepared.forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST
+                )
+                batches = await pool.finalize_feeders(task, prepared.get_bus_voltages(master))
             demotion_seconds = self._services.get_settings().demotion_seconds
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
         finally:
@@ -104,19 +103,8 @@ class CaseRunner:
             for batch in batches
             for index, result in zip(batch.feeder_indices, batch.feeders.results, strict=True)
         }
-        assemble = partial(
-            assemble_result,
-            model.header,
-            forecast.transmission,
-            master.solution,
-            master.statistics,
-            [results[index] for index in range(len(model.blobs))],
-            model_digest=case.model.model_digest,
-            forecast_digest=loaded.digest,
-            forecast_time=format_time(case.forecast_time),
-            solve_seconds=progress.phase_seconds["solve"],
-            initial_state=initial_state,
-        )
+        ordered_results = [results[index] for index in range(len(model.blobs))]
+        assemble = partial(prepared.assemble_result, master, ordered_results, progress.phase_seconds["solve"])
         assembled, warm_state_ref = await asyncio.gather(
             asyncio.to_thread(assemble), self._store_warm_state(model, warm_state, master, batches)
         )
@@ -149,21 +137,13 @@ class CaseRunner:
         directory, settings = self._replicator.directory, services.get_settings()
         return Attempt(tag, model, forecast.feeders, self._is_priority, services.membership, directory, settings)
 
-    async def _solve_case(
-        self, model: LoadedModel, forecast: Forecast, warm_state: WarmState, pool: ClusterFeederPool
-    ) -> MasterResult:
+    async def _solve_case(self, case: Case, warm_state: WarmState, pool: ClusterFeederPool) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.
-        is_warm = pool.attempts[0].cold_feeder_count <= len(model.blobs) / 2
-        solve = partial(
-            solve_two_stage,
-            forecast.transmission,
-            model.header.feeder_names,
-            model.header.feeder_bus_numbers,
-            pool,
-            warm_start=warm_state.master if is_warm else None,
-            observe_iteration=partial(self._observe_iteration, pool),
+        is_warm = pool.attempts[0].cold_feeder_count <= len(case.header.feeder_names) / 2
+        warm_start, observe_iteration = warm_state.master if is_warm else None, partial(self._observe_iteration, pool)
+        solving = asyncio.get_running_loop().run_in_executor(
+            None, case.solve_master, pool, warm_start, observe_iteration
         )
-        solving = asyncio.get_running_loop().run_in_executor(None, solve)
         pool.attempts[0].scatter_setups()
         return await solving
 
@@ -175,7 +155,7 @@ class CaseRunner:
             pool.run_on_loop(pause_for_priority_cases(self._services.catalog, self._case))
 
     async def _store_warm_state(
-        self, model: LoadedModel, previous: WarmState, master: MasterResult, batches: list[ReleasedBatch]
+        self, model: LoadedModel, previous: WarmState, master: MasterResult, batches: list[FinalizedBatch]
     ) -> BlobRef | None:
         if self._case.kind is not CaseKind.FORECAST:
             return None

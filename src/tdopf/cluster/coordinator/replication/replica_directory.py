@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement
 from tdopf.cluster.protocol.replication import Inventory, Replica
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.results.warm_starts import COLD_START
 
 _UNPLACED = Replicas(None, None)
 

@@ -14,9 +14,9 @@ from tdopf.cluster.coordinator.cases.inputs import LoadedModel
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory, WorkerPlan
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, GET_INVENTORY, Assignment, GridVersion, Inventory
-from tdopf.cluster.protocol.tags import COLD_START
 from tdopf.cluster.protocol.work import WORK_TIMEOUT_SECONDS
 from tdopf.cluster.transport.tasks import wait_for_event
+from tdopf.results.warm_starts import COLD_START
 
 logger = logging.getLogger(__name__)
 

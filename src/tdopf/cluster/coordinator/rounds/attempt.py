@@ -33,7 +33,7 @@ from tdopf.cluster.coordinator.rounds.round import (
     TimerFired,
 )
 from tdopf.cluster.coordinator.settings import CoordinatorSettings, StandbyMode
-from tdopf.cluster.protocol.tags import COLD_START, CaseTag, RoundTag
+from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     END_ATTEMPT,
     GET_ROUND_CPU_SECONDS,
@@ -51,6 +51,7 @@ from tdopf.cluster.transport.method import RemoteError
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
+from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError, Operation
 
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from tdopf.cluster.coordinator.rounds.attempt import AcceptedReply, Attempt, group_feeders
 from tdopf.cluster.coordinator.rounds.round import RoundRules
-from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Release, ReleasedFeeders, changes_state
+from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders, changes_state
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
@@ -19,8 +19,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _EXCHANGE_RULES = RoundRules(slack_seconds=0.02, timeout_seconds=0.5)
-# A release includes an fsync on the storage nodes, whose duration varies more than computation does.
-_RELEASE_RULES = RoundRules(slack_seconds=0.2, timeout_seconds=1.0, is_divisible=False)
+# Finalization includes an fsync on the storage nodes, whose duration varies more than computation does.
+_FINALIZE_RULES = RoundRules(slack_seconds=0.2, timeout_seconds=1.0, is_divisible=False)
 # Time for the heartbeats to find out which workers are gone, before the feeders are routed again.
 _RESTART_DELAY_SECONDS = 0.3
 _MAX_RESTARTS = 5
@@ -31,9 +31,9 @@ class WorkersUnavailableError(Exception):
 
 
 @dataclass(frozen=True, slots=True)
-class ReleasedBatch:
+class FinalizedBatch:
     feeder_indices: list[int]
-    feeders: ReleasedFeeders
+    feeders: FinalizedFeeders
 
 
 class ClusterFeederPool:
@@ -57,14 +57,14 @@ class ClusterFeederPool:
     def describe_violations(self, feeder_indices: list[int]) -> list[str]:
         return self.run_on_loop(self._describe_violations(feeder_indices))
 
-    async def release_feeders(self, task: Release, bus_voltage_pu: FloatArray) -> list[ReleasedBatch]:
+    async def finalize_feeders(self, task: Finalize, bus_voltage_pu: FloatArray) -> list[FinalizedBatch]:
         """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
         rows = np.column_stack([bus_voltage_pu, self._state_rows])
-        accepted = await self.attempts[-1].run_round(task, rows, group_feeders(self._find_providers()), _RELEASE_RULES)
+        accepted = await self.attempts[-1].run_round(task, rows, group_feeders(self._find_providers()), _FINALIZE_RULES)
         return [
-            ReleasedBatch(request.feeder_indices.tolist(), reply.released)
+            FinalizedBatch(request.feeder_indices.tolist(), reply.finalized)
             for request, reply, _ in accepted
-            if reply.released
+            if reply.finalized
         ]
 
     def check_open(self) -> None:

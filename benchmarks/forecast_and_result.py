@@ -27,7 +27,7 @@ from tdopf.model.grid import Grid
 from tdopf.model.result import build_feeder_solution
 from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import find_bus_indices
-from tdopf.results.pipeline import FeederResult, assemble_result, release_feeder
+from tdopf.results.pipeline import FeederFinalizer, FeederResult, assemble_result
 
 REPEAT_COUNT = 9
 
@@ -65,13 +65,14 @@ def time_forecasts(grid: Grid, path: Path) -> None:
         print_timing(f"{name}, {len(data) / 1e6:.0f} MB", partial(parse_forecast, data, index))
 
 
-def serve_releases(connection: Connection, tasks: list[tuple]) -> None:
+def serve_finalizations(connection: Connection, tasks: list[tuple]) -> None:
+    prepared = [(FeederFinalizer(feeder), task) for feeder, *task in tasks]
     while connection.recv_bytes():
-        connection.send_bytes(encode_value([release_feeder(*task)[0] for task in tasks]))
+        connection.send_bytes(encode_value([finalizer.finalize_solution(*task)[0] for finalizer, task in prepared]))
 
 
-def time_release(grid: Grid, forecast: Forecast, files: dict[str, bytes], process_count: int) -> None:
-    """Release the solution in ``files`` again. Node parts stay in the workers, as they do on a cluster."""
+def time_finalization(grid: Grid, forecast: Forecast, files: dict[str, bytes], process_count: int) -> None:
+    """Finalize the solution in ``files`` again. Node parts stay in the workers, as they do on a cluster."""
     header, network, summary = grid.header, forecast.transmission, decode_summary(files)
     solution, tables = decode_transmission_solution(header, files), decode_feeder_tables(files, header.feeder_names)
     voltages = solution.voltage_pu[find_bus_indices(network.buses, header.feeder_bus_numbers)]
@@ -84,19 +85,19 @@ def time_release(grid: Grid, forecast: Forecast, files: dict[str, bytes], proces
     gc.freeze()
     for index in range(process_count):
         connection, child_end = context.Pipe()
-        context.Process(target=serve_releases, args=(child_end, tasks[index::process_count]), daemon=True).start()
+        context.Process(target=serve_finalizations, args=(child_end, tasks[index::process_count]), daemon=True).start()
         connections.append(connection)
 
-    def release_feeders() -> None:
+    def finalize_feeders() -> None:
         for connection in connections:
-            connection.send_bytes(b"release")
+            connection.send_bytes(b"finalize")
         for connection in connections:
             results.update(
                 (item.check.feeder, item) for item in decode_value(connection.recv_bytes(), list[FeederResult])
             )
 
     print({name: f"{len(data) / 1e6:.2f} MB" for name, data in files.items()}, f"load average {os.getloadavg()[0]:.0f}")
-    print_timing(f"encode and verify feeders, {process_count} processes", release_feeders)
+    print_timing(f"encode and verify feeders, {process_count} processes", finalize_feeders)
     solve_statistics = SolveStatistics(summary["objective"], 0, 0, 0.0, summary["kkt_residual"], False)
     identity = {name: summary[name] for name in ("model_digest", "forecast_digest", "forecast_time", "solve_seconds")}
     ordered = [results[name] for name in header.feeder_names]
@@ -114,7 +115,9 @@ def main() -> None:
     path = min((arguments.grid_directory / "forecasts").glob("*.parquet"))
     time_forecasts(grid, path)
     forecast = read_forecast(path, grid)
-    time_release(grid, forecast, solve_grid(grid, forecast, process_count=arguments.processes), arguments.processes)
+    time_finalization(
+        grid, forecast, solve_grid(grid, forecast, process_count=arguments.processes), arguments.processes
+    )
 
 
 if __name__ == "__main__":

@@ -1,0 +1,113 @@
+"""The steps of a case, which `tdopf solve` and the cluster both take. They differ only in where the feeders run.
+
+1. ``derive_initial_state`` takes the initial state from the last published result, and ``create_case`` applies it.
+2. ``LoadedFeeder.begin_case`` gives each feeder its forecast and its adopted warm start.
+3. ``Case.solve_master`` runs the two-stage method over a pool of those feeders.
+4. ``LoadedFeeder.finalize_case`` encodes and verifies each feeder, which then proposes its next warm start.
+5. ``Case.assemble_result`` completes the release check.
+6. The caller publishes the result. Only then does it adopt the warm starts, so a failed case leaves no trace.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state, needs_initial_state
+from tdopf.model.arrays import FloatArray
+from tdopf.model.element_index import GridIndex
+from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
+from tdopf.model.grid import Feeder, GridHeader, GridSettings
+from tdopf.model.transmission import find_bus_indices
+from tdopf.results.pipeline import AssembledResult, FeederFinalizer, FeederResult, assemble_result
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.interface import Coupling, FeederPool, IterationReport, MasterResult
+from tdopf.solver.master.two_stage import solve_two_stage
+
+# The files of the last published result that ``derive_initial_state`` reads.
+INITIAL_STATE_SOURCES = ("generators.parquet", "devices.parquet")
+
+
+class LoadedFeeder:
+    """A feeder with its solver, in the process that computes it. It takes part in one case at a time."""
+
+    def __init__(self, feeder: Feeder) -> None:
+        self.name = feeder.name
+        self.solver = FeederSolver(feeder)
+        self._feeder = feeder
+        self._finalizer = FeederFinalizer(feeder)
+        self._conditions = feeder.conditions
+
+    def begin_case(self, overrides: FeederOverrides, settings: GridSettings, warm_start: FloatArray | None) -> None:
+        self._conditions = apply_overrides(self._feeder, overrides, settings)
+        self.solver.begin_case(self._conditions, warm_start)
+
+    def finalize_case(self, bus_voltage_pu: float, base_mva: float) -> tuple[FeederResult, bytes]:
+        """Encode and verify the solver's present iterate; return its result and its node part."""
+        return self._finalizer.finalize_solution(self._conditions, self.solver.get_solution(), bus_voltage_pu, base_mva)
+
+
+@dataclass(frozen=True, slots=True)
+class CaseIdentity:
+    """The fields of a result's summary that identify its inputs."""
+
+    model_digest: str
+    forecast_digest: str
+    forecast_time: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Case:
+    header: GridHeader
+    forecast: Forecast  # With initial_state applied.
+    initial_state: bytes | None
+    identity: CaseIdentity
+
+    def solve_master(
+        self,
+        pool: FeederPool,
+        warm_start: bytes | None,
+        observe_iteration: Callable[[IterationReport], None] | None,
+        coupling: Coupling = Coupling.DEFAULT,
+    ) -> MasterResult:
+        """Return the optimum, or raise ``SolveError``. Every feeder of ``pool`` must have begun this case."""
+        return solve_two_stage(
+            self.forecast.transmission,
+            self.header.feeder_names,
+            self.header.feeder_bus_numbers,
+            pool,
+            warm_start=warm_start,
+            coupling=coupling,
+            observe_iteration=observe_iteration,
+        )
+
+    def get_bus_voltages(self, master: MasterResult) -> FloatArray:
+        """Return the voltage magnitude of each feeder's transmission bus, at which the feeder is verified."""
+        buses = self.forecast.transmission.buses
+        return master.solution.voltage_pu[find_bus_indices(buses, self.header.feeder_bus_numbers)]
+
+    def assemble_result(
+        self, master: MasterResult, feeder_results: Sequence[FeederResult], solve_seconds: float
+    ) -> AssembledResult:
+        """Return the verified result, or raise ``VerificationError``. ``feeder_results`` is in feeder order."""
+        return assemble_result(
+            self.header,
+            self.forecast.transmission,
+            master.solution,
+            master.statistics,
+            feeder_results,
+            model_digest=self.identity.model_digest,
+            forecast_digest=self.identity.forecast_digest,
+            forecast_time=self.identity.forecast_time,
+            solve_seconds=solve_seconds,
+            initial_state=self.initial_state,
+        )
+
+
+def derive_initial_state(settings: GridSettings, previous_files: Mapping[str, bytes]) -> bytes | None:
+    """Return the initial state of the case after the result ``previous_files``; None if ``settings`` need none."""
+    return encode_initial_state(settings, previous_files) if needs_initial_state(settings) else None
+
+
+def create_case(index: GridIndex, forecast: Forecast, initial_state: bytes | None, identity: CaseIdentity) -> Case:
+    if initial_state is not None:
+        forecast = apply_initial_state(forecast, index, initial_state)
+    return Case(index.header, forecast, initial_state, identity)
