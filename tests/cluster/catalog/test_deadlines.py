@@ -11,22 +11,22 @@ EMPTY, PENDING = SimpleNamespace(pending=()), SimpleNamespace(pending=(CASE,))
 @pytest.mark.parametrize("skew_seconds", [-3600, 0, 3600])
 def test_clock_skew_moves_a_deadline_by_at_most_the_read_interval(skew_seconds):
     tracker = DeadlineTracker()
-    tracker.observe_grid(EMPTY, read_started=9.5, now=9.5, wall_time=5001.5 + skew_seconds)
-    tracker.observe_grid(PENDING, read_started=10.5, now=10.5, wall_time=5002.5 + skew_seconds)
+    tracker.observe_grid(EMPTY, read_started=9.5, now=9.5, earliest_time=5001.5 + skew_seconds)
+    tracker.observe_grid(PENDING, read_started=10.5, now=10.5, earliest_time=5002.5 + skew_seconds)
     assert tracker.find_overdue_cases(PENDING, now=97.0) == []
     assert tracker.find_overdue_cases(PENDING, now=99.0) == [CASE]
 
 
-def test_restarted_process_uses_the_wall_clock():
+def test_restarted_process_uses_cluster_time():
     tracker = DeadlineTracker()
-    tracker.observe_grid(PENDING, read_started=1.0, now=1.0, wall_time=5091.0)
+    tracker.observe_grid(PENDING, read_started=1.0, now=1.0, earliest_time=5091.0)
     assert tracker.find_overdue_cases(PENDING, now=1.0) == [CASE]
 
 
 def test_older_read_that_finishes_late_does_not_restart_a_deadline():
     tracker = DeadlineTracker()
-    tracker.observe_grid(PENDING, read_started=10.0, now=10.0, wall_time=5002.0)
-    tracker.observe_grid(PENDING, read_started=14.0, now=14.0, wall_time=5006.0)
-    tracker.observe_grid(EMPTY, read_started=9.0, now=14.0, wall_time=5006.0)
-    tracker.observe_grid(PENDING, read_started=14.0, now=14.0, wall_time=5006.0)
+    tracker.observe_grid(PENDING, read_started=10.0, now=10.0, earliest_time=5002.0)
+    tracker.observe_grid(PENDING, read_started=14.0, now=14.0, earliest_time=5006.0)
+    tracker.observe_grid(EMPTY, read_started=9.0, now=14.0, earliest_time=5006.0)
+    tracker.observe_grid(PENDING, read_started=14.0, now=14.0, earliest_time=5006.0)
     assert tracker.find_overdue_cases(PENDING, now=98.0) == [CASE]

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 import uuid
 from collections import defaultdict
 from collections.abc import AsyncGenerator
@@ -22,6 +21,7 @@ from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, Grid
 from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
@@ -88,7 +88,7 @@ class Catalog(ManifestReader):
             bus_count=manifest.bus_count,
             feeder_count=len(manifest.feeders),
             node_count=sum(feeder.node_count for feeder in manifest.feeders),
-            created_at=time.time(),
+            created_at=CLUSTER_CLOCK.get_time(),
             blob_format_version=manifest.blob_format_version,
         )
         first = await self.store.record_metadata_loss(GridRecord(manifest.grid, model, GridPolicy()))
@@ -124,7 +124,7 @@ class Catalog(ManifestReader):
             if record == current.record:
                 return
             await self.store.commit_change(
-                current.revision, transitions.miss_deadlines(record, record.pending, time.time())
+                current.revision, transitions.miss_deadlines(record, record.pending, CLUSTER_CLOCK.get_time())
             )
 
     async def announce_forecast(self, grid: str, forecast: BlobRef) -> None:
@@ -142,7 +142,7 @@ class Catalog(ManifestReader):
         deadline_seconds: float,
     ) -> CaseRecord:
         identity = (grid, format_time(forecast_time), CaseKind.FORECAST)
-        timing = (received_at, time.time(), deadline_seconds)
+        timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
         return await self._accept_case(
             CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED)
         )
@@ -159,7 +159,7 @@ class Catalog(ManifestReader):
         request_id: str | None = None,
     ) -> CaseRecord:
         identity = (grid, _create_study_id(request_id), CaseKind.STUDY)
-        timing = (received_at, time.time(), deadline_seconds)
+        timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
         return await self._accept_case(
             CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED)
         )
@@ -176,7 +176,8 @@ class Catalog(ManifestReader):
             raise ExpiredError(f"the forecast of case {case_id} of grid {grid!r} is no longer stored")
         identity = (grid, _create_study_id(request_id), CaseKind.REPLAY)
         content = (original.forecast_time, original.forecast, original.model)
-        case = CaseRecord(*identity, *content, received_at, time.time(), deadline_seconds, CaseStatus.QUEUED)
+        timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
+        case = CaseRecord(*identity, *content, *timing, CaseStatus.QUEUED)
         return await self._accept_case(replace(case, initial_state=original.initial_state, replay_of=original.case_id))
 
     async def get_case(self, grid: str, case_id: str) -> CaseRecord:
@@ -186,7 +187,7 @@ class Catalog(ManifestReader):
         case = case or await self.store.read_case(grid, case_id)
         if case is None:
             raise NotFoundError(f"grid {grid!r} has no case {case_id}")
-        return transitions.apply_retention(record, case, time.time())
+        return transitions.apply_retention(record, case, CLUSTER_CLOCK.get_bounds().earliest)
 
     async def list_cases(
         self, grid: str, *, studies: bool = False, before: str | None = None, limit: int = 100
@@ -195,7 +196,7 @@ class Catalog(ManifestReader):
         record = await self.get_grid(grid)
         boundary = await self.get_case(grid, before) if before else None
         cases = await self.store.read_cases(grid, studies=studies, before=boundary, limit=limit)
-        return [transitions.apply_retention(record, case, time.time()) for case in cases]
+        return [transitions.apply_retention(record, case, CLUSTER_CLOCK.get_bounds().earliest) for case in cases]
 
     async def get_latest(self, grid: str) -> Latest:
         record = await self.get_grid(grid)
@@ -203,7 +204,9 @@ class Catalog(ManifestReader):
             raise NotFoundError(f"grid {grid!r} has no published result")
         case = record.latest.case
         return Latest(
-            case, await self.read_result_manifest(case), transitions.get_stale_reason(record, case, time.time())
+            case,
+            await self.read_result_manifest(case),
+            transitions.get_stale_reason(record, case, CLUSTER_CLOCK.get_time()),
         )
 
     async def _accept_case(self, case: CaseRecord) -> CaseRecord:

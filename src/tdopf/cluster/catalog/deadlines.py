@@ -8,22 +8,22 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 class DeadlineTracker:
     """Converts the deadlines of one grid's pending cases to this process's monotonic clock.
 
-    A case's age when it is first seen is estimated from the wall clocks, but it cannot be negative, nor exceed the time
-    since the start of the last read that did not contain the case. Clock skew therefore moves a deadline by at most the
-    interval between reads.
+    A case's age when it is first seen is measured to the lower bound of cluster time, so no minority of clocks ends it
+    early. The age cannot be negative, nor exceed the time since the start of the last read that did not contain the
+    case, so even a wrong majority moves a deadline by at most the interval between reads.
     """
 
     def __init__(self) -> None:
         self._first_seen_and_expiry: dict[str, tuple[float, float]] = {}
         self._last_read_started = -inf
 
-    def observe_grid(self, grid: GridRecord, *, read_started: float, now: float, wall_time: float) -> None:
+    def observe_grid(self, grid: GridRecord, *, read_started: float, now: float, earliest_time: float) -> None:
         """Record a linearizable read that ran from the monotonic time ``read_started`` until ``now``."""
         known = self._first_seen_and_expiry
         # Reads finish in any order: one that started before a case was first seen says nothing of its absence.
         current = {case_id: times for case_id, times in known.items() if times[0] >= read_started}
         for case in grid.pending:
-            age = min(max(wall_time - case.accepted_at, 0.0), now - self._last_read_started)
+            age = min(max(earliest_time - case.accepted_at, 0.0), now - self._last_read_started)
             remaining_at_acceptance = case.deadline_seconds - (case.accepted_at - case.received_at)
             current[case.case_id] = known.get(case.case_id, (now, now - age + remaining_at_acceptance))
         self._first_seen_and_expiry = current

@@ -14,9 +14,10 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindError, NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
-from tdopf.cluster.catalog.transitions import Change, miss_deadlines
+from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, Put, get_prefix_end
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import merge_marks
 from tdopf.model.forecast_time import format_time
@@ -81,7 +82,7 @@ class GridStore:
             overdue = self._deadlines[name].find_overdue_cases(grid, time.monotonic())
             if not overdue:
                 return VersionedGrid(grid, item.mod_revision)
-            await self.commit_change(item.mod_revision, miss_deadlines(grid, overdue, time.time()))
+            await self.commit_change(item.mod_revision, miss_deadlines(grid, overdue, CLUSTER_CLOCK.get_time()))
 
     async def read_all_grids(self) -> list[GridRecord]:
         read_started = time.monotonic()
@@ -102,6 +103,7 @@ class GridStore:
 
         False means that the caller must read again. A retransmission of this very change may be the cause.
         """
+        change = record_finish_bound(change, CLUSTER_CLOCK.get_bounds().latest)
         grid = change.grid
         values: dict[str, object] = {keys.GRIDS + grid.name: grid}
         if change.has_new_model:
@@ -153,7 +155,8 @@ class GridStore:
     def _observe_grid(self, item: KeyValue, read_started: float) -> GridRecord:
         grid = json.decode(item.value, type=GridRecord)
         tracker = self._deadlines[grid.name]
-        tracker.observe_grid(grid, read_started=read_started, now=time.monotonic(), wall_time=time.time())
+        earliest_time = CLUSTER_CLOCK.get_bounds().earliest
+        tracker.observe_grid(grid, read_started=read_started, now=time.monotonic(), earliest_time=earliest_time)
         return grid
 
 

@@ -14,6 +14,7 @@ LEADERS = ROOT + "leaders/"  # {grid}: the coordinator's name, under its lease
 ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: the BlobRef of the forecast that was stored last
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
+LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
 
 STUDY_ID_PREFIX = "study-"
 

@@ -1,4 +1,4 @@
-"""The values stored in etcd, as JSON. Timestamps named ``*_at`` are Unix seconds on the writer's clock."""
+"""The values stored in etcd, as JSON. Timestamps named ``*_at`` are Unix seconds of cluster time."""
 
 from datetime import datetime
 from enum import StrEnum
@@ -60,6 +60,8 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     tables: BlobRef | None = None  # Every file but the node voltages; spares garbage collection a manifest read.
     objective: float | None = None
     master_iterations: int | None = None
+    # A time that a majority of clocks had not passed when the case ended. Directory version 1 did not record it.
+    finished_before: float | None = None
     # Set by retention.
     nodes_expired: bool = False
     result_expired: bool = False

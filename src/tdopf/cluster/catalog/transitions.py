@@ -117,16 +117,38 @@ def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | 
     if failure is not None and failure.forecast_time > latest.forecast_time:
         outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
         return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
-    if latest.finished_at is not None and now - latest.finished_at > 2 * grid.policy.interval_seconds:
+    # A publication that is dated far in the future was written while no majority of clocks agreed.
+    if latest.finished_at is not None and abs(now - latest.finished_at) > 2 * grid.policy.interval_seconds:
         return f"nothing has been published for two intervals of {grid.policy.interval_seconds:g} s"
     return None
 
 
-def apply_retention(grid: GridRecord, case: CaseRecord, now: float) -> CaseRecord:
+def record_finish_bound(change: Change, finished_before: float) -> Change:
+    """Give each case that ``change`` ends the upper bound from which its retention period runs."""
+    ended = {
+        case: replace(case, finished_before=finished_before)
+        for case in change.cases
+        if case.status.is_final and case.finished_before is None
+    }
+    grid = change.grid
+    if grid.latest and grid.latest.case in ended:
+        grid = replace(grid, latest=replace(grid.latest, case=ended[grid.latest.case]))
+    return Change(grid, tuple(ended.get(case, case) for case in change.cases), change.has_new_model)
+
+
+def get_retention_start(case: CaseRecord) -> float:
+    """Return a time by which the finished ``case`` had ended.
+
+    A record of directory version 1 has only single clocks' readings: the leader's, the gateway's and the client's.
+    """
+    return case.finished_before or max(case.finished_at or 0.0, case.received_at, case.forecast_time.timestamp())
+
+
+def apply_retention(grid: GridRecord, case: CaseRecord, earliest_now: float) -> CaseRecord:
     """Return ``case`` with the expiry flags that the grid's policy implies. The latest result never expires."""
     if case.finished_at is None or (grid.latest and grid.latest.case.case_id == case.case_id):
         return case
-    age, policy = now - case.finished_at, grid.policy
+    age, policy = earliest_now - get_retention_start(case), grid.policy
     is_result_old, are_nodes_old = (
         period is not None and age > period
         for period in (policy.result_retention_seconds, policy.nodes_retention_seconds)

@@ -13,3 +13,5 @@ ENTRY_POINTS = {
     Role.RELAY: "tdopf.cluster.relay.node:run_relay",
     Role.WORKER: "tdopf.cluster.worker.node:run_worker",
 }
+# These roles start once the supervisor has given them cluster time.
+ROLES_WITH_CLOCK = (Role.COORDINATOR, Role.GATEWAY)

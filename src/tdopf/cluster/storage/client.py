@@ -92,6 +92,13 @@ class BlobClient:
         replies = await self._call_majority(messages.READ_MARKS, None, timeout)
         return messages.merge_marks(*replies)
 
+    async def measure_uptime(self) -> float:
+        """Return for how many seconds a majority of the replicas has been running."""
+        calls = self._call_all(messages.READ_CLOCK, None, _QUERY_TIMEOUT_SECONDS)
+        clocks = await asyncio.gather(*calls, return_exceptions=True)
+        uptimes = sorted((clock.seconds if isinstance(clock, NodeTime) else 0.0 for clock in clocks), reverse=True)
+        return uptimes[compute_majority(len(calls)) - 1]
+
     async def collect_garbage(
         self, list_live_digests: Callable[[], Awaitable[Iterable[str]]], *, grace_seconds: float = 3600.0
     ) -> int:

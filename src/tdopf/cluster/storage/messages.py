@@ -82,7 +82,7 @@ class NodeTime(msgspec.Struct, frozen=True):
     """A reading of one storage process's monotonic clock."""
 
     process_id: str
-    seconds: float
+    seconds: float  # Since the start of that process.
 
 
 class SweepRequest(msgspec.Struct, frozen=True):

@@ -40,6 +40,7 @@ class StorageNode:
         self._marks = marks
         self._repairer = repairer
         self._process_id = uuid.uuid4().hex
+        self._start_time = time.monotonic()
         self._pending_write_bytes = 0
 
     def get_handlers(self) -> Handlers:
@@ -55,7 +56,7 @@ class StorageNode:
             messages.ADVANCE_MARKS: self._marks.advance_marks,
             messages.GET_LOCAL_MARKS: lambda _: self._marks.marks,
             messages.READ_MARKS: self._read_marks,
-            messages.READ_CLOCK: lambda _: messages.NodeTime(self._process_id, time.monotonic()),
+            messages.READ_CLOCK: lambda _: messages.NodeTime(self._process_id, time.monotonic() - self._start_time),
             messages.SWEEP_BUCKET: self._sweep_bucket,
         }
 
@@ -114,7 +115,7 @@ class StorageNode:
     async def _sweep_bucket(self, request: messages.SweepRequest) -> list[str]:
         if request.cutoff.process_id != self._process_id:
             raise RefusedError("the sweep's cutoff was read before this process started")
-        cutoff_time = request.cutoff.seconds
+        cutoff_time = self._start_time + request.cutoff.seconds
         return await asyncio.to_thread(self._store.sweep_bucket, request.bucket, request.live_digests, cutoff_time)
 
 

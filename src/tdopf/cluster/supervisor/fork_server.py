@@ -19,11 +19,13 @@ from typing import NoReturn
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.runtime.clock_exchange import fetch_clock_state, follow_clock_state
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
-from tdopf.cluster.runtime.roles import ENTRY_POINTS
+from tdopf.cluster.runtime.roles import ENTRY_POINTS, ROLES_WITH_CLOCK
 from tdopf.cluster.supervisor.messages import ForkEvent
+from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.filesystem.durability import create_directory
 from tdopf.prctl import exit_with_parent, set_process_name
 
@@ -113,7 +115,12 @@ async def _run_node(directory: ClusterDirectory, node_name: str) -> None:
     async with NodeContext(directory, node_name) as context:
         create_directory(context.data_directory)
         logger.info("node started", extra={"pid": os.getpid(), "address": str(context.node.address)})
-        await pkgutil.resolve_name(ENTRY_POINTS[context.node.role])(context)
+        run_role = pkgutil.resolve_name(ENTRY_POINTS[context.node.role])
+        if context.node.role in ROLES_WITH_CLOCK:
+            await fetch_clock_state(context)
+            await run_until_first_completes(run_role(context), follow_clock_state(context))
+        else:
+            await run_role(context)
 
 
 def main() -> None:

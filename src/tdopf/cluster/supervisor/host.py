@@ -10,6 +10,7 @@ from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd import recovery
 from tdopf.cluster.etcd.binary import find_etcd
 from tdopf.cluster.etcd.gate import EtcdGate
+from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, ClockKeeper
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
@@ -33,6 +34,7 @@ class Supervisor:
         self._directory = context.directory
         self._host_name = context.directory.read_host_name()
         self._fork_client = ForkClient(context.directory)
+        self._clock = ClockKeeper(context, self._host_name)
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
         self._gates: dict[str, EtcdGate] = {}
@@ -54,6 +56,7 @@ class Supervisor:
                 tasks.create_task(_run_periodically(self._reconcile_nodes, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(lambda: pull_config(self._context), _CONFIG_PULL_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._rotate_logs, _LOG_ROTATION_INTERVAL_SECONDS))
+                tasks.create_task(self._clock.compare_clocks_periodically())
                 tasks.create_task(server.serve())
         finally:
             # etcd stops last, so that the other nodes can release their leases.
@@ -70,6 +73,8 @@ class Supervisor:
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
+            READ_CLOCKS: lambda _: self._clock.read_clocks(),
+            GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             recovery.REQUEST_RECOVERY: self._recover_etcd,
             recovery.PROBE_MEMBER: lambda request: self._get_gate(request).probe_member(),
             recovery.STOP_MEMBER: lambda request: self._get_gate(request).stop_member(request),

@@ -1,11 +1,11 @@
 """Makes other cases wait for the priority grids' forecasts. See journal/priority.md."""
 
 import asyncio
-import time
 from contextlib import aclosing, suppress
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseKind, CaseRecord, GridRecord
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 
 # Longer than most solves at full scale, so that a case pauses once per priority forecast.
 _MAX_PAUSE_SECONDS = 5.0
@@ -29,7 +29,7 @@ async def pause_for_priority_cases(catalog: Catalog, case: CaseRecord) -> None:
     """Return when no priority forecast is pending, after ``_MAX_PAUSE_SECONDS``, or at half of ``case``'s deadline."""
     if not _must_pause(catalog.watched_grids, case):
         return
-    timeout_seconds = min(_MAX_PAUSE_SECONDS, case.received_at + case.deadline_seconds / 2 - time.time())
+    timeout_seconds = min(_MAX_PAUSE_SECONDS, case.received_at + case.deadline_seconds / 2 - CLUSTER_CLOCK.get_time())
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds), aclosing(catalog.watch_grids()) as snapshots:
             async for grids in snapshots:

@@ -1,0 +1,110 @@
+"""Cluster time: Unix time as a majority of the hosts' wall clocks give it. See journal/cluster-time.md.
+
+Each supervisor compares the clocks of all hosts. Its gateways and coordinators fetch the result in the background and
+advance it with the host's monotonic clock, so reading the time never blocks.
+"""
+
+import statistics
+import time
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from tdopf.cluster.config.schema import compute_majority
+
+# A clock that is further than this from cluster time is wrong; bounds that are further apart are no agreement.
+CLOCK_TOLERANCE_SECONDS = 2.0
+# The magnitude of a bound that too few clocks support. It is finite because JSON has no infinity.
+UNBOUNDED_SECONDS = 1e11
+
+
+class TimeRange(NamedTuple):
+    earliest: float
+    latest: float
+
+    def clamp_time(self, seconds: float) -> float:
+        return min(max(seconds, self.earliest), self.latest)
+
+
+class ClockSample(NamedTuple):
+    """One host's clocks, as offsets from the sampling host's monotonic clock."""
+
+    wall_offset: TimeRange  # As wide as the round trip.
+    confirmed_offset: float | None  # Its cluster time, if a majority of clocks has ever confirmed that.
+
+
+class ClockState(msgspec.Struct, frozen=True):
+    """Cluster time as an offset from the monotonic clock, which all processes of a host share."""
+
+    offset: float
+    bounds: TimeRange  # Holds the true offset if at most a minority of all hosts has a wrong clock.
+    is_confirmed: bool  # A majority has agreed on ``offset``, now or earlier.
+    host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
+
+    @property
+    def has_agreement(self) -> bool:
+        return self.bounds.latest - self.bounds.earliest <= CLOCK_TOLERANCE_SECONDS
+
+    def find_problems(self) -> list[str]:
+        problems = [
+            f"the clock of host {name} is {abs(error):.1f} s {'ahead of' if error > 0 else 'behind'} cluster time"
+            for name, error in self.host_errors.items()
+            if self.is_confirmed and abs(error) > CLOCK_TOLERANCE_SECONDS
+        ]
+        if not self.has_agreement:
+            problems.append("no majority of the hosts agrees on the time, so expired results are not deleted")
+        return problems
+
+
+def compute_bounds(readings: Sequence[TimeRange], host_count: int) -> TimeRange:
+    """Return the latest time that a majority of all hosts has reached, and the earliest that a majority has not passed.
+
+    Each of those majorities includes a correct clock.
+    """
+    majority = compute_majority(host_count)
+    lower = sorted((reading.earliest for reading in readings), reverse=True)
+    upper = sorted(reading.latest for reading in readings)
+    if len(readings) < majority:
+        return TimeRange(-UNBOUNDED_SECONDS, UNBOUNDED_SECONDS)
+    return TimeRange(lower[majority - 1], upper[majority - 1])
+
+
+def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockSample], host_count: int) -> ClockState:
+    """Move the previous cluster time as little as the new bounds require.
+
+    So it stays right while the answering hosts disagree. A host that starts in that state takes over the time of a
+    host that remembers an agreement. If none does, it takes the upper bound, which makes no later event look old.
+    """
+    readings = [sample.wall_offset for sample in samples.values()]
+    bounds = compute_bounds(readings, host_count)
+    remembered = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
+    if previous and previous.is_confirmed:
+        remembered = [previous.offset]
+    offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
+    errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
+    state = ClockState(offset, bounds, bool(remembered), errors)
+    return msgspec.structs.replace(state, is_confirmed=True) if state.has_agreement else state
+
+
+class ClusterClock:
+    """A process that no supervisor started has no ``state``, and reads its host's wall clock."""
+
+    def __init__(self) -> None:
+        self.state: ClockState | None = None
+
+    def get_time(self) -> float:
+        """Return the best estimate, for timestamps and ages."""
+        return time.monotonic() + self.state.offset if self.state else time.time()
+
+    def get_bounds(self) -> TimeRange:
+        """Return the range of the true time, for decisions that cannot be undone."""
+        now = time.monotonic() if self.state else time.time()
+        earliest, latest = self.state.bounds if self.state else (0.0, 0.0)
+        return TimeRange(now + earliest, now + latest)
+
+    def find_problems(self) -> list[str]:
+        return self.state.find_problems() if self.state else []
+
+
+CLUSTER_CLOCK = ClusterClock()
