@@ -15,10 +15,10 @@ from testbed.oracle.monolithic import IpoptError
 from testbed.random_grids import FEATURES
 
 
-def compare_seed(seed: int) -> Comparison | str:
+def compare_seed(seed: int, has_many_feeders: bool) -> Comparison | str:
     with tempfile.TemporaryDirectory() as directory:
         try:
-            return compare_with_oracle(Path(directory), seed)
+            return compare_with_oracle(Path(directory), seed, has_many_feeders)
         except (SolveError, IpoptError) as error:
             return f"{type(error).__name__}: {error}"
 
@@ -26,14 +26,16 @@ def compare_seed(seed: int) -> Comparison | str:
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--grids", "grid_count", default=100)
 @click.option("--first-seed", default=0)
+@click.option("--many-feeder-grids", "many_feeder_count", default=10, help="How many grids have over 400 feeders.")
 @click.option("--processes", "process_count", default=os.cpu_count())
-def run_benchmark(grid_count: int, first_seed: int, process_count: int) -> None:
+def run_benchmark(grid_count: int, first_seed: int, many_feeder_count: int, process_count: int) -> None:
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
     seeds = range(first_seed, first_seed + grid_count)
+    has_many_feeders = [index < many_feeder_count for index in range(grid_count)]  # They take longest, so go first.
     comparisons, failed_seeds = [], []
     print(" seed  iterations  objective gap  controllable gap  price error")
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
-        for seed, outcome in zip(seeds, executor.map(compare_seed, seeds), strict=True):
+        for seed, outcome in zip(seeds, executor.map(compare_seed, seeds, has_many_feeders), strict=True):
             if isinstance(outcome, str) or not outcome.passed:
                 failed_seeds.append(seed)
             if isinstance(outcome, Comparison):
@@ -43,6 +45,7 @@ def run_benchmark(grid_count: int, first_seed: int, process_count: int) -> None:
                     f"{outcome.price_error:12.1e}"
                 )
             print(f"{seed:5d}  {outcome}{'  FAILED' if seed in failed_seeds else ''}", flush=True)
+    print(f"{sum(has_many_feeders):5d} grids: over 400 feeders")
     for feature in FEATURES:
         print(f"{sum(feature in each.features for each in comparisons):5d} grids: {feature}")
     for name in ("objective_gap", "controllable_gap", "price_error"):

@@ -33,8 +33,8 @@ class Comparison:
         )
 
 
-def compare_with_oracle(directory, seed):
-    grid, forecast = create_random_grid(directory, seed)
+def compare_with_oracle(directory, seed, has_many_feeders=False):
+    grid, forecast = create_random_grid(directory, seed, has_many_feeders)
     files = solve_grid(grid, forecast, process_count=1)
     summary = json.loads(files[SUMMARY_FILE])
     network, feeders, conditions = resolve_forecast(grid, forecast)

@@ -43,14 +43,16 @@ def create_forecast(directory, grid, index, forecast_format="parquet", **events)
     return parse_forecast(data, index_grid(grid))
 
 
-def create_random_grid(directory, seed):
+def create_random_grid(directory, seed, has_many_feeders=False):
     """Write a feasible grid and ``FORECAST_FILE`` for a random time of day; return the Grid and the Forecast.
 
     Seeds that end in 4 or 9 are medium (about 7,000 nodes), those that end in 7 have 30 feeders on one bus, and the
-    rest are small (about 600 nodes).
+    rest are small (about 600 nodes). With ``has_many_feeders``, any seed has 410 to 500 feeders of about 40 nodes.
     """
     rng = np.random.default_rng(seed)
-    if seed % 5 == 4:
+    if has_many_feeders:
+        bus_count, plans = rng.integers(200, 600), plan_feeders(int(rng.integers(410, 501)), (30, 50), seed)
+    elif seed % 5 == 4:
         bus_count, plans = rng.integers(100, 500), plan_feeders(int(rng.integers(8, 17)), (200, 1000), seed)
     elif seed % 10 == 7:
         bus_count, plans = rng.integers(30, 100), plan_feeders(90, (30, 50), seed)
