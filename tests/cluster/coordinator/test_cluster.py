@@ -11,13 +11,13 @@ import pytest
 from tdopf.api.errors import NotFoundError
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
-from tdopf.cluster.coordinator.cases import runner as case_runner
 from tdopf.cluster.coordinator.node import preload, run_coordinator
 from tdopf.cluster.coordinator.rounds.audit import AUDIT_FILE
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.verify import verify_result_directory
+from tdopf.results import lifecycle
 from tdopf.solver.interface import Operation
 from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.synthetic.forecasts import ForecastSeries
@@ -228,7 +228,7 @@ def test_solution_that_the_verifier_rejects_is_failed_and_never_published(grid, 
             finally:
                 await cancel_tasks([coordinator])
 
-    monkeypatch.setattr(case_runner, "solve_two_stage", solve_with_boundary_error)
+    monkeypatch.setattr(lifecycle, "solve_two_stage", solve_with_boundary_error)
     preload()
     with ExitStack() as restarts:
         for name in grid.cluster.get_node_names(Role.COORDINATOR):
