@@ -9,6 +9,7 @@ from benchmarks import local_job
 from benchmarks.cluster_job import print_report
 from benchmarks.local_job import Workload, summarize_samples, time_forecasts
 from tdopf.solver.interface import Coupling
+from tdopf.solver.master.strategy import create_options
 
 
 def main() -> None:
@@ -24,7 +25,7 @@ def main() -> None:
 
     groups = defaultdict(list)
     for coupling in options.couplings * options.repeats:
-        samples = time_forecasts(coupling, workload, options.processes, coupling=coupling)
+        samples = time_forecasts(coupling, workload, options.processes, options=create_options(coupling))
         groups[f"{coupling} cold"] += samples[:1]
         groups[f"{coupling} warm"] += samples[1:]
     report = {}

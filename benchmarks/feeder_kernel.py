@@ -24,7 +24,7 @@ from tdopf.local.solve import LocalSolver
 from tdopf.model.forecast import apply_overrides
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand, Operation
-from tdopf.solver.messages import Reply
+from tdopf.solver.protocol import Reply
 from tdopf.solver.warmup import load_kernels
 
 

@@ -19,6 +19,7 @@ from tdopf.local.solve import LocalSolver
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast
 from tdopf.solver.interface import IterationReport, SolveError
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 
@@ -92,11 +93,13 @@ def time_solve(
     return sample, files
 
 
-def time_forecasts(label: str, workload: Workload, process_count: int | None, **options: Any) -> list[Sample]:
+def time_forecasts(
+    label: str, workload: Workload, process_count: int | None, options: SolverOptions = DEFAULT_OPTIONS
+) -> list[Sample]:
     """Solve the workload's forecasts in order: the first cold, and the others warm."""
-    with LocalSolver(workload.grid, process_count) as solver:
+    with LocalSolver(workload.grid, process_count, options=options) as solver:
         return [
-            time_solve(f"{label} #{index}", solver, forecast, **options)[0]
+            time_solve(f"{label} #{index}", solver, forecast)[0]
             for index, forecast in enumerate(workload.iterate_forecasts())
         ]
 

@@ -8,17 +8,16 @@ import pytest
 from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import Operation
-from tdopf.solver.messages import Reply
+from tdopf.solver.protocol import Reply
 from testbed.oracle.monolithic import solve_monolithic_grid
 from testbed.random_grids import create_random_grid
-from tests.support.solving import RecordingPool, use_large_grid_strategy
+from tests.support.solving import LARGE_GRID_OPTIONS, RecordingPool
 
 
 @pytest.fixture(scope="module")
 def solved_pool(grid):
-    with use_large_grid_strategy():
-        pool = RecordingPool(grid)
-        return pool, pool.solve_grid()
+    pool = RecordingPool(grid, options=LARGE_GRID_OPTIONS)
+    return pool, pool.solve_grid()
 
 
 def test_solve_with_deferred_steps_reaches_the_monolithic_optimum(grid, solved_pool):
@@ -42,9 +41,8 @@ def test_solve_ends_on_replies_of_the_iterates(solved_pool):
 def test_verified_objective_is_the_same_without_deferral(tmp_path, seed):
     grid, forecast = create_random_grid(tmp_path, seed)
 
-    def compute_objective():
-        return json.loads(solve_grid(grid, forecast, process_count=1)[SUMMARY_FILE])["objective"]
+    def compute_objective(**arguments):
+        return json.loads(solve_grid(grid, forecast, process_count=1, **arguments)[SUMMARY_FILE])["objective"]
 
     expected = compute_objective()
-    with use_large_grid_strategy():
-        assert compute_objective() == pytest.approx(expected, rel=1e-6)
+    assert compute_objective(options=LARGE_GRID_OPTIONS) == pytest.approx(expected, rel=1e-6)

@@ -1,7 +1,7 @@
 """A feeder's reply against central differences of its exactly solved barrier problem."""
 
+from dataclasses import replace
 from functools import partial
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,7 +9,8 @@ import pytest
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import build_reply
 from tdopf.solver.feeder.subproblem import Subproblem
-from tdopf.solver.messages import Reply
+from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.protocol import Reply
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.grids import FEEDER_FIXTURES
 from tests.support.solving import select_feeder
@@ -34,8 +35,7 @@ def compute_exact_reply(formulation, conditions, parameters):
         subproblem.take_step(barrier, length)
     # The proximal term and the damping shorten steps, and are no part of the exact Hessian.
     subproblem.regularization = 0.0
-    with mock.patch("tdopf.solver.feeder.subproblem._DAMPING_PER_BARRIER", 0.0):
-        subproblem.restore_linearization()
+    subproblem.restore_linearization()
     assert max(subproblem.residuals.primal, subproblem.residuals.dual) < 1e-7
     return np.array(build_reply(subproblem, PENALTY))
 
@@ -44,7 +44,9 @@ def compute_exact_reply(formulation, conditions, parameters):
 def reply_and_derivatives(request, grid):
     name, _, devices = request.param.partition("+")
     (feeder,) = select_feeder(enable_discrete_controls(grid) if devices else grid, name).feeders
-    compute_reply = partial(compute_exact_reply, Formulation(feeder), feeder.conditions)
+    compute_reply = partial(
+        compute_exact_reply, Formulation(feeder, replace(DEFAULT_OPTIONS, damping_per_barrier=0.0)), feeder.conditions
+    )
     differences = [compute_reply(PARAMETERS + step) - compute_reply(PARAMETERS - step) for step in np.diag(STEPS)]
     return compute_reply(PARAMETERS), np.array(differences) / (2 * STEPS[:, None])
 

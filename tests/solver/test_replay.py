@@ -1,28 +1,30 @@
 """A feeder's state is a deterministic function of its requests, which standbys and hedging rely on."""
 
-from contextlib import nullcontext
-
 import numpy as np
 import pytest
 
 from tdopf.solver.feeder.model import workspace
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Coupling, Operation
+from tdopf.solver.master.strategy import create_options
+from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.serial_pool import SerialPool
 from testbed.discrete_controls import enable_discrete_controls
-from tests.support.solving import RecordingPool, use_large_grid_strategy
+from tests.support.solving import LARGE_GRID_OPTIONS, RecordingPool
 
 
 @pytest.fixture(scope="module", params=["cold", "warm", "discrete", "line search", "deferral"])
 def recording(request, grid):
     """Return a function that creates the solvers of a case, and the exchanges of its solve."""
     grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
-    pool, warm_starts = RecordingPool(grid), [None] * len(grid.feeders)
-    with use_large_grid_strategy() if request.param == "deferral" else nullcontext():
-        result = pool.solve_grid(coupling=Coupling.EXACT if request.param == "line search" else Coupling.DEFAULT)
+    options = {"deferral": LARGE_GRID_OPTIONS, "line search": create_options(Coupling.EXACT)}.get(
+        request.param, DEFAULT_OPTIONS
+    )
+    pool, warm_starts = RecordingPool(grid, options=options), [None] * len(grid.feeders)
+    result = pool.solve_grid()
 
     def create_solvers():
-        solvers = [FeederSolver(feeder) for feeder in grid.feeders]
+        solvers = [FeederSolver(feeder, options) for feeder in grid.feeders]
         for solver, feeder, warm_start in zip(solvers, grid.feeders, warm_starts, strict=True):
             solver.begin_case(feeder.conditions, warm_start)
         return solvers

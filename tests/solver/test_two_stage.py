@@ -5,7 +5,8 @@ import pytest
 
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, Operation
 from tdopf.solver.master import two_stage
-from tdopf.solver.messages import Reply
+from tdopf.solver.master.strategy import create_options
+from tdopf.solver.protocol import Reply
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.oracle.monolithic import solve_monolithic_grid
 from tests.support.solving import RecordingPool
@@ -41,7 +42,7 @@ def fail_attempts(monkeypatch, failure_count):
 
 @pytest.mark.parametrize("coupling", Coupling)
 def test_coupling_reaches_the_monolithic_optimum(grid, expected_objective, coupling):
-    assert RecordingPool(grid).solve_grid(coupling=coupling).statistics.objective == expected_objective
+    assert RecordingPool(grid, options=create_options(coupling)).solve_grid().statistics.objective == expected_objective
 
 
 def test_warm_start_saves_iterations(grid, expected_objective):

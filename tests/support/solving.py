@@ -1,19 +1,22 @@
 """In-process solves of a grid, and changed copies of it."""
 
 from dataclasses import replace
-from unittest import mock
 
 from tdopf.model.grid import Grid
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.master.two_stage import solve_two_stage
+from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.serial_pool import SerialPool
+
+LARGE_GRID_OPTIONS = replace(DEFAULT_OPTIONS, large_grid_feeder_count=1)
 
 
 class RecordingPool(SerialPool):
     """Keeps the command, rows and replies of each exchange. ``intercept(index, replies)`` can inject a fault."""
 
-    def __init__(self, grid, intercept=lambda index, replies: None):
-        super().__init__([FeederSolver(feeder) for feeder in grid.feeders])
+    def __init__(self, grid, intercept=lambda index, replies: None, options=DEFAULT_OPTIONS):
+        self._options = options
+        super().__init__([FeederSolver(feeder, options) for feeder in grid.feeders])
         self._header, self._intercept, self.exchanges = grid.header, intercept, []
 
     def exchange(self, command, rows):
@@ -24,12 +27,9 @@ class RecordingPool(SerialPool):
 
     def solve_grid(self, **options):
         header = self._header
-        return solve_two_stage(header.transmission, header.feeder_names, header.feeder_bus_numbers, self, **options)
-
-
-def use_large_grid_strategy():
-    """Return a context in which any grid with feeders is solved by the rules for a large one."""
-    return mock.patch("tdopf.solver.master.strategy.SMALL_GRID_FEEDER_COUNT", 1)
+        return solve_two_stage(
+            header.transmission, header.feeder_names, header.feeder_bus_numbers, self, options=self._options, **options
+        )
 
 
 def select_feeder(grid, name):

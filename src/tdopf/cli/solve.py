@@ -91,6 +91,7 @@ def solve_locally(
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.solver.interface import Coupling, SolveError
+    from tdopf.solver.master.strategy import create_options
 
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
@@ -104,7 +105,7 @@ def solve_locally(
                 forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
                 forecast_time=forecast_time,
                 initial_state=initial_state,
-                coupling=Coupling(coupling),
+                options=create_options(Coupling(coupling)),
                 process_count=process_count,
                 observe_iteration=lambda report: report_progress(report.iteration, None),
             )

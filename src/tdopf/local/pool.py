@@ -14,6 +14,7 @@ from tdopf.local.shard import FeederShard
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Grid
 from tdopf.solver.interface import FeederCommand, SolveError
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
 # With fewer nodes than this, a process costs more in messages than it saves.
 _NODES_PER_PROCESS = 4000
@@ -25,12 +26,14 @@ class ProcessLostError(SolveError):
     """A process of the pool has ended. The pool cannot be used again."""
 
 
-def _serve_shard(connection: Connection, inherited: Sequence[Connection], grid: Grid, indices: list[int]) -> None:
+def _serve_shard(
+    connection: Connection, inherited: Sequence[Connection], grid: Grid, indices: list[int], options: SolverOptions
+) -> None:
     for parent_end in inherited:
         parent_end.close()
     gc.freeze()  # A full collection would otherwise traverse every inherited object during a solve.
     try:
-        shard = FeederShard([grid.feeders[index] for index in indices], grid.header.settings)
+        shard = FeederShard([grid.feeders[index] for index in indices], grid.header.settings, options)
         while True:
             name = connection.recv_bytes().decode()
             *argument_types, _ = _METHODS[name].values()
@@ -43,7 +46,8 @@ def _serve_shard(connection: Connection, inherited: Sequence[Connection], grid: 
 class LocalPool:
     """A ``FeederPool``, and a context manager that stops its processes."""
 
-    def __init__(self, grid: Grid, process_count: int | None = None) -> None:
+    def __init__(self, grid: Grid, process_count: int | None = None, options: SolverOptions = DEFAULT_OPTIONS) -> None:
+        self.options = options
         sizes = np.array([len(feeder.circuit.nodes.name) for feeder in grid.feeders], np.int64)
         default_count = min(count_cores(), 1 + int(sizes.sum()) // _NODES_PER_PROCESS)
         totals = np.zeros(min(process_count or default_count, len(sizes)))
@@ -59,7 +63,9 @@ class LocalPool:
             parent_end, child_end = context.Pipe()
             self._connections.append(parent_end)
             self._processes.append(
-                context.Process(target=_serve_shard, args=(child_end, self._connections, grid, indices), daemon=True)
+                context.Process(
+                    target=_serve_shard, args=(child_end, self._connections, grid, indices, options), daemon=True
+                )
             )
             self._processes[-1].start()
             child_end.close()

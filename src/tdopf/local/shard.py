@@ -9,15 +9,16 @@ from tdopf.results.lifecycle import LoadedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.warm_starts import WarmStart, WarmStartStore
 from tdopf.solver.interface import FeederCommand
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.serial_pool import SerialPool
 
 
 class FeederShard:
     """Each method but ``adopt_warm_starts`` takes one value per feeder first, and returns one per feeder."""
 
-    def __init__(self, feeders: Sequence[Feeder], settings: GridSettings) -> None:
+    def __init__(self, feeders: Sequence[Feeder], settings: GridSettings, options: SolverOptions) -> None:
         self._settings = settings
-        self._feeders = list(map(LoadedFeeder, feeders))
+        self._feeders = [LoadedFeeder(feeder, options) for feeder in feeders]
         self._solvers = [feeder.solver for feeder in self._feeders]
         self._warm_starts = WarmStartStore()
 

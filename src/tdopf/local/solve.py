@@ -12,18 +12,25 @@ from tdopf.model.forecast import Forecast, create_empty_forecast
 from tdopf.model.grid import Grid
 from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state
 from tdopf.results.pipeline import load_result_kernels
-from tdopf.solver.interface import Coupling, IterationReport
+from tdopf.solver.interface import IterationReport
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.warmup import load_kernels
 
 
 class LocalSolver(LocalPool):
     """Solves consecutive forecasts of one grid as the cluster does: each starts from the last verified result."""
 
-    def __init__(self, grid: Grid, process_count: int | None = None, initial_state: bytes | None = None) -> None:
+    def __init__(
+        self,
+        grid: Grid,
+        process_count: int | None = None,
+        initial_state: bytes | None = None,
+        options: SolverOptions = DEFAULT_OPTIONS,
+    ) -> None:
         if grid.feeders:
             load_kernels()
             load_result_kernels()
-        super().__init__(grid, process_count)
+        super().__init__(grid, process_count, options)
         self._grid = grid
         self._solve_ids = itertools.count(1)
         self.warm_start: bytes | None = None  # Set it to None to make the next solve cold.
@@ -40,7 +47,6 @@ class LocalSolver(LocalPool):
         model_digest: str = "",
         forecast_digest: str = "",
         forecast_time: str | None = None,
-        coupling: Coupling = Coupling.DEFAULT,
         observe_iteration: Callable[[IterationReport], None] | None = None,
     ) -> dict[str, bytes]:
         """Return the verified result's files, or raise ``SolveError`` and leave the next case unaffected."""
@@ -49,7 +55,7 @@ class LocalSolver(LocalPool):
         case = create_case(self.index, forecast or create_empty_forecast(header), self.initial_state, identity)
         start_time = time.perf_counter()
         self.call_shards("begin_case", case.forecast.feeders)
-        master = case.solve_master(self, self.warm_start, observe_iteration, coupling)
+        master = case.solve_master(self, self.warm_start, observe_iteration, self.options)
         solve_seconds = time.perf_counter() - start_time
         base_mva = case.forecast.transmission.base_mva
         finalized = self.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, solve_id)
@@ -65,8 +71,9 @@ def solve_grid(
     *,
     process_count: int | None = None,
     initial_state: bytes | None = None,
-    **options: Any,
+    options: SolverOptions = DEFAULT_OPTIONS,
+    **arguments: Any,
 ) -> dict[str, bytes]:
-    """Solve one forecast from a cold start; ``options`` are those of ``LocalSolver.solve_forecast``."""
-    with LocalSolver(grid, process_count, initial_state) as solver:
-        return solver.solve_forecast(forecast, **options)
+    """Solve one forecast from a cold start; ``arguments`` are those of ``LocalSolver.solve_forecast``."""
+    with LocalSolver(grid, process_count, initial_state, options) as solver:
+        return solver.solve_forecast(forecast, **arguments)

@@ -19,8 +19,9 @@ from tdopf.model.grid import Feeder, GridHeader, GridSettings
 from tdopf.model.transmission import find_bus_indices
 from tdopf.results.pipeline import AssembledResult, FeederFinalizer, FeederResult, assemble_result
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.interface import Coupling, FeederPool, IterationReport, MasterResult
+from tdopf.solver.interface import FeederPool, IterationReport, MasterResult
 from tdopf.solver.master.two_stage import solve_two_stage
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
 # The files of the last published result that ``derive_initial_state`` reads.
 INITIAL_STATE_SOURCES = ("generators.parquet", "devices.parquet")
@@ -29,9 +30,9 @@ INITIAL_STATE_SOURCES = ("generators.parquet", "devices.parquet")
 class LoadedFeeder:
     """A feeder with its solver, in the process that computes it. It takes part in one case at a time."""
 
-    def __init__(self, feeder: Feeder) -> None:
+    def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
         self.name = feeder.name
-        self.solver = FeederSolver(feeder)
+        self.solver = FeederSolver(feeder, options)
         self._feeder = feeder
         self._finalizer = FeederFinalizer(feeder)
         self._conditions = feeder.conditions
@@ -66,7 +67,7 @@ class Case:
         pool: FeederPool,
         warm_start: bytes | None,
         observe_iteration: Callable[[IterationReport], None] | None,
-        coupling: Coupling = Coupling.DEFAULT,
+        options: SolverOptions = DEFAULT_OPTIONS,
     ) -> MasterResult:
         """Return the optimum, or raise ``SolveError``. Every feeder of ``pool`` must have begun this case."""
         return solve_two_stage(
@@ -75,7 +76,7 @@ class Case:
             self.header.feeder_bus_numbers,
             pool,
             warm_start=warm_start,
-            coupling=coupling,
+            options=options,
             observe_iteration=observe_iteration,
         )
 

@@ -10,7 +10,7 @@ from numba import typeof
 
 from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
-from tdopf.solver.feeder import deferral
+from tdopf.solver.feeder import prediction
 from tdopf.solver.feeder.kernels import newton, steps
 from tdopf.solver.feeder.kernels.layout import COLUMN_COUNT
 from tdopf.solver.feeder.kernels.linearization import linearize_system
@@ -31,13 +31,13 @@ def _list_specializations() -> list[Callable[[], None]]:
     """Return a function that compiles each kernel specialization that a feeder may need, slowest first."""
     arrays, addresses, weights = np.empty(0, np.int64), np.empty((0, 0), np.intp), (0.0,) * COLUMN_COUNT
     calls: list[tuple[Any, ...]] = [
-        (linearize_system, arrays, addresses, False, 0.0, 0j, *[0.0] * 4, False, *[0.0] * 4),
+        (linearize_system, arrays, addresses, False, 0.0, 0j, *[0.0] * 3, False, *[0.0] * 4),
         (newton.compute_step, arrays, weights, 0.0, 0.0, (0.0, 0.0), 0.0),
         (newton.take_step, arrays, weights, 0.0, 0.0, 0.0, 0j),
         (steps.set_boundary, arrays, 0.0, 0j),
         (newton.evaluate_limits, arrays),
         (newton.recenter_iterate, arrays, 0.0, 0.0, 0j),
-        (deferral.measure_step, arrays),
+        (prediction.measure_step, arrays),
         (center_pairs, np.empty(0), np.empty(0), 1.0, 1.0),
     ]
     sweeps = [partial(kernel.compile, signature) for kernel, signature in SWEEP_KERNELS]

@@ -4,47 +4,49 @@ from tdopf.solver.feeder.kernels.layout import BY_BARRIER, BY_MARGINAL_P, BY_MAR
 from tdopf.solver.feeder.rounding import count_relaxed_devices
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.window import estimate_voltage_window
-from tdopf.solver.messages import Reply, Request
+from tdopf.solver.protocol import Reply, Request, create_reply
 
 
 def build_reply(subproblem: Subproblem, penalty: float) -> list[float]:
     """Return the columns of ``Reply``."""
     (by_voltage, p, q), residuals, marginal = subproblem.response, subproblem.residuals, subproblem.marginal
-    elasticity = subproblem.size_mva / penalty
-    p_compliance = max(-p[BY_MARGINAL_P], 0.0) + elasticity
+    inverse_penalty = subproblem.size_mva / penalty
+    p_compliance = max(-p[BY_MARGINAL_P], 0.0) + inverse_penalty
     q_per_p = -p[BY_MARGINAL_Q] / p_compliance
-    q_compliance = max(-q[BY_MARGINAL_Q] - q_per_p * q_per_p * p_compliance, 0.0) + elasticity
+    q_compliance = max(-q[BY_MARGINAL_Q] - q_per_p * q_per_p * p_compliance, 0.0) + inverse_penalty
     # The coupling's penalty, and the first-order change of cost from the iterate to the anchor.
-    correction = marginal * (elasticity / 2 * marginal - complex(p[NEWTON], q[NEWTON])).conjugate()
-    return [
-        residuals.lagrangian + correction.real,
-        subproblem.voltage,
-        p[-1] + p[NEWTON] - elasticity * marginal.real,
-        q[-1] + q[NEWTON] - elasticity * marginal.imag,
-        by_voltage[-1] + by_voltage[NEWTON],
-        -marginal.real,
-        -marginal.imag,
-        by_voltage[BY_VOLTAGE],
-        p[BY_VOLTAGE],
-        q[BY_VOLTAGE],
-        p_compliance,
-        q_compliance,
-        q_per_p,
-        by_voltage[BY_BARRIER],
-        p[BY_BARRIER],
-        q[BY_BARRIER],
-        p[-1],
-        q[-1],
-        residuals.der_cost,
-        residuals.primal,
-        residuals.dual,
-        residuals.complementarity,
-        residuals.violation,
-        subproblem.factorization_count,
-        count_relaxed_devices(subproblem),
-        *estimate_voltage_window(subproblem),
-        0.0,
-    ]
+    correction = marginal * (inverse_penalty / 2 * marginal - complex(p[NEWTON], q[NEWTON])).conjugate()
+    voltage_min, voltage_max = estimate_voltage_window(subproblem)
+    return create_reply(
+        cost=residuals.lagrangian + correction.real,
+        anchor_v=subproblem.voltage,
+        anchor_p=p[-1] + p[NEWTON] - inverse_penalty * marginal.real,
+        anchor_q=q[-1] + q[NEWTON] - inverse_penalty * marginal.imag,
+        gradient_v=by_voltage[-1] + by_voltage[NEWTON],
+        gradient_p=-marginal.real,
+        gradient_q=-marginal.imag,
+        curvature=by_voltage[BY_VOLTAGE],
+        slope_p=p[BY_VOLTAGE],
+        slope_q=q[BY_VOLTAGE],
+        compliance_p=p_compliance,
+        compliance_q=q_compliance,
+        q_per_p=q_per_p,
+        gradient_v_by_barrier=by_voltage[BY_BARRIER],
+        anchor_p_by_barrier=p[BY_BARRIER],
+        anchor_q_by_barrier=q[BY_BARRIER],
+        draw_p=p[-1],
+        draw_q=q[-1],
+        der_cost=residuals.der_cost,
+        primal_residual=residuals.primal,
+        dual_residual=residuals.dual,
+        complementarity=residuals.complementarity,
+        violation=residuals.violation,
+        factorization_count=subproblem.factorization_count,
+        relaxed_device_count=count_relaxed_devices(subproblem),
+        voltage_min=voltage_min,
+        voltage_max=voltage_max,
+        is_predicted=0.0,
+    )
 
 
 def convert_master_step(reply: list[float], request: list[float]) -> complex:

@@ -62,7 +62,7 @@ def round_devices(subproblem: Subproblem, devices: Sequence[Device]) -> None:
     softness, gradient = subproblem.softness, subproblem.response[0][-1] + subproblem.response[0][NEWTON]
     subproblem.softness = max(softness, _TRIAL_SOFTNESS)
     boundary = Boundary.from_iterate(subproblem)._replace(
-        gradient_range=(min(gradient, 0.0), max(gradient, 0.0)), stiffness=10.0
+        gradient_range=(min(gradient, 0.0), max(gradient, 0.0)), penalty_factor=10.0
     )
     stages = subproblem.network.clusters["device"]
     for position in stages[stages >= 0].tolist():

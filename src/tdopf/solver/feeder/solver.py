@@ -6,37 +6,33 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
-from tdopf.solver.feeder.deferral import (
-    NEGLIGIBLE_PRIMAL_ERROR,
+from tdopf.solver.feeder.kernels.layout import VOLTAGE
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.prediction import (
     estimate_prediction_error,
     is_step_negligible,
     predict_reply,
 )
-from tdopf.solver.feeder.kernels.layout import VOLTAGE
-from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import build_reply, convert_master_step
 from tdopf.solver.feeder.rounding import get_device_settings, hold_devices, round_devices
 from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.violations import compute_admitting_limits, describe_worst_limit
 from tdopf.solver.interface import FeederCommand, Operation
-from tdopf.solver.messages import PRIMAL_TOLERANCE, Action, AdvanceParameters, Reply, Request, StartParameters
-
-# The primal residual that a closing feeder aims at while steps may be deferred. After that, it aims at one that lets
-# it omit its next step.
-_DEFERRING_PRIMAL_TARGET = 100 * PRIMAL_TOLERANCE
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
+from tdopf.solver.protocol import Action, AdvanceParameters, Reply, Request, StartParameters
 
 
 class FeederSolver:
     """Use all the solvers of a process from one thread at a time, because they share scratch memory."""
 
     _subproblem: Subproblem  # Exists from START to end_case.
-    _reply: list[float]  # Of the iterate.
-    _sent_reply: list[float]  # The same, or a prediction from it.
+    _reply: list[float]  # The reply that describes the iterate.
+    _sent_reply: list[float]  # The last reply sent: _reply, or a prediction made from it.
     _checkpoint: FloatArray = np.empty(0)  # The state before a trial step, while a RETRY can follow.
 
-    def __init__(self, feeder: Feeder) -> None:
-        self._formulation = Formulation(feeder)
+    def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
+        self._formulation = Formulation(feeder, options)
         self.begin_case(feeder.conditions, None)
 
     def begin_case(self, conditions: FeederConditions, warm_start: FloatArray | None) -> None:
@@ -142,8 +138,8 @@ class FeederSolver:
         voltage, marginal_step = request[Request.STEP_V], convert_master_step(reply, request)
         if sent[Reply.IS_PREDICTED]:
             voltage = sent[Reply.ANCHOR_V] + parameters.length * (voltage - sent[Reply.ANCHOR_V])
-            deferred = (reply[column] - sent[column] for column in (Reply.GRADIENT_P, Reply.GRADIENT_Q))
-            marginal_step = complex(*deferred) + parameters.length * marginal_step
+            pending = (reply[column] - sent[column] for column in (Reply.GRADIENT_P, Reply.GRADIENT_Q))
+            marginal_step = complex(*pending) + parameters.length * marginal_step
         return self._subproblem.compute_step(barrier, voltage, marginal_step, parameters.overshoot)
 
     def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> list[float] | None:
@@ -151,7 +147,7 @@ class FeederSolver:
 
         If the iterate need not move, return the reply instead.
         """
-        action, master_length, closing_weight, overshoot, step_limit, stiffness, tolerance, power_tolerance = parameters
+        action, master_length, final_weight, overshoot, step_limit, tolerance, power_tolerance = parameters
         if action == Action.TRIAL_STEP:
             self._checkpoint = self._export_present_state()
         elif action == Action.RETRY:
@@ -172,12 +168,14 @@ class FeederSolver:
             if tolerance and estimate_prediction_error(subproblem, reply, barrier, decrease) <= tolerance:
                 return predict_reply(subproblem, reply)
         power = complex(request[Request.BOUNDARY_P], request[Request.BOUNDARY_Q])
-        boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power, stiffness)
-        subproblem.regularization_floor = max(subproblem.regularization_floor, closing_weight)
+        boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power)
+        subproblem.regularization_floor = max(subproblem.regularization_floor, final_weight)
         subproblem.take_step(barrier, min(length, master_length))
         subproblem.linearize()
-        solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_closing=closing_weight > 0)
-        if closing_weight:
-            target = _DEFERRING_PRIMAL_TARGET if tolerance else NEGLIGIBLE_PRIMAL_ERROR
+        solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_stationary=final_weight > 0)
+        if final_weight:
+            target = (
+                subproblem.options.predicting_primal_target if tolerance else subproblem.options.primal_tolerance / 2
+            )
             reduce_primal_residual(subproblem, target, overshoot)
         return None

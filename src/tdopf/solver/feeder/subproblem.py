@@ -23,13 +23,7 @@ from tdopf.solver.feeder.model.workspace import create_workspace
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.static_blocks import VECTOR_LENGTH
 
-_SMALLEST_NEW_SLACK = 1e-2
-# By this barrier the voltages have settled, and several iterations remain. See loads.evaluate_loads.
-_JUMP_LIFT_BARRIER = 2e-5
-_DAMPING_PER_BARRIER = 1e-7
-_FROZEN_REGULARIZATION = 1e30
-_POWER_FLOW_ITERATION_LIMIT = 8
-_EDGE_WIDTH_RANGE_PU = (1e-5, 3e-3)
+_FROZEN_REGULARIZATION = 1e30  # Keeps every control at its value.
 _PADDING_ROW_COUNT = 1  # The sweep down stores a whole vector for each row of sensitivity columns.
 
 
@@ -56,7 +50,7 @@ class Subproblem:
 
     def __init__(self, formulation: Formulation, problem: Problem) -> None:
         self.network, self.problem = formulation.compiled.network, problem
-        self.size_mva = formulation.size_mva
+        self.options, self.size_mva = formulation.options, formulation.size_mva
         self.first_ratio = 2 * (len(self.network.der_offset) - 1)
         control_count = len(problem.controls)
         self.work = create_workspace(formulation.workspace_layout)
@@ -80,7 +74,7 @@ class Subproblem:
         self.regularization_floor = 0.0
         self.softness = 0.0
         self.regularization = 0.0
-        self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
+        self.edge_width = self.options.edge_width_range_pu[0]
         self.factorization_count = 0
         self.lifts_jumps = False
 
@@ -117,7 +111,7 @@ class Subproblem:
         first, padding = len(iterate.slack), np.ones(self.network.clusters["limit_count"][added].sum())
         slack, dual = np.append(iterate.slack, padding), np.append(iterate.dual, padding)
         self.iterate = iterate._replace(slack=slack, dual=dual, monitored=np.append(iterate.monitored, added))
-        slack[first:] = np.maximum(abs(self.evaluate_limits()[first:]), _SMALLEST_NEW_SLACK)
+        slack[first:] = np.maximum(abs(self.evaluate_limits()[first:]), self.options.smallest_new_slack)
         dual[first:] = self.barrier / slack[first:]
 
     def _linearize_from(self, regularization: float, *, is_adaptive: bool = False) -> float:
@@ -130,7 +124,6 @@ class Subproblem:
             self.marginal,
             self.barrier,
             self.softness,
-            _DAMPING_PER_BARRIER,
             self.edge_width,
             bool(self.lifts_jumps),
             regularization,
@@ -154,7 +147,10 @@ class Subproblem:
     def compute_step(
         self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0
     ) -> tuple[float, float]:
-        """Compute the Newton step to a new barrier and boundary; return what ``recover_inequalities`` does."""
+        """Compute the Newton step to a new barrier and boundary.
+
+        Return the largest step length, and the largest relative decrease of a slack or a dual along the full step.
+        """
         self.weights = (barrier - self.barrier, voltage - self.voltage, marginal_step.real, marginal_step.imag)
         return newton.compute_step(
             self.pack_arrays(), (1.0, *self.weights), barrier, self.softness, self.damping, overshoot
@@ -166,8 +162,8 @@ class Subproblem:
         self.voltage += length * voltage_step
         self.marginal += length * complex(p_step, q_step)
         rise = newton.take_step(self.pack_arrays(), (1.0, *self.weights), barrier, length, self.voltage, self.marginal)
-        self.edge_width = min(max(rise, _EDGE_WIDTH_RANGE_PU[0]), _EDGE_WIDTH_RANGE_PU[1])
-        self.lifts_jumps, self.barrier = barrier <= _JUMP_LIFT_BARRIER < self.barrier, barrier
+        self.edge_width = min(max(rise, self.options.edge_width_range_pu[0]), self.options.edge_width_range_pu[1])
+        self.lifts_jumps, self.barrier = barrier <= self.options.jump_selection_barrier < self.barrier, barrier
 
     def start_cold(self, voltage: float, marginal: complex, barrier: float) -> None:
         """Solve the power flow with every control inside its bounds, and centre the inequalities there."""
@@ -179,15 +175,15 @@ class Subproblem:
         )
         self.iterate.control[:] = (lower + np.minimum(bounds["upper"], lower + bounds["scale"])) / 2
         self.set_boundary(voltage, marginal)
-        for _ in range(_POWER_FLOW_ITERATION_LIMIT):
+        for _ in range(self.options.power_flow_iteration_limit):
             self._linearize_from(_FROZEN_REGULARIZATION)
             self.compute_step(0.0, voltage, 0j)
             self.take_step(0.0, 1.0)
-            self.edge_width = _EDGE_WIDTH_RANGE_PU[0]
-            if self.residuals.primal < 0.005:
+            self.edge_width = self.options.edge_width_range_pu[0]
+            if self.residuals.primal < self.options.power_flow_tolerance:
                 break
         self.barrier = barrier
-        self.iterate.slack[:] = np.maximum(abs(self.evaluate_limits()), _SMALLEST_NEW_SLACK)
+        self.iterate.slack[:] = np.maximum(abs(self.evaluate_limits()), self.options.smallest_new_slack)
         self.iterate.dual[:] = barrier / self.iterate.slack
 
     def start_warm(self, barrier: float) -> None:

@@ -11,10 +11,6 @@ from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import select_larger
 
-_LARGEST_DISTANCE_PU = 0.3
-_ALLOWANCE_PU = 0.05  # For controls as large as the feeder.
-_ALLOWANCE_RANGE_PU = (1e-4, 1e-2)
-_SMALLEST_RESTORING_GAIN = 0.3  # A violated limit that depends less on the boundary voltage does not move the window.
 _VOLTAGE_WEIGHTS = tuple(float(column == BY_VOLTAGE) for column in range(COLUMN_COUNT))
 
 
@@ -22,21 +18,29 @@ _VOLTAGE_WEIGHTS = tuple(float(column == BY_VOLTAGE) for column in range(COLUMN_
 def _find_distances(arrays: PackedArrays, size_mva: float) -> tuple[float, float]:
     _, problem, iterate, linearization, work = unpack_arrays(arrays)
     combine_limit_changes(arrays, _VOLTAGE_WEIGHTS)
-    share = 0.0
+    options, share = problem.options[0], 0.0
+    largest, smallest_gain = options.largest_window_distance_pu, options.smallest_restoring_gain
     for control in problem.controls:
         share += control.weight * (control.lower < control.upper) / size_mva
-    allowance = min(max(_ALLOWANCE_PU * share, _ALLOWANCE_RANGE_PU[0]), _ALLOWANCE_RANGE_PU[1]) if share else 0.0
+    allowance = (
+        min(
+            max(options.window_allowance_pu * share, options.smallest_window_allowance_pu),
+            options.largest_window_allowance_pu,
+        )
+        if share
+        else 0.0
+    )
     first, end = INEQUALITIES_PER_CONTROL * len(problem.controls), len(iterate.slack)
     value, gain = linearization.values[first:end], work.steps[CHANGE, first:end]
-    negated_down = negated_up = -_LARGEST_DISTANCE_PU
+    negated_down = negated_up = -largest
     for index in range(len(value)):
-        room = max(value[index], 0.0) + allowance if allowance else value[index]
-        distance = room / abs(gain[index])
-        is_limiting = (distance < _LARGEST_DISTANCE_PU) & ((room >= 0) | (abs(gain[index]) >= _SMALLEST_RESTORING_GAIN))
+        slack = max(value[index], 0.0) + allowance if allowance else value[index]
+        distance = slack / abs(gain[index])
+        is_limiting = (distance < largest) & ((slack >= 0) | (abs(gain[index]) >= smallest_gain))
         # With an infinite default, LLVM would turn these into conditional updates, which do not vectorize.
-        negated = -distance if is_limiting else -_LARGEST_DISTANCE_PU
-        negated_down = select_larger(negated_down, negated if gain[index] > 0 else -_LARGEST_DISTANCE_PU)
-        negated_up = select_larger(negated_up, negated if gain[index] < 0 else -_LARGEST_DISTANCE_PU)
+        negated = -distance if is_limiting else -largest
+        negated_down = select_larger(negated_down, negated if gain[index] > 0 else -largest)
+        negated_up = select_larger(negated_up, negated if gain[index] < 0 else -largest)
     return -negated_down, -negated_up
 
 

@@ -11,7 +11,7 @@ from scipy import sparse
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
-from tdopf.solver.messages import Reply
+from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 
 

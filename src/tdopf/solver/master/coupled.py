@@ -9,11 +9,9 @@ from tdopf.solver.interface import ConvergenceError, FeederCommand, FeederPool, 
 from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
 from tdopf.solver.master.boundary import Attachment, FeederModels
 from tdopf.solver.master.proximal import ProximalWeights
-from tdopf.solver.master.strategy import SMALL_GRID_FEEDER_COUNT, Strategy
 from tdopf.solver.master.windows import VoltageWindows
-from tdopf.solver.messages import (
-    PRICE_SCALE,
-    PRIMAL_TOLERANCE,
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.protocol import (
     Action,
     AdvanceParameters,
     Reply,
@@ -25,20 +23,14 @@ from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, Softness, compute_max_norm
 from tdopf.solver.transmission.start import build_cold_start
 from tdopf.solver.transmission.steps import Step, compute_corrected_direction
+from tdopf.solver.units import PRICE_SCALE
 
-# The weight of the quadratic penalty on a feeder's mismatch in P and Q, per MVA of its size. It keeps the Hessian
-# finite for a feeder with nothing to control, and leaves a relative mismatch of price / penalty.
-_PENALTY = 1e11
-_COLD_PRICE = 0.3 * PRICE_SCALE
-_BALANCE_SOFTNESS_PER_BARRIER = 1e-5  # Stops the multipliers from growing without bound when steps jam.
-_EXACT_BALANCE_BARRIER = 1e-4
-_BARRIER_PER_REGULARIZATION = 1e-3  # Keeps the iterate away from the bounds while the problem is locally nonconvex.
-_CLOSING_FACTOR = 3.0  # The master's closing weight over the feeders'.
-_SETTLED_MISMATCH = 1e-5  # Below this, a closing solve keeps its windows, whose jitter would delay it.
-_STATIONARITY_WEIGHT = 20.0  # The master has about this many variables per unit of scaled cost.
-_WEIGHTED_BARRIER = 5e-6  # Above every final barrier.
-_BACKTRACK_LIMIT = 8
-_TRUST_REGION_BARRIER, _FACTORIZATION_LIMIT = 0.05, 4  # Above that barrier, long steps are expected.
+
+class ViolationPenalty(NamedTuple):
+    """Inverse weights of the quadratic penalties that replace the master's constraints and the feeders' limits."""
+
+    master: float
+    feeder: float
 
 
 class Residuals(NamedTuple):
@@ -49,6 +41,14 @@ class Residuals(NamedTuple):
     violation: float  # Of the feeders' limits.
     dual: float  # A mean magnitude, which bounds the first-order gain in relative cost.
     complementarity: float
+
+    @property
+    def largest_primal(self) -> float:
+        return max(self.primal, self.mismatch, self.violation)
+
+    @property
+    def largest_dual(self) -> float:
+        return max(self.dual, self.complementarity)
 
 
 def _compute_mean_magnitude(values: FloatArray) -> float:
@@ -67,7 +67,8 @@ class CoupledIterate:
 
     def __init__(self, problem: MasterProblem, attachment: Attachment, pool: FeederPool) -> None:
         self.problem, self.attachment, self.pool = problem, attachment, pool
-        self._windows = VoltageWindows(problem.formulation, attachment.bus_index)
+        self.options, self.cost_scale = problem.options, problem.cost_scale
+        self._windows = VoltageWindows(problem.formulation, attachment.bus_index, self.options)
         self.iteration_count = 0
         self.round_count = 0
 
@@ -77,13 +78,15 @@ class CoupledIterate:
         warm: MasterIterate | None,
         *,
         holds_devices: bool = False,
-        softness: tuple[float, float] = (0.0, 0.0),
+        violation_penalty: ViolationPenalty | None = None,
     ) -> None:
-        """Begin an attempt. ``softness`` turns the master's constraints and the feeders' limits into penalties."""
+        """Begin a run. With ``violation_penalty``, it minimizes the violations instead of the cost."""
         problem, bus_index = self.problem, self.attachment.bus_index
+        self.minimizes_violation, softness = violation_penalty is not None, violation_penalty or (0.0, 0.0)
+        problem.cost_scale = 0.0 if self.minimizes_violation else self.cost_scale
         self.barrier, self.length, self._regularization, self._softness = barrier, 0.0, 0.0, softness[0]
-        self._proximal = ProximalWeights(problem.bus_count, bus_index)
-        price = _COLD_PRICE * (problem.cost_scale > 0)
+        self._proximal = ProximalWeights(problem.bus_count, bus_index, self.options)
+        price = 0.0 if self.minimizes_violation else self.options.cold_price
         if warm is None:
             buses = problem.network.buses
             voltage = np.clip(1.0, buses.voltage_min_pu[bus_index], buses.voltage_max_pu[bus_index])
@@ -96,7 +99,7 @@ class CoupledIterate:
         self.replies = self._exchange(Operation.START, parameters, rows)
         self.power = self._get_draw()
         self._windows.remove_windows()
-        if not self._softness:
+        if not self.minimizes_violation:
             self._windows.apply_windows(self.replies, None)
         if warm is None:
             self.master = build_cold_start(problem, barrier, self.attachment.sum_by_bus(self.power))
@@ -115,15 +118,13 @@ class CoupledIterate:
         self._evaluate()
 
     def take_step(
-        self, barrier: float, strategy: Strategy, closing_weight: float = 0.0, deferral_tolerance: float = 0.0
+        self, barrier: float, strategy: SolverOptions, final_weight: float = 0.0, prediction_tolerance: float = 0.0
     ) -> None:
         """Take one Newton step of the master toward the central point at ``barrier``."""
         models, start, start_power = self._models, self.master, self.power
-        for _ in range(_FACTORIZATION_LIMIT):
-            system, target, (direction, length, dual_length) = self._compute_direction(
-                barrier, strategy, closing_weight
-            )
-            if target > _TRUST_REGION_BARRIER or not self._proximal.damp_long_step(
+        for _ in range(self.options.direction_limit):
+            system, target, (direction, length, dual_length) = self._compute_direction(barrier, strategy, final_weight)
+            if target > self.options.voltage_radius_barrier or not self._proximal.damp_long_step(
                 direction, strategy.voltage_radius_pu
             ):
                 break
@@ -131,15 +132,13 @@ class CoupledIterate:
         searches_line, barrier, self.barrier = strategy.searches_line and target == self.barrier, target, target
         step = models.compute_step(direction)
         action = Action.TRIAL_STEP if searches_line else Action.STEP
-        parameters = AdvanceParameters(
-            action, length, closing_weight, strategy.overshoot, strategy.feeder_step_limit, strategy.boundary_stiffness
-        )
-        if strategy.defers_steps:
+        parameters = AdvanceParameters(action, length, final_weight, strategy.overshoot, strategy.feeder_step_limit)
+        if strategy.predicts_replies:
             # A feeder can defer only a full step, and its marginal values follow the master's primal length.
             dual_length = max(dual_length, length)
-            power_tolerance_mw = PRIMAL_TOLERANCE * self.problem.network.base_mva
+            power_tolerance_mw = self.options.primal_tolerance * self.problem.network.base_mva
             parameters = parameters._replace(
-                deferral_tolerance=deferral_tolerance, power_tolerance_mw=power_tolerance_mw
+                prediction_tolerance=prediction_tolerance, power_tolerance_mw=power_tolerance_mw
             )
         if strategy.length_quantile is not None and len(step):
             lengths = self._exchange(Operation.PROBE, parameters, step)
@@ -149,7 +148,7 @@ class CoupledIterate:
         self.iteration_count += 1
         weight = 2 * compute_max_norm(start.y + direction.y) if searches_line else 0.0
         merit = self._compute_merit(weight) if searches_line else 0.0
-        for _ in range(_BACKTRACK_LIMIT):
+        for _ in range(self.options.backtrack_limit):
             self.length = min(length, dual_length)
             self.master = MasterIterate(
                 start.x + length * direction.x, start.y + length * direction.y, start.s.copy(), start.z.copy()
@@ -158,15 +157,15 @@ class CoupledIterate:
             self.power = start_power + length * (models.predict_power(step, barrier) - start_power)
             rows = np.column_stack([step, self.master.voltage[self.attachment.bus_index], self.power])
             self.replies = self._exchange(Operation.ADVANCE, parameters._replace(action=action, length=length), rows)
-            self._evaluate(moves_windows=not closing_weight or self.residuals.mismatch > _SETTLED_MISMATCH)
+            self._evaluate(moves_windows=not final_weight or self.residuals.mismatch > self.options.settled_mismatch)
             if not searches_line or self._compute_merit(weight) <= merit + 1e-9 * abs(merit):
                 break
             action, length, dual_length = Action.RETRY, length / 2, dual_length / 2
-        if self.problem.cost_scale:
+        if not self.minimizes_violation:
             self._proximal.adapt_weights(system.point, self.point, self.length, barrier)
 
     def _compute_direction(
-        self, barrier: float, strategy: Strategy, closing_weight: float
+        self, barrier: float, strategy: SolverOptions, final_weight: float
     ) -> tuple[NewtonSystem, float, Step]:
         """Return the factored system, the barrier that the step aims at, and the step."""
         curvature, slope, compliance = self._models.compute_matrix_terms()
@@ -176,18 +175,28 @@ class CoupledIterate:
             slope,
             compliance,
             previous_regularization=self._regularization,
-            proximal_weight=max(self._proximal.weight, closing_weight * _CLOSING_FACTOR),
+            proximal_weight=max(self._proximal.weight, final_weight * self.options.master_final_weight_factor),
         )
         self._regularization = system.regularization or self._regularization
-        barrier = max(barrier, min(self.barrier, _BARRIER_PER_REGULARIZATION * system.regularization))
+        barrier = max(barrier, min(self.barrier, self.options.barrier_per_regularization * system.regularization))
         draw, gradient = self._models.compute_right_hand_sides(barrier)
         fraction, margin = 0.99 + strategy.overshoot, strategy.margin * barrier**0.5
         return system, barrier, compute_corrected_direction(system, barrier, draw, gradient, fraction, margin)
 
     def compute_objective(self) -> float:
         """Return the cost of generators and DERs in $/h."""
-        scale = self.problem.cost_scale * self.problem.network.base_mva
-        return self.point.cost + (float(self.replies[:, Reply.DER_COST].sum()) / scale if scale else 0.0)
+        if self.minimizes_violation:
+            return self.point.cost
+        return self.point.cost + float(self.replies[:, Reply.DER_COST].sum()) / (
+            self.cost_scale * self.problem.network.base_mva
+        )
+
+    def compute_mean_product(self) -> float:
+        """Return the mean of the master's ``slack * dual``."""
+        return float(self.master.s @ self.master.z) / len(self.master.s) if len(self.master.s) else self.barrier
+
+    def has_relaxed_devices(self) -> bool:
+        return bool(self.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
 
     def _get_draw(self) -> FloatArray:
         return self.replies[:, Reply.DRAW_P : Reply.DRAW_Q + 1]
@@ -197,7 +206,7 @@ class CoupledIterate:
             return np.empty((0, len(Reply)))
         self.round_count += 1
         replies = self.pool.exchange(
-            FeederCommand(operation, self.barrier, _PENALTY, tuple(map(float, parameters))), rows
+            FeederCommand(operation, self.barrier, self.options.boundary_penalty, tuple(map(float, parameters))), rows
         )
         if not np.isfinite(replies).all():
             index = np.isfinite(replies).all(axis=1).argmin()
@@ -219,21 +228,24 @@ class CoupledIterate:
 
     def _evaluate(self, *, moves_windows: bool = True) -> None:
         replies, master = self.replies, self.master
-        if moves_windows and not self._softness:
+        if moves_windows and not self.minimizes_violation:
             self._windows.apply_windows(replies, master)
         self._models = models = FeederModels(self.attachment, replies, master, self.barrier)
         softness = Softness(
             self._softness,
-            self._softness or _BALANCE_SOFTNESS_PER_BARRIER * max(self.barrier - _EXACT_BALANCE_BARRIER, 0.0),
+            self._softness
+            or self.options.balance_softness_per_barrier * max(self.barrier - self.options.exact_balance_barrier, 0.0),
         )
         draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
         self.point = point = self.problem.evaluate_point(master, draw, gradient, softness)
         # The weight serves the stopping test on the cost; it would only delay the barrier's earlier reductions.
         # Among many feeders, a small cycle can hold the weighted residual above the tolerance.
         is_weighted = (
-            self.barrier <= _WEIGHTED_BARRIER and not self._softness and len(replies) < SMALL_GRID_FEEDER_COUNT
+            self.barrier <= self.options.weighted_stationarity_barrier
+            and not self.minimizes_violation
+            and len(replies) < self.options.large_grid_feeder_count
         )
-        stationarity = point.stationarity * (_STATIONARITY_WEIGHT if is_weighted else 1.0) / PRICE_SCALE
+        stationarity = point.stationarity * (self.options.stationarity_weight if is_weighted else 1.0) / PRICE_SCALE
         # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
         stationarity[1 : master.y.size : 2] /= 1 + abs(self.attachment.sum_by_bus(replies[:, Reply.CURVATURE])) / (
             10 * PRICE_SCALE

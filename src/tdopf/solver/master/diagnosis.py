@@ -4,15 +4,16 @@ See journal/diagnosis.md.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.solver.interface import ConvergenceError
-from tdopf.solver.master.central_path import Observer, choose_barrier, report_iteration
-from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.master.strategy import Strategy
-from tdopf.solver.messages import Reply
+from tdopf.solver.master.barrier_update import choose_barrier
+from tdopf.solver.master.coupled import CoupledIterate, ViolationPenalty
+from tdopf.solver.master.loop import Observer, report_iteration
+from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.problem import compute_max_norm
 from tdopf.solver.transmission.report import describe_violations
 
@@ -22,7 +23,6 @@ _MASTER_SOFTNESS, _FEEDER_SOFTNESS = 1e-2, 1e-7
 _GROSS_VIOLATION_BY_ITERATION = {4: 0.5, 12: 0.1}
 _TYPICAL_VIOLATION = 0.03
 _INITIAL_BARRIER, _FINAL_BARRIER = 10.0, 1e-9
-_STRATEGY = Strategy(barrier_ratio=0.1, level_tolerance=300, iteration_limit=60)
 # A violation that the barrier causes shrinks with it. One that changes less than this fraction while the barrier falls
 # tenfold, to at most _SETTLED_BARRIER, is a property of the problem.
 _SETTLED_CHANGE, _SETTLED_BARRIER = 0.03, 2e-3
@@ -38,36 +38,41 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
 
     Raise ``ConvergenceError`` if it reaches neither a feasible point nor a stationary violation.
     """
-    cost_scale, iterate.problem.cost_scale = iterate.problem.cost_scale, 0.0
-    try:
-        softness, smallest_violation = _FEEDER_SOFTNESS, np.inf
-        iterate.start(_INITIAL_BARRIER, None, softness=(_MASTER_SOFTNESS, softness))
-        history: list[tuple[float, float]] = []
-        for iteration in range(_STRATEGY.iteration_limit):
-            if softness == _FEEDER_SOFTNESS and smallest_violation > _GROSS_VIOLATION_BY_ITERATION.get(
-                iteration, np.inf
-            ):
-                softness *= (smallest_violation / _TYPICAL_VIOLATION) ** 2
-                iterate.start(_INITIAL_BARRIER, None, softness=(_MASTER_SOFTNESS, softness))
-                history.clear()
-            iterate.take_step(choose_barrier(iterate, _STRATEGY, _FINAL_BARRIER), _STRATEGY)
-            report_iteration(iterate, observe)
-            smallest_violation = min(smallest_violation, iterate.residuals.violation)
-            if max(*iterate.residuals[:3], compute_max_norm(_get_master_violations(iterate))) <= RELEASE_TOLERANCE:
-                return False
-            violation, is_stationary = _measure_dominant_violation(iterate, softness)
-            # After short steps the products of slacks and duals lag behind the barrier.
-            barrier = max(iterate.barrier, compute_max_norm(iterate.master.s * iterate.master.z) / 30)
-            earlier = [value for earlier_barrier, value in history if earlier_barrier >= 9 * barrier]
-            change = abs(earlier[-1] - violation) if earlier and barrier <= _SETTLED_BARRIER else np.inf
-            if is_stationary and change <= _SETTLED_CHANGE * violation and violation > RELEASE_TOLERANCE:
-                return True
-            history.append((barrier, violation))
-        raise ConvergenceError(
-            f"did not converge: the least violation was not found in {_STRATEGY.iteration_limit} iterations"
+    options = replace(iterate.options, barrier_ratio=0.1, level_tolerance=300, iteration_limit=60)
+    softness, smallest_violation = _FEEDER_SOFTNESS, np.inf
+    iterate.start(_INITIAL_BARRIER, None, violation_penalty=ViolationPenalty(_MASTER_SOFTNESS, softness))
+    history: list[tuple[float, float]] = []
+    for iteration in range(options.iteration_limit):
+        if softness == _FEEDER_SOFTNESS and smallest_violation > _GROSS_VIOLATION_BY_ITERATION.get(iteration, np.inf):
+            softness *= (smallest_violation / _TYPICAL_VIOLATION) ** 2
+            iterate.start(_INITIAL_BARRIER, None, violation_penalty=ViolationPenalty(_MASTER_SOFTNESS, softness))
+            history.clear()
+        iterate.take_step(
+            choose_barrier(
+                iterate.barrier,
+                iterate.compute_mean_product(),
+                iterate.length,
+                iterate.residuals,
+                _FINAL_BARRIER,
+                options,
+            ),
+            options,
         )
-    finally:
-        iterate.problem.cost_scale = cost_scale
+        report_iteration(iterate, observe)
+        smallest_violation = min(smallest_violation, iterate.residuals.violation)
+        if max(*iterate.residuals[:3], compute_max_norm(_get_master_violations(iterate))) <= RELEASE_TOLERANCE:
+            return False
+        violation, is_stationary = _measure_dominant_violation(iterate, softness)
+        # After short steps the products of slacks and duals lag behind the barrier.
+        barrier = max(iterate.barrier, compute_max_norm(iterate.master.s * iterate.master.z) / 30)
+        earlier = [value for earlier_barrier, value in history if earlier_barrier >= 9 * barrier]
+        change = abs(earlier[-1] - violation) if earlier and barrier <= _SETTLED_BARRIER else np.inf
+        if is_stationary and change <= _SETTLED_CHANGE * violation and violation > RELEASE_TOLERANCE:
+            return True
+        history.append((barrier, violation))
+    raise ConvergenceError(
+        f"did not converge: the least violation was not found in {options.iteration_limit} iterations"
+    )
 
 
 def _get_master_violations(iterate: CoupledIterate) -> FloatArray:

@@ -3,24 +3,16 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
-from tdopf.solver.messages import PRICE_SCALE
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
-
-_WEIGHT_RANGE = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
-_WEIGHT_GROWTH, _WEIGHT_DECAY = 4.0, 2.0
-_NONLINEAR_ERROR_PER_BARRIER = 100.0
-# A voltage oscillates if a step undoes this fraction of the previous one, which was not negligible.
-_REVERSED_FRACTION, _NEGLIGIBLE_STEP_PU = 0.5, 1e-6
-# Losses curve the cost in proportion to the price, and so does the first weight of an oscillating bus.
-_VOLTAGE_WEIGHT_PER_PRICE, _PRICE_RANGE = 3.3, (1e-3 * PRICE_SCALE, 0.3 * PRICE_SCALE)
-_VOLTAGE_WEIGHT_GROWTH, _VOLTAGE_WEIGHT_DECAY = 10.0, 3.0
 
 
 class ProximalWeights:
     """``weight`` applies to every variable, and ``voltage_weight`` to each bus's voltage."""
 
-    def __init__(self, bus_count: int, feeder_bus_index: IntegerArray) -> None:
+    def __init__(self, bus_count: int, feeder_bus_index: IntegerArray, options: SolverOptions) -> None:
+        self._options = options
         self.weight = 0.0
         self.voltage_weight: FloatArray = np.zeros(bus_count)
         self._buses = np.unique(feeder_bus_index)
@@ -30,11 +22,13 @@ class ProximalWeights:
         """Update the weights after a step of ``length`` from ``start`` to ``end``."""
         # Shorten the steps while their second-order errors undo their progress. That happens where prices are near
         # zero, because the objective then has no curvature to limit a step.
-        if end.primal_error > max((1 - length / 2) * start.primal_error, _NONLINEAR_ERROR_PER_BARRIER * barrier):
-            smallest, largest = (weight * barrier**0.5 for weight in _WEIGHT_RANGE)
-            self.weight = min(max(_WEIGHT_GROWTH * self.weight, smallest), largest)
+        if end.primal_error > max(
+            (1 - length / 2) * start.primal_error, self._options.nonlinear_error_per_barrier * barrier
+        ):
+            smallest, largest = (weight * barrier**0.5 for weight in self._options.proximal_weight_range)
+            self.weight = min(max(self._options.proximal_growth * self.weight, smallest), largest)
         else:
-            self.weight /= _WEIGHT_DECAY
+            self.weight /= self._options.proximal_decay
         self._damp_oscillations(start.iterate, end.iterate)
 
     def damp_long_step(self, direction: MasterIterate, radius_pu: float) -> bool:
@@ -44,7 +38,8 @@ class ProximalWeights:
             return False
         is_long, weight = distance > radius_pu / 2, self.voltage_weight
         weight[is_long] = np.maximum(
-            _VOLTAGE_WEIGHT_GROWTH * weight[is_long], _VOLTAGE_WEIGHT_PER_PRICE * _PRICE_RANGE[0]
+            self._options.voltage_weight_growth * weight[is_long],
+            self._options.voltage_weight_per_price * self._options.voltage_weight_price_range[0],
         )
         return True
 
@@ -52,8 +47,14 @@ class ProximalWeights:
         """Newton's method can cycle across a kink of a feeder's cost, since neither side's model shows the other."""
         buses, previous = self._buses, self._voltage_step
         self._voltage_step = step = end.voltage[buses] - start.voltage[buses]
-        is_reversed = (step * previous < -_REVERSED_FRACTION * previous**2) & (abs(previous) > _NEGLIGIBLE_STEP_PU)
-        first_weight = _VOLTAGE_WEIGHT_PER_PRICE * np.clip(abs(start.y[buses, 0]), *_PRICE_RANGE)
+        is_reversed = (step * previous < -self._options.reversed_step_fraction * previous**2) & (
+            abs(previous) > self._options.negligible_voltage_step_pu
+        )
+        first_weight = self._options.voltage_weight_per_price * np.clip(
+            abs(start.y[buses, 0]), *self._options.voltage_weight_price_range
+        )
         weight = self.voltage_weight[buses]
-        self.voltage_weight /= _VOLTAGE_WEIGHT_DECAY
-        self.voltage_weight[buses[is_reversed]] = np.maximum(_VOLTAGE_WEIGHT_GROWTH * weight, first_weight)[is_reversed]
+        self.voltage_weight /= self._options.voltage_weight_decay
+        self.voltage_weight[buses[is_reversed]] = np.maximum(
+            self._options.voltage_weight_growth * weight, first_weight
+        )[is_reversed]

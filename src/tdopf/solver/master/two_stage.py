@@ -1,4 +1,4 @@
-"""The two-stage solve: a warm attempt, then colder and more cautious ones, and a diagnosis when they fail."""
+"""The two-stage solve: a warm run, then colder and more cautious ones, and a diagnosis when they fail."""
 
 from collections.abc import Sequence
 from contextlib import suppress
@@ -9,27 +9,24 @@ from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import (
     ConvergenceError,
-    Coupling,
     FeederPool,
     FeederStateLostError,
     InfeasibleError,
     MasterResult,
 )
 from tdopf.solver.master.boundary import Attachment
-from tdopf.solver.master.central_path import Observer, follow_central_path
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.diagnosis import describe_infeasibility, minimize_violations
-from tdopf.solver.master.early_stop import create_stopping_observer
-from tdopf.solver.master.strategy import Strategy, list_strategies
-from tdopf.solver.messages import Reply
+from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
+from tdopf.solver.master.loop import Observer, follow_central_path
+from tdopf.solver.master.strategy import list_strategies
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.report import build_solution
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
 _WARM_START_VERSION = 1
-_LARGEST_WARM_BARRIER = 1.0
-_WARM_BARRIER = 5e-3
 
 
 def solve_two_stage(
@@ -39,17 +36,17 @@ def solve_two_stage(
     pool: FeederPool,
     *,
     warm_start: bytes | None = None,
-    coupling: Coupling = Coupling.DEFAULT,
+    options: SolverOptions = DEFAULT_OPTIONS,
     observe_iteration: Observer | None = None,
 ) -> MasterResult:
     """Return the optimum, or raise ``InfeasibleError`` or ``ConvergenceError``."""
-    problem = MasterProblem(network)
+    problem = MasterProblem(network, options)
     warm = _decode_warm_start(problem, warm_start) if warm_start else None
     iterate = CoupledIterate(problem, Attachment(network, feeder_bus_numbers), pool)
-    strategies, is_warm = list_strategies(coupling, len(feeder_names)), None
+    strategies, is_warm = list_strategies(options, len(feeder_names)), None
     while is_warm is None:
         with suppress(FeederStateLostError):
-            is_warm = _run_attempts(iterate, warm, strategies, feeder_names, observe_iteration)
+            is_warm = _try_strategies(iterate, warm, strategies, feeder_names, observe_iteration)
     statistics = SolveStatistics(
         objective=iterate.compute_objective(),
         master_iterations=iterate.iteration_count,
@@ -68,46 +65,42 @@ def _decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterItera
     if stored[0] != _WARM_START_VERSION or not 0.1 < stored[1] / problem.cost_scale < 10:
         return None
     problem.cost_scale = float(stored[1])
-    return import_iterate(problem, stored[2:], _WARM_BARRIER)
+    return import_iterate(problem, stored[2:], problem.options.warm_barrier)
 
 
 def _start_warm(iterate: CoupledIterate, warm: MasterIterate) -> None:
     """Start at a barrier in proportion to the change of load since the stored solution."""
-    iterate.start(_WARM_BARRIER, warm)
+    iterate.start(iterate.options.warm_barrier, warm)
     load = abs(iterate.problem.formulation.load.real).sum() + abs(iterate.point.draw[:, 0]).sum()
-    barrier = min(float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), _LARGEST_WARM_BARRIER)
-    if barrier > 10 * iterate.barrier:
+    barrier = min(float(abs(iterate.point.balance[:, 0]).sum() / (load + 1e-9)), iterate.options.largest_warm_barrier)
+    if barrier > iterate.options.load_change_factor * iterate.barrier:
         iterate.start(barrier, warm)
 
 
-def _has_relaxed_devices(iterate: CoupledIterate) -> bool:
-    return bool(iterate.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
-
-
-def _run_attempts(
+def _try_strategies(
     iterate: CoupledIterate,
     warm: MasterIterate | None,
-    strategies: Sequence[Strategy],
+    strategies: Sequence[SolverOptions],
     feeder_names: Sequence[str],
     observe: Observer | None,
 ) -> bool:
     """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
-    attempts = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
+    runs = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
     has_devices = holds_devices = False
-    for index, (strategy, start) in enumerate(attempts):
+    for index, (strategy, start) in enumerate(runs):
         try:
             if start is not None:
                 _start_warm(iterate, start)
             else:
                 iterate.start(strategy.cold_barrier, None, holds_devices=holds_devices)
-            has_devices = _has_relaxed_devices(iterate)
-            follow_central_path(iterate, strategy, observe if index else create_stopping_observer(iterate, observe))
+            has_devices = iterate.has_relaxed_devices()
+            follow_central_path(iterate, strategy, observe, None if index else InfeasibilityMonitor(strategy))
             return start is not None
         except ConvergenceError as error:
             failure = error
-        # Rounding can make a feasible case infeasible, so later attempts keep the present settings. One failure
+        # Rounding can make a feasible case infeasible, so later runs keep the present settings. One failure
         # before the rounding is no evidence of that.
-        holds_devices |= has_devices and (index > 0 or not _has_relaxed_devices(iterate))
+        holds_devices |= has_devices and (index > 0 or not iterate.has_relaxed_devices())
         with suppress(ConvergenceError):
             if index == 0 and minimize_violations(iterate, observe):
                 raise InfeasibleError(describe_infeasibility(iterate, feeder_names))

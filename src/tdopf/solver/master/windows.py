@@ -3,16 +3,15 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
-from tdopf.solver.messages import Reply
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.iterate import MasterIterate
 
-_INACTIVE_SLACK_PU, _INACTIVE_DUAL = 1e-3, 0.1
-
 
 class VoltageWindows:
-    def __init__(self, model: Formulation, bus_index: IntegerArray) -> None:
-        self._model = model
+    def __init__(self, model: Formulation, bus_index: IntegerArray, options: SolverOptions) -> None:
+        self._model, self._options = model, options
         # A bound's key is twice its variable's index, plus one for an upper bound; the rows are in that order.
         row_keys = 2 * model.bound_variable.astype(np.int64) + (model.bound_sign < 0)
         keys = 2 * (2 * bus_index[:, None] + 1) + np.arange(2)
@@ -36,7 +35,12 @@ class VoltageWindows:
         if master:
             slack = master.s[rows]
             moved = abs(slack + sign * model.bound_limit[rows] - signed_limit)
-            moved = np.maximum(moved, np.minimum(slack, _INACTIVE_SLACK_PU) / 2)
-            master.s[rows] = np.where((slack > _INACTIVE_SLACK_PU) | (master.z[rows] < _INACTIVE_DUAL), moved, slack)
+            moved = np.maximum(moved, np.minimum(slack, self._options.inactive_window_slack_pu) / 2)
+            master.s[rows] = np.where(
+                (slack > self._options.inactive_window_slack_pu)
+                | (master.z[rows] < self._options.inactive_window_dual),
+                moved,
+                slack,
+            )
             master.z[rows] *= slack / master.s[rows]
         model.bound_limit[rows] = sign * signed_limit

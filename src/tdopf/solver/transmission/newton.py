@@ -5,6 +5,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.linalg.compilation import compile_kernel
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.transmission import assembly, equations
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.iterate import MasterIterate
@@ -14,10 +15,6 @@ from tdopf.solver.transmission.problem import MasterPoint
 REFERENCE_CURVATURE = 1e6  # Removes the null space of a common shift in an island's angles.
 GENERATOR_CURVATURE_MIN = 1e-10  # For a generator with a linear cost and no bounds.
 DUAL_REGULARIZATION = 1e-16  # For a balance that no variable affects.
-
-REGULARIZATION_FIRST = 1e-4
-REGULARIZATION_MIN = 1e-10
-REGULARIZATION_MAX = 1e16
 
 
 class NewtonSystem:
@@ -66,7 +63,9 @@ class NewtonSystem:
         self.regularization = 0.0
         # Negative curvature can only add negative eigenvalues; a deficit is rounding, which regularization cannot fix.
         while not self._factor_matrix(negative_count_max=2 * bus_count):
-            self.regularization = _increase_regularization(self.regularization, previous_regularization)
+            self.regularization = _increase_regularization(
+                self.regularization, previous_regularization, problem.options
+            )
 
     def compute_direction(
         self, target: float | FloatArray, draw: FloatArray | None = None, voltage_gradient: FloatArray | None = None
@@ -131,14 +130,15 @@ class NewtonSystem:
         return negative_count + int(np.count_nonzero(self._generator_compliance < 0)) <= negative_count_max
 
 
-def _increase_regularization(current: float, previous: float) -> float:
+def _increase_regularization(current: float, previous: float, options: SolverOptions) -> float:
     """Return the next trial value of Waechter and Biegler's inertia correction."""
-    if current > REGULARIZATION_MAX:
+    smallest, first, largest = options.inertia_regularization
+    if current > largest:
         raise ConvergenceError(
             f"did not converge: the master's KKT matrix has the wrong inertia at regularization {current:.0e}"
         )
     if current == 0:
-        return max(previous / 3, REGULARIZATION_MIN) if previous else REGULARIZATION_FIRST
+        return max(previous / 3, smallest) if previous else first
     return current * (8 if previous else 100)
 
 

@@ -15,12 +15,13 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.transmission import equations
 from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.formulation import Formulation, build_formulation
 from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.units import PRICE_SCALE
 
-SCALED_GRADIENT_MAX = 100.0  # The default cost_scale maps the largest marginal cost to this value.
 NOMINAL_POWER_RADIUS = 50.0  # Per unit.
 NOMINAL_VOLTAGE_RADIUS = 0.2
 
@@ -38,8 +39,8 @@ NO_SOFTNESS = Softness()
 class MasterProblem:
     """One network's formulation and factor storage. Use an instance from one thread at a time."""
 
-    def __init__(self, network: TransmissionNetwork) -> None:
-        self.network = network
+    def __init__(self, network: TransmissionNetwork, options: SolverOptions = DEFAULT_OPTIONS) -> None:
+        self.network, self.options = network, options
         self.formulation = build_formulation(network)
         self.bus_count = len(network.buses.number)
         self.cost_scale = _compute_cost_scale(self.formulation)
@@ -128,7 +129,7 @@ class MasterPoint:
     def dual_scale(self) -> float:
         """The divisor of dual and complementarity errors; above 1 only when the mean multiplier is large."""
         y, z = self.iterate.y, self.iterate.z
-        return max(1.0, float(np.abs(y).sum() + z.sum()) / (y.size + z.size) / SCALED_GRADIENT_MAX)
+        return max(1.0, float(np.abs(y).sum() + z.sum()) / (y.size + z.size) / PRICE_SCALE)
 
 
 def compute_max_norm(values: FloatArray) -> float:
@@ -149,5 +150,5 @@ def _compute_cost_scale(model: Formulation) -> float:
     generator_start = 2 * len(model.load)
     generation = compute_nominal_ranges(model)[0][generator_start:].reshape(-1, 3)
     marginal_cost = np.abs(equations.evaluate_costs(model.cost_polynomial, generation)[1]) + model.epigraph_cost
-    largest = marginal_cost[model.is_free[generator_start::3]].max(initial=SCALED_GRADIENT_MAX)
-    return SCALED_GRADIENT_MAX / float(largest)
+    largest = marginal_cost[model.is_free[generator_start::3]].max(initial=PRICE_SCALE)
+    return PRICE_SCALE / float(largest)

@@ -7,12 +7,6 @@ from tdopf.solver.transmission.formulation import Formulation
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
 
-BOUND_MARGIN = 0.1  # A cold start keeps this fraction of a generator's range from each bound.
-# Network limits start with at least these slacks, as if they were wider. The difference is a slack residual, which
-# shrinks with the power imbalance. Clipping voltages into narrow bounds instead would cause very large flows.
-VOLTAGE_SLACK_MIN = 0.1
-ANGLE_SLACK_MIN = 0.1
-FLOW_SLACK_MIN = 1.0
 NOMINAL_VOLTAGE_RANGE = 0.2  # The midpoint of a range this wide has weight 1 in the least-squares start.
 VOLTAGE_RANGE_MIN = 0.02  # The narrowest range used as a weight.
 _HEADER_LENGTH = 4
@@ -23,7 +17,7 @@ def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatAr
 
     This overwrites the problem's factor.
     """
-    model = problem.formulation
+    model, options = problem.formulation, problem.options
     midpoint, width = compute_nominal_ranges(model)
     x = midpoint.copy()
     iterate = MasterIterate(
@@ -33,7 +27,12 @@ def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatAr
     shortfall = model.load.real.sum() + (0.0 if draw is None else draw[:, 0].sum()) - iterate.generation[:, 0].sum()
     if active_range.any():
         iterate.generation[:, 0] += shortfall * active_range / active_range.sum()
-    np.clip(x, midpoint - (0.5 - BOUND_MARGIN) * width, midpoint + (0.5 - BOUND_MARGIN) * width, out=x)
+    np.clip(
+        x,
+        midpoint - (0.5 - options.cold_bound_margin) * width,
+        midpoint + (0.5 - options.cold_bound_margin) * width,
+        out=x,
+    )
 
     voltages = slice(1, iterate.y.size, 2)
     central_voltage, voltage_range = midpoint[voltages], width[voltages]
@@ -43,7 +42,7 @@ def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatAr
 
     segment_cost = model.segment_slope * iterate.generation[model.segment_generator, 0] + model.segment_intercept
     iterate.generation[model.segment_generator, 2] = -np.inf
-    np.maximum.at(iterate.generation[:, 2], model.segment_generator, segment_cost + BOUND_MARGIN)
+    np.maximum.at(iterate.generation[:, 2], model.segment_generator, segment_cost + options.cold_bound_margin)
     _center_inequalities(problem, iterate, np.arange(model.inequality_count), barrier)
     return iterate
 
@@ -100,14 +99,14 @@ def _compute_inequality_keys(model: Formulation) -> IntegerArray:
 
 def _center_inequalities(problem: MasterProblem, iterate: MasterIterate, rows: IntegerArray, barrier: float) -> None:
     values = problem.evaluate_point(iterate).inequality[rows]
-    model = problem.formulation
-    generator_slack_min = BOUND_MARGIN * np.minimum(model.upper - model.lower, 1.0)[model.bound_variable]
+    model, options = problem.formulation, problem.options
+    generator_slack_min = options.cold_bound_margin * np.minimum(model.upper - model.lower, 1.0)[model.bound_variable]
     slack_min = np.concatenate(
         [
-            np.where(model.bound_variable < iterate.y.size, VOLTAGE_SLACK_MIN, generator_slack_min),
-            np.full(len(model.segment_generator), BOUND_MARGIN),
-            np.full(len(model.angle_terminal), ANGLE_SLACK_MIN),
-            np.full(len(model.flow_terminal), FLOW_SLACK_MIN),
+            np.where(model.bound_variable < iterate.y.size, options.cold_voltage_slack, generator_slack_min),
+            np.full(len(model.segment_generator), options.cold_bound_margin),
+            np.full(len(model.angle_terminal), options.cold_angle_slack),
+            np.full(len(model.flow_terminal), options.cold_flow_slack),
         ]
     )
     iterate.s[rows] = np.maximum(np.abs(values), slack_min[rows])

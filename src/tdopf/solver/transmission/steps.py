@@ -7,8 +7,6 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
 
-LENGTH_PRODUCT_RATIO_MIN = 0.8  # A correction is rejected if it shrinks primal_length * dual_length by more.
-
 
 class Step(NamedTuple):
     direction: MasterIterate
@@ -37,6 +35,7 @@ def compute_corrected_direction(
 
     direction, primal_length, dual_length = step = compute_step(barrier)
     corrected = compute_step(direction.s * direction.z * -min(primal_length, dual_length) + barrier)
-    if corrected.primal_length * corrected.dual_length < LENGTH_PRODUCT_RATIO_MIN * primal_length * dual_length:
+    ratio_min = system.point.problem.options.corrector_length_ratio
+    if corrected.primal_length * corrected.dual_length < ratio_min * primal_length * dual_length:
         return step
     return corrected

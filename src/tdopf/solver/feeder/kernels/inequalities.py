@@ -54,9 +54,6 @@ _COMPLEX_PER_CACHE_LINE = 4
 _PORT_DISTANCE = 128  # How many voltage ports ahead the loops prefetch.
 # A current's whole range changes its limit's value about as much as it changes a voltage.
 CURRENT_LIMIT_SCALE = 0.1
-_CONTROL_MARGIN = 0.5  # Of the control's range.
-_LIMIT_OVERSHOOT = 0.2  # Of the present distance from the limit.
-_LIMIT_MARGIN = 0.03  # In pu, at a barrier of 1.
 
 
 @compile_inline
@@ -321,19 +318,26 @@ def recover_inequalities(
     _, problem, iterate, linearization, work = unpack_arrays(arrays)
     slack, dual, values = iterate.slack.flat, iterate.dual.flat, linearization.values.flat
     changes, slack_steps, dual_steps = work.steps[CHANGE].flat, work.steps[SLACK_STEP].flat, work.steps[DUAL_STEP].flat
+    options = problem.options[0]
     hard_count, inverse_length, decrease = INEQUALITIES_PER_CONTROL * len(problem.controls), 1.0, 0.0
     for index in range(hard_count):
         s, change = slack[index], changes[index]
         slack_steps[index], dual_steps[index], relative = _recover_inequality(
             s, dual[index], values[index] + change, barrier, 0.0, (0.0, 0.0)
         )
-        room = (0.99 + overshoot) * min(s, 1.0) + overshoot * _CONTROL_MARGIN
-        inverse_length, decrease = select_larger(inverse_length, -change / room), select_larger(decrease, relative)
-    fraction, margin = 0.99 + overshoot * _LIMIT_OVERSHOOT, overshoot * _LIMIT_MARGIN * np.sqrt(barrier)
+        allowed_decrease = (0.99 + overshoot) * min(s, 1.0) + overshoot * options.control_margin
+        inverse_length, decrease = (
+            select_larger(inverse_length, -change / allowed_decrease),
+            select_larger(decrease, relative),
+        )
+    fraction, margin = 0.99 + overshoot * options.limit_overshoot, overshoot * options.limit_margin * np.sqrt(barrier)
     for index in range(hard_count, len(iterate.slack)):
         s, z, value, change = slack[index], dual[index], values[index], changes[index]
         slack_steps[index], dual_step, relative = _recover_inequality(s, z, value + change, barrier, softness, damping)
         dual_steps[index] = dual_step
-        room = fraction * max(s, value) + margin + softness * (z + max(dual_step, 0.0)) - min(value, 0.0)
-        inverse_length, decrease = select_larger(inverse_length, -change / room), select_larger(decrease, relative)
+        allowed_decrease = fraction * max(s, value) + margin + softness * (z + max(dual_step, 0.0)) - min(value, 0.0)
+        inverse_length, decrease = (
+            select_larger(inverse_length, -change / allowed_decrease),
+            select_larger(decrease, relative),
+        )
     return 1 / inverse_length, decrease

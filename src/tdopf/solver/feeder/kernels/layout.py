@@ -72,6 +72,31 @@ CONTROL = np.dtype(
 )
 INEQUALITIES_PER_CONTROL = 3  # Lower bound, upper bound, and for a DER's P the apparent-power limit.
 
+# The fields of SolverOptions that kernels read.
+KERNEL_OPTIONS = np.dtype(
+    [
+        (name, np.float64)
+        for name in (
+            "control_dual_per_slack",
+            "control_margin",
+            "damping_per_barrier",
+            "damping_per_violation",
+            "largest_window_allowance_pu",
+            "largest_window_distance_pu",
+            "limit_dual_per_slack",
+            "limit_margin",
+            "limit_overshoot",
+            "monitored_loading",
+            "monitored_range_fraction",
+            "multiplier_radius",
+            "smallest_restoring_gain",
+            "smallest_window_allowance_pu",
+            "window_allowance_pu",
+        )
+    ],
+    align=True,
+)
+
 LOAD_PORT = np.dtype(
     [("conjugate_power", np.complex128), ("inverse_rated_voltage", np.float64), ("shape", np.int64)], align=True
 )
@@ -130,6 +155,7 @@ class Network(NamedTuple):
 class Problem(NamedTuple):
     """What depends on the forecast."""
 
+    options: Annotated[RecordArray, from_dtype(KERNEL_OPTIONS)[::1]]  # One record.
     loads: Annotated[RecordArray, from_dtype(LOAD_PORT)[::1]]
     load_shapes: _Tensor
     controls: Annotated[RecordArray, from_dtype(CONTROL)[::1]]

@@ -13,12 +13,8 @@ from tdopf.solver.feeder.kernels.sweeps import KernelAddresses
 from tdopf.solver.linalg.compilation import compile_in_place, compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import select_larger
-from tdopf.solver.messages import PRICE_SCALE
+from tdopf.solver.units import PRICE_SCALE
 
-# A cluster's current limits become inequalities once this fraction of the DERs' range could load it this heavily.
-_MONITORED_LOADING = 0.9
-_MONITORED_RANGE_FRACTION = 0.25
-_DAMPING_PER_VIOLATION = 0.1
 _VOLTAGE_DROP_PU = 0.1  # Typical, along a feeder at full load.
 _LARGEST_CURRENT_ERROR = 1e-5  # That bound is pessimistic, and matters only to the stopping test.
 _CURRENT_ERROR_SHARE = 0.02  # At the primal tolerance, a current is then right to half the release tolerance.
@@ -43,7 +39,6 @@ def linearize_system(
     marginal: complex,
     barrier: float,
     softness: float,
-    damping_per_barrier: float,
     edge_width: float,
     lifts_jumps: bool,
     regularization: float,
@@ -57,14 +52,17 @@ def linearize_system(
     If ``is_adaptive``, increase ``regularization`` until the reduced Hessian is positive definite; but if further
     clusters need monitoring, only mark them and return a count of zero.
     """
-    ampacity_scale = unpack_arrays(arrays)[1].ampacity_scale
-    if is_adaptive and mark_loaded_clusters(arrays, _MONITORED_LOADING * ampacity_scale, _MONITORED_RANGE_FRACTION):
+    problem = unpack_arrays(arrays)[1]
+    ampacity_scale, options = problem.ampacity_scale, problem.options[0]
+    if is_adaptive and mark_loaded_clusters(
+        arrays, options.monitored_loading * ampacity_scale, options.monitored_range_fraction
+    ):
         return 0, regularization, (0.0, 0.0), (0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
     evaluate_inequalities(arrays)
     # Neighbouring nodes have almost parallel limits. Undamped, those that a step has violated together would get
     # huge duals of opposite signs.
     excess = _find_limit_violation(arrays)
-    damping = (damping_per_barrier * barrier, _DAMPING_PER_VIOLATION * excess)
+    damping = (options.damping_per_barrier * barrier, options.damping_per_violation * excess)
     violation, gap, lagrangian = condense_inequalities(arrays, barrier, softness, damping)
     jump_distance, kink_error = evaluate_loads(arrays, edge_width, lifts_jumps)
     count = 1

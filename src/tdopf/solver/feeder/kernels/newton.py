@@ -31,11 +31,8 @@ from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
 from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import copy_array, select_larger
-from tdopf.solver.messages import PRICE_SCALE
 
 Damping = tuple[float, float]  # See inequalities.py.
-
-_CONTROL_DUAL_PER_SLACK, _LIMIT_DUAL_PER_SLACK = 10.0, 1e4  # Where recentring takes an inequality to be active.
 
 
 @compile_in_place
@@ -81,9 +78,9 @@ def take_step(
     write_combination(step, linearization.multipliers, weights)
     add_scaled(iterate.control, length, work.control_step)
     _clip_controls(problem.controls, iterate.control)
-    # A step that releases a limit predicts a large negative dual, and balance multipliers to match. Those only
+    # A step that deactivates a limit predicts a large negative dual, and balance multipliers to match. Those only
     # weight the next Hessian, so they may lag.
-    radius = 0.3 * PRICE_SCALE + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
+    radius = problem.options[0].multiplier_radius + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
     largest = max(find_largest_magnitude(step), radius)
     add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), step)
     if barrier:
@@ -117,5 +114,5 @@ def recenter_iterate(arrays: PackedArrays, barrier: float, voltage: float, margi
     for index in range(len(slack)):
         slack[index] = select_larger(values[index], 0.0)
     hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    center_pairs(slack[:hard_count], dual[:hard_count], barrier, _CONTROL_DUAL_PER_SLACK)
-    center_pairs(slack[hard_count:], dual[hard_count:], barrier, _LIMIT_DUAL_PER_SLACK)
+    center_pairs(slack[:hard_count], dual[:hard_count], barrier, problem.options[0].control_dual_per_slack)
+    center_pairs(slack[hard_count:], dual[hard_count:], barrier, problem.options[0].limit_dual_per_slack)

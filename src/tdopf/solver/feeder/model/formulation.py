@@ -6,17 +6,16 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.solver.feeder.kernels.layout import CONTROL, LOAD_PORT, Problem, Record, RecordArray
+from tdopf.solver.feeder.kernels.layout import CONTROL, KERNEL_OPTIONS, LOAD_PORT, Problem, Record, RecordArray
 from tdopf.solver.feeder.kernels.loads import build_load_shapes
 from tdopf.solver.feeder.model.network import Device, compile_network
 from tdopf.solver.feeder.model.wiring import build_wiring
 from tdopf.solver.feeder.model.workspace import compute_workspace_layout
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
+from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
 # A control whose range is narrower than this, in MW, is fixed at its lower bound.
 _SMALLEST_RANGE_MW = 1e-9
-# The barrier weight of each voltage or current limit, per MVA of the feeder's size.
-_LIMIT_WEIGHT = 1e-3
 
 
 def convert_to_control(device: Device, setting: Any) -> Any:
@@ -74,7 +73,11 @@ class Formulation:
 
     _is_optimized: BoolArray
 
-    def __init__(self, feeder: Feeder) -> None:
+    def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
+        self.options = options
+        self._kernel_options = np.array(
+            [tuple(getattr(options, name) for name in KERNEL_OPTIONS.names or ())], KERNEL_OPTIONS
+        )
         self.circuit = circuit = feeder.circuit
         self.phasor = circuit.source.phasor * feeder.source_ratio
         ders = circuit.ders
@@ -127,6 +130,7 @@ class Formulation:
             control["scale"] = control["upper"] - control["lower"]
             control["weight"] = control["scale"] * self.size_mva
         return Problem(
+            options=self._kernel_options,
             loads=load_rows,
             load_shapes=self._load_shapes,
             controls=controls,
@@ -134,5 +138,5 @@ class Formulation:
             voltage_min=float(conditions.voltage_min_pu),
             voltage_max=float(conditions.voltage_max_pu),
             ampacity_scale=float(conditions.ampacity_scale),
-            limit_weight=_LIMIT_WEIGHT * self.size_mva,
+            limit_weight=self.options.limit_weight * self.size_mva,
         )

@@ -11,13 +11,8 @@ from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import accumulate_sum
-from tdopf.solver.messages import PRICE_SCALE, PRIMAL_TOLERANCE, Reply
+from tdopf.solver.protocol import Reply
 
-# A step this small leaves every residual of the master's stopping test within half of its tolerance.
-NEGLIGIBLE_PRIMAL_ERROR = PRIMAL_TOLERANCE / 2
-_NEGLIGIBLE_MARGINAL_STEP, _NEGLIGIBLE_GRADIENT_STEP = 2e-7 * PRICE_SCALE, 1e-5 * PRICE_SCALE
-# The changes of a limit's value, and the relative decrease of a slack or a dual, that count as an error of 1.
-_UNIT_CHANGE_PER_ROOT_BARRIER, _UNIT_DECREASE = 0.3, 2.0
 _RESIDUAL_COLUMNS = slice(Reply.PRIMAL_RESIDUAL, Reply.VIOLATION + 1)
 
 
@@ -46,21 +41,23 @@ def is_step_negligible(subproblem: Subproblem, reply: list[float], power_toleran
     """Return whether the iterate, which gave ``reply``, is already a solution at the end of the computed step."""
     barrier_step, voltage_step, *marginal_step = subproblem.weights
     residuals = reply[Reply.PRIMAL_RESIDUAL], reply[Reply.DUAL_RESIDUAL], reply[Reply.VIOLATION]
-    if barrier_step or max(abs(voltage_step), *residuals) > NEGLIGIBLE_PRIMAL_ERROR:
+    if barrier_step or max(abs(voltage_step), *residuals) > subproblem.options.primal_tolerance / 2:
         return False
     gradient, p, q = _predict_boundary(subproblem)
     return (
         max(abs(p - reply[Reply.DRAW_P]), abs(q - reply[Reply.DRAW_Q])) <= power_tolerance_mw / 2
-        and max(map(abs, marginal_step)) <= _NEGLIGIBLE_MARGINAL_STEP
-        and abs(gradient - reply[Reply.GRADIENT_V]) <= _NEGLIGIBLE_GRADIENT_STEP
+        and max(map(abs, marginal_step)) <= subproblem.options.negligible_marginal_step
+        and abs(gradient - reply[Reply.GRADIENT_V]) <= subproblem.options.negligible_gradient_step
     )
 
 
 def estimate_prediction_error(subproblem: Subproblem, reply: list[float], barrier: float, decrease: float) -> float:
     """Return the second-order error of the computed step, relative to what ``barrier`` itself perturbs."""
     products, change = measure_step(subproblem.pack_arrays())
-    network_error = max((change / _UNIT_CHANGE_PER_ROOT_BARRIER) ** 2, reply[Reply.PRIMAL_RESIDUAL])
-    return max(max(products / subproblem.size_mva, network_error) / barrier, (decrease / _UNIT_DECREASE) ** 2)
+    network_error = max((change / subproblem.options.unit_change_per_root_barrier) ** 2, reply[Reply.PRIMAL_RESIDUAL])
+    return max(
+        max(products / subproblem.size_mva, network_error) / barrier, (decrease / subproblem.options.unit_decrease) ** 2
+    )
 
 
 def predict_reply(subproblem: Subproblem, reply: list[float]) -> list[float]:

@@ -4,6 +4,7 @@ Power is in MW, and cost is the master's scaled objective times ``base_mva``. A 
 """
 
 from enum import IntEnum
+from operator import itemgetter
 from typing import NamedTuple
 
 
@@ -48,7 +49,18 @@ class Reply(IntEnum):
     RELAXED_DEVICE_COUNT = 24
     VOLTAGE_MIN = 25  # See feeder/window.py.
     VOLTAGE_MAX = 26
-    IS_PREDICTED = 27  # If nonzero, the feeder has deferred its step, and the residuals are unknown; see deferral.py.
+    IS_PREDICTED = 27  # If nonzero, the feeder has not moved, and the residuals are unknown; see feeder/prediction.py.
+
+
+_REPLY_NAMES = tuple(column.name.lower() for column in Reply)
+_get_reply_values = itemgetter(*_REPLY_NAMES)
+
+
+def create_reply(**values: float) -> list[float]:
+    """Return a reply row, given a value for the lower-case name of each column of ``Reply``."""
+    if len(values) != len(_REPLY_NAMES):
+        raise TypeError(f"missing or unknown reply columns: {sorted(values.keys() ^ set(_REPLY_NAMES))}")
+    return list(_get_reply_values(values))
 
 
 class Request(IntEnum):
@@ -82,18 +94,12 @@ class Action(IntEnum):
 
 
 class AdvanceParameters(NamedTuple):
-    """The parameters of ADVANCE and PROBE. ``Strategy`` documents those without a comment."""
+    """The parameters of ADVANCE and PROBE. ``SolverOptions`` documents those without a comment."""
 
     action: float
     length: float = 0.0  # Of the master's step.
-    closing_weight: float = 0.0  # Of a proximal term on the controls; positive only at the final barrier.
+    final_weight: float = 0.0  # Of a proximal term on the controls; positive only at the final barrier.
     overshoot: float = 0.0
     feeder_step_limit: float = 0.0
-    boundary_stiffness: float = 0.0
-    deferral_tolerance: float = 0.0  # The largest prediction error with which a feeder defers its step.
+    prediction_tolerance: float = 0.0  # The largest prediction error with which a feeder predicts its reply.
     power_tolerance_mw: float = 0.0  # Of the boundary mismatch. If positive, a feeder omits a negligible step.
-
-
-# The largest marginal cost in the scaled objective. Stationarity residuals are measured relative to it.
-PRICE_SCALE = 100.0
-PRIMAL_TOLERANCE = 1e-7  # A tenth of the release check's.
