@@ -33,15 +33,17 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     """
     buses, generators, base_mva = network.buses, network.generators, network.base_mva
     bus_count, generator_count = len(buses.number), len(generators.bus_index)
-    segments = np.flatnonzero(generators.in_service[generators.segment_generator])
-    piecewise_generators, segment_owner = np.unique(generators.segment_generator[segments], return_inverse=True)
+    cost_curves = {"p": generators.active_cost} | ({"q": generators.reactive_cost} if generators.reactive_cost else {})
     flow_count = 2 * network.branches.in_service.sum() * use_flow_variables
     program = Program(
         voltage=bus_count,
         angle=bus_count,
         p=generator_count,
         q=generator_count,
-        piecewise_cost=len(piecewise_generators),
+        **{
+            f"{name}_epigraph": len(_list_segments(curves, generators.in_service)[1])
+            for name, curves in cost_curves.items()
+        },
         flow_p=flow_count,
         flow_q=flow_count,
         boundary=3 * len(feeder_bus_numbers),
@@ -91,18 +93,46 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     limited = np.flatnonzero(np.isfinite(lower) | np.isfinite(upper))
     program.add_constraints(angle_difference[limited], lower=lower[limited], upper=upper[limited])
 
-    p_mw = variables["p"] * base_mva
-    coefficients = generators.cost_polynomial[generators.in_service].T
-    (cost,) = program.apply_function(_define_polynomial(len(coefficients)), [p_mw[generators.in_service]], coefficients)
+    _add_reactive_capability(program, generators, base_mva)
+    for name, curves in cost_curves.items():
+        _add_cost(program, curves, generators.in_service, variables[name] * base_mva, variables[f"{name}_epigraph"])
+    return program
+
+
+def _add_reactive_capability(program, generators, base_mva):
+    p_mw, q_mvar = program.variables["p"] * base_mva, program.variables["q"] * base_mva
+    if (curve := generators.capability_curve) is not None:
+        rows = np.flatnonzero(generators.in_service & (curve[:, 0] != curve[:, 1]))
+        pc1, pc2, qc1_min, qc1_max, qc2_min, qc2_max = curve[rows].T
+        for qc1, qc2, lower, upper in ((qc1_min, qc2_min, 0, np.inf), (qc1_max, qc2_max, -np.inf, 0)):
+            slope = (qc2 - qc1) / (pc2 - pc1)
+            offset = qc1 - slope * pc1
+            program.add_constraints(
+                q_mvar[rows], -scale_rows(slope, p_mw[rows]), lower=lower + offset, upper=upper + offset
+            )
+    if generators.q_per_p is not None:
+        rows = np.flatnonzero(generators.in_service & ~np.isnan(generators.q_per_p))
+        program.add_constraints(q_mvar[rows], -scale_rows(generators.q_per_p[rows], p_mw[rows]))
+
+
+def _list_segments(curves, in_service):
+    """Return the segments in service, their distinct owners, and each segment's index among those owners."""
+    segments = np.flatnonzero(in_service[curves.segment_owner])
+    return segments, *np.unique(curves.segment_owner[segments], return_inverse=True)
+
+
+def _add_cost(program, curves, in_service, power, epigraph):
+    coefficients = curves.polynomial[in_service].T
+    (cost,) = program.apply_function(_define_polynomial(len(coefficients)), [power[in_service]], coefficients)
     program.add_cost(1.0, cost)
-    program.add_cost(1.0, variables["piecewise_cost"])
+    program.add_cost(1.0, epigraph)
+    segments, _, epigraph_index = _list_segments(curves, in_service)
     program.add_constraints(
-        variables["piecewise_cost"][segment_owner],
-        -scale_rows(generators.segment_slope[segments], p_mw[generators.segment_generator[segments]]),
-        lower=generators.segment_intercept[segments],
+        epigraph[epigraph_index],
+        -scale_rows(curves.segment_slope[segments], power[curves.segment_owner[segments]]),
+        lower=curves.segment_intercept[segments],
         upper=np.inf,
     )
-    return program
 
 
 def _apply_branch_equations(program, network, indices):

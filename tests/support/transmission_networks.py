@@ -4,7 +4,7 @@ from dataclasses import fields, replace
 
 import numpy as np
 
-from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, Buses, CostCurves, Generators, TransmissionNetwork
 
 BUS_COUNT = 12
 LEAF_BUS = 11
@@ -85,6 +85,34 @@ def add_piecewise_costs(network):
     return replace(network, generators=generators)
 
 
+def replace_generator_fields(network, **values):
+    return replace(network, generators=replace(network.generators, **values))
+
+
+def add_capability_curves(network):
+    """Both sloped lines, a flat curve, no curve, a curve that ends before Pmax, and one with an upper line only."""
+    curves = [
+        [0, 160, -60, 60, 8, 12],
+        [0, 160, -5, 5, -5, 5],
+        [0] * 6,
+        [0, 50, -40, 40, 0, 0],
+        [0, 99, -70, 9, -70, 2],
+    ]
+    return replace_generator_fields(network, capability_curve=np.array(curves, float))
+
+
+def add_dispatchable_load(network):
+    limits = {"p_min_mw": -90, "p_max_mw": 0, "q_min_mvar": -45, "q_max_mvar": 0}
+    network = update_rows(network, "generators", 1, cost_polynomial=[0, 45, 0.1], **limits)
+    return replace_generator_fields(network, q_per_p=np.array([np.nan, 0.5, np.nan, np.nan, np.nan]))
+
+
+def add_reactive_costs(network):
+    polynomial = np.array([[0, 0, 0, 0], [5, 1, 0.05, 1e-5], [0, 0, 0.02, 0], [0, 0.5, 0, 0], [0, 0, 0, 0]])
+    owner, slope = np.array([0, 0, 1, 1, 4, 4], np.int32), np.array([-1, 1, -0.5, 2, -0.1, 0.2])
+    return replace_generator_fields(network, reactive_cost=CostCurves(polynomial, owner, slope, np.arange(6.0)))
+
+
 def add_outages(network):
     network = update_rows(network, "buses", LEAF_BUS, in_service=False)
     network = update_rows(network, "branches", [LEAF_BRANCH, 15], in_service=False, resistance_pu=0, reactance_pu=0)
@@ -99,6 +127,8 @@ def add_island(network):
         columns = {}
         for field in fields(first):
             values = getattr(second, field.name)
+            if values is None:
+                continue
             shifted = values + BUS_COUNT if field.name.endswith(("_index", "number")) else values
             columns[field.name] = np.concatenate([getattr(first, field.name), shifted])
         tables[name] = replace(first, **columns)
@@ -126,6 +156,15 @@ NETWORK_VARIANTS = {
     "base": lambda network: network,
     "quartic_costs": add_quartic_costs,
     "piecewise_costs": add_piecewise_costs,
+    "capability_curves": add_capability_curves,
+    "capability_of_fixed_generator": lambda network: update_rows(
+        add_capability_curves(network), "generators", [0, 3], p_min_mw=50, p_max_mw=[50, 160]
+    ),
+    "dispatchable_load": add_dispatchable_load,
+    "reactive_costs": add_reactive_costs,
+    "all_generator_features": lambda network: add_piecewise_costs(
+        add_reactive_costs(add_capability_curves(add_dispatchable_load(network)))
+    ),
     "concave_cost": _define_update("generators", 2, cost_polynomial=[0, 25, -0.01]),
     "outages": lambda network: add_outages(add_piecewise_costs(network)),
     "two_islands": add_island,

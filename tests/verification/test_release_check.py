@@ -16,8 +16,9 @@ from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import create_empty_forecast
 from tdopf.model.grid import GridSettings
+from tdopf.model.solution import TransmissionSolution
 from tdopf.results.pipeline import VerificationError
-from tdopf.verification.transmission import compute_branch_flows, compute_generator_costs
+from tdopf.verification.transmission import compute_branch_flows, compute_transmission_cost
 
 
 def edit_table(files, name, edit):
@@ -192,7 +193,9 @@ def test_piecewise_linear_cost_is_the_maximum_over_segments(solved):
         segment_slope=np.array([-10.0, 30.0]),
         segment_intercept=np.array([0.0, -800.0]),
     )
-    assert compute_generator_costs(generators, np.array([10.0, 10.0])) == pytest.approx([284, 276 - 100])
+    network = replace(solved.grid.header.transmission, generators=generators)
+    solution = TransmissionSolution(*np.full((7, 2), 10.0))
+    assert compute_transmission_cost(network, solution) == pytest.approx(284 + 276 - 100)
 
 
 def test_other_forecast_fails_with_a_warning(solved, tmp_path):

@@ -26,8 +26,18 @@ class Buses:
 
 
 @dataclass(frozen=True, slots=True)
+class CostCurves:
+    """An element's cost in $/h is its polynomial plus the maximum over its segments, if it has any."""
+
+    polynomial: FloatArray  # [element, k] multiplies the k-th power of MW or Mvar; at least three columns.
+    segment_owner: IndexArray  # Ascending element index of each convex piecewise-linear segment.
+    segment_slope: FloatArray
+    segment_intercept: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
 class Generators:
-    """A generator's cost in $/h is its polynomial plus the maximum over its segments, if it has any."""
+    """An optional field is None if no generator uses it."""
 
     bus_index: IndexArray
     in_service: BoolArray  # False if the bus is out of service.
@@ -35,10 +45,19 @@ class Generators:
     p_max_mw: FloatArray
     q_min_mvar: FloatArray
     q_max_mvar: FloatArray
-    cost_polynomial: FloatArray  # [generator, k] multiplies p_mw ** k; at least three columns.
-    segment_generator: IndexArray  # Ascending generator index of each convex piecewise-linear cost segment.
-    segment_slope: FloatArray  # $/MWh
-    segment_intercept: FloatArray  # $/h at p_mw = 0
+    cost_polynomial: FloatArray  # This and the next three fields are those of active_cost.
+    segment_generator: IndexArray
+    segment_slope: FloatArray
+    segment_intercept: FloatArray
+    # [generator, (Pc1, Pc2, Qc1min, Qc1max, Qc2min, Qc2max)]: Q lies between two lines, each given by its Mvar at
+    # Pc1 and at Pc2 MW. A generator with Pc1 equal to Pc2 has no curve.
+    capability_curve: FloatArray | None = None
+    q_per_p: FloatArray | None = None  # Mvar per MW at a fixed power factor; NaN where it is free.
+    reactive_cost: CostCurves | None = None
+
+    @property
+    def active_cost(self) -> CostCurves:
+        return CostCurves(self.cost_polynomial, self.segment_generator, self.segment_slope, self.segment_intercept)
 
 
 @dataclass(frozen=True, slots=True)

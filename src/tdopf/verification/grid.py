@@ -21,7 +21,7 @@ from tdopf.verification.findings import (
     Findings,
     Violation,
 )
-from tdopf.verification.transmission import check_transmission, compute_generator_costs
+from tdopf.verification.transmission import check_transmission, compute_transmission_cost
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,8 +81,7 @@ def verify_grid(
     max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
     check_transmission(findings, network, solution, feeder_bus)
 
-    generator_costs = compute_generator_costs(network.generators, solution.generator_p_mw)
-    cost = float(generator_costs.sum()) + sum(total.der_cost for total in totals)
+    cost = compute_transmission_cost(network, solution) + sum(total.der_cost for total in totals)
     if not abs(objective - cost) <= OBJECTIVE_TOLERANCE * max(1.0, abs(cost)):
         detail = f"stated {objective:.12g}, recomputed {cost:.12g}"
         findings.add_violation("summary", "objective", abs(objective - cost), "$/h", detail)

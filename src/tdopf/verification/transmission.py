@@ -4,7 +4,7 @@ import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, CostCurves, Generators, TransmissionNetwork
 from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings
 
 _DEGREES_PER_RADIAN = 180 / np.pi
@@ -26,14 +26,21 @@ def compute_branch_flows(
     return flows[0], flows[1]
 
 
-def compute_generator_costs(generators: Generators, p_mw: FloatArray) -> FloatArray:
-    """Return the cost in $/h of each generator in service."""
-    cost = np.polynomial.polynomial.polyval(p_mw, generators.cost_polynomial.T, tensor=False)
-    owner = generators.segment_generator
-    envelope = np.zeros(len(p_mw))
+def compute_transmission_cost(network: TransmissionNetwork, solution: TransmissionSolution) -> float:
+    """Return the cost in $/h of the generators in service."""
+    generators = network.generators
+    costs = _evaluate_cost_curves(generators.active_cost, solution.generator_p_mw)
+    if generators.reactive_cost is not None:
+        costs += _evaluate_cost_curves(generators.reactive_cost, solution.generator_q_mvar)
+    return float(costs[generators.in_service].sum())
+
+
+def _evaluate_cost_curves(curves: CostCurves, power: FloatArray) -> FloatArray:
+    owner = curves.segment_owner
+    envelope = np.zeros(len(power))
     envelope[owner] = -np.inf
-    np.maximum.at(envelope, owner, generators.segment_slope * p_mw[owner] + generators.segment_intercept)
-    return (cost + envelope)[generators.in_service]
+    np.maximum.at(envelope, owner, curves.segment_slope * power[owner] + curves.segment_intercept)
+    return np.polynomial.polynomial.polyval(power, curves.polynomial.T, tensor=False) + envelope
 
 
 def check_transmission(
@@ -43,6 +50,7 @@ def check_transmission(
     flows = compute_branch_flows(network, solution)
     _check_buses(findings, network, solution, feeder_bus, flows)
     _check_generators(findings, network, solution)
+    _check_reactive_capability(findings, network.generators, solution, network.base_mva)
     _check_branches(findings, network.branches, solution.angle_deg, flows, network.base_mva)
 
 
@@ -81,6 +89,22 @@ def _check_generators(findings: Findings, network: TransmissionNetwork, solution
     ):
         findings.check_bounds(names, quantity, value[active], (lower[active], upper[active]), unit, base=base)
         findings.check_errors(inactive_names, "out_of_service", value[~active], TOLERANCE_PU * base, unit)
+
+
+def _check_reactive_capability(
+    findings: Findings, generators: Generators, solution: TransmissionSolution, base_mva: float
+) -> None:
+    p_mw, q_mvar = solution.generator_p_mw, solution.generator_q_mvar
+    if (curve := generators.capability_curve) is not None:
+        rows = np.flatnonzero(generators.in_service & (curve[:, 0] != curve[:, 1]))
+        first_mw, second_mw, first_min, first_max, second_min, second_max = curve[rows].T
+        fraction = (p_mw[rows] - first_mw) / (second_mw - first_mw)
+        bounds = (first_min + fraction * (second_min - first_min), first_max + fraction * (second_max - first_max))
+        findings.check_bounds(Elements(rows + 1, "gen."), "capability", q_mvar[rows], bounds, "Mvar", base=base_mva)
+    if generators.q_per_p is not None:
+        rows = np.flatnonzero(generators.in_service & ~np.isnan(generators.q_per_p))
+        error = q_mvar[rows] - generators.q_per_p[rows] * p_mw[rows]
+        findings.check_errors(Elements(rows + 1, "gen."), "power_factor", error, TOLERANCE_PU * base_mva, "Mvar")
 
 
 def _check_branches(

@@ -85,8 +85,15 @@ def test_case_is_read_by_matpower_conventions():
         CASE + "mpc.bus_name = {\n 'a % }';\n 'b''s...';\n};\nmpc.areas = [1 7];\nmpc.dcline = [1 7 0 10];",
         CASE + "%{\n%{\n%}\nmpc.baseMVA = 1;\n%}\nreturn;\nmpc.baseMVA = 2;",
         CASE.replace("15 7 0 0 0 0", "15 7"),
+        CASE + "fixed = 0;\nif fixed\n k = find(x(end, :)', 'end');\n for i = k, if i, f(i); else g; end; end\nend\n",
+        CASE.replace("= 100", "= 1") + "a=2; if a<2 || ~a, f; elseif (a~=3) && true, mpc.baseMVA = 100; else g; end",
+        CASE.replace("= 100", "= 1") + "if 1\n if false\n f\n else mpc.baseMVA = 50;\n end\nend\n"
+        "mpc.baseMVA = 2 * mpc.baseMVA;\nend\n",
     ],
-    ids=["windows", "comments", "commas", "expressions", "renamed", "unused_fields", "inactive_code", "ragged_costs"],
+    ids=[
+        *("windows", "comments", "commas", "expressions", "renamed", "unused_fields", "inactive_code", "ragged_costs"),
+        *("false_condition", "elseif_branch", "nested_conditions"),
+    ],
 )
 def test_equivalent_spellings_give_the_same_network(text, tmp_path):
     (tmp_path / "case.m").write_bytes(text.encode())
@@ -112,6 +119,8 @@ def test_operators_have_matlab_precedence(text, expected):
         "mpc = scale_load(2, mpc)",
         "for k = 1:3",
         "if fixed",
+        "if 0",
+        "else",
         "mpc.gen(2, :) = []",
         "mpc.bus(9, 3) = 1",
         "mpc.bus(:, 3) = mpc.bus(:, 3) * mpc.bus(:, 4)",
@@ -133,7 +142,7 @@ def test_every_problem_is_listed():
     with pytest.raises(InputError) as error:
         parse_matpower(CASE + changes, "case.m")
     assert error.value.problems == (
-        "case.m: mpc.dcline: DC lines are not supported",
+        "case.m: mpc.dcline: DC lines are not supported; remove the field to solve without them",
         "case.m: bus 1: Pd is nan; expected a finite number",
         "case.m: bus 3: Vmin 1.2 is above Vmax 1.1",
         "case.m: gen 4 (bus 9): bus 9 is not in mpc.bus",
@@ -147,7 +156,7 @@ def test_every_problem_is_listed():
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        ("'2'", "'1'", "mpc.version is 1"),
+        ("'2'", "'3'", "mpc.version is 3; expected 1 or 2"),
         ("mpc.gencost", "mpc.costs", "mpc.gencost is missing"),
         ("mpc.gen =", "mpc.storage = [1 5 'battery']; mpc.gen =", "mpc.storage: transmission storage units"),
         ("= 100", "= 0", "mpc.baseMVA is 0"),
@@ -155,12 +164,19 @@ def test_every_problem_is_listed():
         (" 80 20", " 80", "mpc.bus row 3 has 12 values, but other rows have 13"),
         (" 80 20", " 8O 20", "mpc.bus row 3, column 3: '8O' is not a number"),
         ("2 0 0 2 15", "2 0 0 7 15", "gencost 2: n is 7, but the row has 6 cost values"),
-        ("30 1 0 0 0;", "30 1 0 0 0;" + "2 0 0 2 1 0 0 0 0 0;" * 5, "reactive power costs"),
+        ("30 1 0 0 0;", "30 1 0 0 0;" + "2 0 0 2 1 0 0 0 0 0;" * 4 + "3 0 0 2 1 0;", "gencost 10: model is 3"),
     ],
 )
 def test_malformed_case_names_the_cause(old, new, message):
     with pytest.raises(InputError, match=re.escape(message)):
         parse_matpower(CASE.replace(old, new), "case.m")
+
+
+def test_rounded_piecewise_cost_is_accepted_and_written():
+    network = parse_matpower(CASE.replace("3 0 10 100 2010 200 5010", "4 0 0 3.33 66.67 6.67 133.33 10 200"), "case.m")
+    for each in (network, parse_matpower(format_matpower(network, "a"), "a.m")):
+        lines = each.generators.segment_slope * 5 + each.generators.segment_intercept
+        assert lines.max() == pytest.approx(100.105, abs=1e-3)
 
 
 def test_written_case_reads_back_exactly(tmp_path):

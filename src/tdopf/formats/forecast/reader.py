@@ -19,6 +19,7 @@ from tdopf.formats.forecast.rules import (
     VALUE_COLUMNS,
     check_cells,
     check_element_values,
+    check_generator_capability,
     check_restored_elements,
     find_representative_rows,
 )
@@ -82,6 +83,7 @@ def validate_forecast(data: bytes, index: GridIndex, source: str) -> tuple[Trans
     check_element_values(values, selected_rows, rows, index, problems)
     transmission_values = {name: column[index.transmission_start :] for name, column in values.items()}
     network = apply_transmission_overrides(header.transmission, transmission_values)
+    check_generator_capability(network.generators, problems)
     if "in_service" in values:
         check_restored_elements(header.transmission, network, problems)
     problems.raise_if_any()

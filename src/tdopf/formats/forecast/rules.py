@@ -10,10 +10,11 @@ from tdopf.formats.forecast.names import ResolvedRows
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import ColumnKind
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.capability import compute_active_power_range
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.forecast import override_values
 from tdopf.model.name_hashing import NOT_FOUND
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import Generators, TransmissionNetwork
 
 _DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
 _LOADS = (ElementClass.LOAD, ElementClass.BUS)
@@ -157,6 +158,18 @@ def check_element_values(
     problems.add_where(
         lowest >= highest,
         lambda k: f"feeder {feeder_names[k]}: voltage_min_pu {lowest[k]:g} is not below voltage_max_pu {highest[k]:g}",
+    )
+
+
+def check_generator_capability(generators: Generators, problems: ProblemList) -> None:
+    """Check that each generator still has an operating point in the range of active power that a forecast leaves it."""
+    lowest, highest = compute_active_power_range(generators)
+    problems.add_where(
+        generators.in_service & (generators.p_min_mw <= generators.p_max_mw) & ~(lowest <= highest),
+        lambda k: (
+            f"gen.{k + 1}: no output from {generators.p_min_mw[k]:g} to {generators.p_max_mw[k]:g} MW meets its "
+            "reactive limits, capability curve and power factor"
+        ),
     )
 
 

@@ -1,30 +1,43 @@
-"""Conversion between a MATPOWER ``gencost`` matrix and the cost arrays of ``Generators``."""
+"""Conversion between MATPOWER cost matrices and ``CostCurves``."""
 
 import numpy as np
 
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.model.transmission import Generators
+from tdopf.model.arrays import FloatArray
+from tdopf.model.transmission import CostCurves, Generators
 
 _PIECEWISE_LINEAR, _POLYNOMIAL = 1, 2
 _HEADER_WIDTH = 4  # model, startup, shutdown, n
-# Published cases round their breakpoints, which leaves collinear segments slightly non-convex.
-_CONVEXITY_TOLERANCE = 1e-6
+# How far the maximum over the segments may lie above a breakpoint: in general, and where rounding explains it.
+_RELATIVE_TOLERANCE, _ROUNDED_RELATIVE_TOLERANCE = 1e-6, 1e-2
+# Cases round their breakpoints, which leaves collinear segments slightly non-convex. The rounding unit is the largest
+# of these that divides every value. Values with fewer decimals may be exact, so they get no larger allowance.
+_ROUNDING_UNITS = 10.0 ** -np.arange(2, 9)
 
 
-def parse_costs(
+def parse_generator_costs(
     gencost: FloatArray, generator_count: int, problems: ProblemList
-) -> tuple[FloatArray, IndexArray, FloatArray, FloatArray]:
-    """Return ``cost_polynomial``, ``segment_generator``, ``segment_slope`` and ``segment_intercept``."""
+) -> tuple[CostCurves, CostCurves | None]:
+    """Return the costs of active power, and those of reactive power unless they are absent or zero."""
     if len(gencost) not in (generator_count, 2 * generator_count) or gencost.shape[1] < _HEADER_WIDTH:
         problems.add(f"mpc.gencost has shape {gencost.shape}; expected {generator_count} rows of 4 or more columns")
-        gencost = np.empty((0, _HEADER_WIDTH))
-    if np.nan_to_num(gencost[generator_count:, _HEADER_WIDTH:]).any():
-        problems.add(f"mpc.gencost: reactive power costs (rows after {generator_count}) are not supported")
+        gencost = create_zero_costs(generator_count)
+    active, reactive = gencost[:generator_count], gencost[generator_count:]
+    active_cost = parse_costs(active, "gencost", problems)
+    if not np.nan_to_num(reactive[:, _HEADER_WIDTH:]).any():
+        return active_cost, None
+    return active_cost, parse_costs(reactive, "gencost", problems, first_row=generator_count + 1)
 
-    polynomial = np.zeros((generator_count, max(3, gencost.shape[1] - _HEADER_WIDTH)))
+
+def create_zero_costs(row_count: int) -> FloatArray:
+    return np.tile([_POLYNOMIAL, 0.0, 0.0, 0.0], (row_count, 1))
+
+
+def parse_costs(matrix: FloatArray, field: str, problems: ProblemList, first_row: int = 1) -> CostCurves:
+    """Convert rows in the format of ``gencost``. ``field`` and ``first_row`` name them in ``problems``."""
+    polynomial = np.zeros((len(matrix), max(3, matrix.shape[1] - _HEADER_WIDTH)))
     segments: list[tuple[int, float, float]] = []
-    for index, row in enumerate(gencost[:generator_count]):
+    for index, row in enumerate(matrix):
         try:
             values = _get_cost_values(row)
             if row[0] == _POLYNOMIAL:
@@ -32,10 +45,10 @@ def parse_costs(
             else:
                 segments.extend((index, *line) for line in _compute_segments(values[0::2], values[1::2]))
         except ValueError as error:
-            problems.add(f"gencost {index + 1}: {error}")
+            problems.add(f"{field} {first_row + index}: {error}")
     width = np.nonzero(polynomial)[1].max(initial=2) + 1
-    generator, slope, intercept = np.array(segments, float).reshape(-1, 3).T
-    return polynomial[:, :width].copy(), generator.astype(np.int32), slope.copy(), intercept.copy()
+    owner, slope, intercept = np.array(segments, float).reshape(-1, 3).T
+    return CostCurves(polynomial[:, :width].copy(), owner.astype(np.int32), slope.copy(), intercept.copy())
 
 
 def _get_cost_values(row: FloatArray) -> FloatArray:
@@ -52,38 +65,65 @@ def _get_cost_values(row: FloatArray) -> FloatArray:
 
 
 def _compute_segments(power: FloatArray, cost: FloatArray) -> list[tuple[float, float]]:
+    """Return the slope and intercept of each segment. As in MATPOWER, the cost is the maximum over these lines."""
     if len(power) < 2 or np.any(np.diff(power) <= 0):
         raise ValueError(f"the breakpoints {power.tolist()} MW must be two or more increasing values")
     slope = np.diff(cost) / np.diff(power)
     intercept = cost[:-1] - slope * power[:-1]
-    envelope = np.max(np.outer(power, slope) + intercept, axis=1)
-    if not np.all(envelope - cost <= _CONVEXITY_TOLERANCE * np.abs(cost).max()):
+    # Rounding both ends of a segment changes its slope by at most slope_error.
+    slope_error = (_find_rounding_unit(cost) + np.abs(slope) * _find_rounding_unit(power)) / np.diff(power)
+    is_convex_within_rounding = np.all(np.maximum.accumulate(slope - slope_error) <= slope + slope_error)
+    excess = np.max(np.outer(power, slope) + intercept, axis=1) - cost
+    tolerance = _ROUNDED_RELATIVE_TOLERANCE if is_convex_within_rounding else _RELATIVE_TOLERANCE
+    if not np.all(excess <= tolerance * np.abs(cost).max()):
         raise ValueError(f"the piecewise-linear cost is not convex: its slopes are {slope.tolist()} $/MWh")
     return list(zip(slope.tolist(), intercept.tolist(), strict=True))
 
 
+def _find_rounding_unit(values: FloatArray) -> float:
+    multiples = values / _ROUNDING_UNITS[:, None]
+    return float(_ROUNDING_UNITS[(np.abs(multiples - multiples.round()) < 1e-4).all(axis=1)].max(initial=0.0))
+
+
 def build_gencost(generators: Generators) -> FloatArray:
-    """Return the ``gencost`` matrix, padded with zeros."""
-    rows = []
-    for index, polynomial in enumerate(generators.cost_polynomial):
-        segments = slice(*np.searchsorted(generators.segment_generator, (index, index + 1)))
-        if segments.start == segments.stop:
-            rows.append([_POLYNOMIAL, 0, 0, len(polynomial), *polynomial[::-1]])
-            continue
-        if polynomial[2:].any():
-            raise ValueError(f"generator {index + 1} has both cost segments and a nonlinear cost polynomial")
-        slope = generators.segment_slope[segments] + polynomial[1]
-        intercept = generators.segment_intercept[segments] + polynomial[0]
-        power = _compute_breakpoints(slope, intercept, generators.p_min_mw[index], generators.p_max_mw[index])
-        cost = np.max(np.outer(power, slope) + intercept, axis=1)
-        rows.append([_PIECEWISE_LINEAR, 0, 0, len(power), *np.column_stack((power, cost)).ravel()])
+    """Return the ``gencost`` matrix."""
+    parts = [(generators.active_cost, generators.p_min_mw, generators.p_max_mw)]
+    if generators.reactive_cost is not None:
+        parts.append((generators.reactive_cost, generators.q_min_mvar, generators.q_max_mvar))
+    return build_cost_matrix(*parts)
+
+
+def build_cost_matrix(*parts: tuple[CostCurves, FloatArray, FloatArray]) -> FloatArray:
+    """Return one row, padded with zeros, per element of each part: the curves, and their lower and upper bounds."""
+    rows = [
+        _build_cost_row(curves, index, bounds)
+        for curves, lower, upper in parts
+        for index, bounds in enumerate(zip(lower, upper, strict=True))
+    ]
     width = max(map(len, rows))
     return np.array([row + [0] * (width - len(row)) for row in rows], float)
 
 
-def _compute_breakpoints(slope: FloatArray, intercept: FloatArray, p_min_mw: float, p_max_mw: float) -> FloatArray:
-    is_corner = np.diff(slope) > _CONVEXITY_TOLERANCE * np.abs(slope).max()
-    corners = np.unique(-np.diff(intercept)[is_corner] / np.diff(slope)[is_corner])
-    inner = corners if len(corners) else np.zeros(1)
-    ends = [inner[0] - 1, inner[-1] + 1, *filter(np.isfinite, (p_min_mw, p_max_mw))]
-    return np.array([min(ends), *corners, max(ends)])
+def _build_cost_row(curves: CostCurves, index: int, bounds: tuple[float, float]) -> list[float]:
+    polynomial, segments = curves.polynomial[index], slice(*np.searchsorted(curves.segment_owner, (index, index + 1)))
+    if segments.start == segments.stop:
+        return [_POLYNOMIAL, 0, 0, len(polynomial), *polynomial[::-1]]
+    if polynomial[2:].any():
+        raise ValueError(f"cost row {index + 1} has both segments and a nonlinear polynomial")
+    slope = curves.segment_slope[segments] + polynomial[1]
+    intercept = curves.segment_intercept[segments] + polynomial[0]
+    power = _compute_breakpoints(slope, intercept, bounds)
+    cost = np.max(np.outer(power, slope) + intercept, axis=1)
+    return [_PIECEWISE_LINEAR, 0, 0, len(power), *np.column_stack((power, cost)).ravel()]
+
+
+def _compute_breakpoints(slope: FloatArray, intercept: FloatArray, bounds: tuple[float, float]) -> FloatArray:
+    """Return the corners of the maximum over the lines, between two ends that enclose the finite ``bounds``."""
+    corners, line = [], np.lexsort((-intercept, slope))[0]
+    while (steeper := np.flatnonzero(slope - slope[line] > _RELATIVE_TOLERANCE * np.abs(slope).max())).size:
+        crossing = (intercept[line] - intercept[steeper]) / (slope[steeper] - slope[line])
+        corners.append(crossing.min())
+        line = steeper[crossing.argmin()]
+    inner = np.unique(np.round(corners, 9)).tolist()
+    ends = [min(inner, default=0) - 1, max(inner, default=0) + 1, *filter(np.isfinite, bounds)]
+    return np.array([min(ends), *inner, max(ends)])

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from operator import eq, ge, gt, le, lt, ne
 
 import numpy as np
 
@@ -11,8 +12,8 @@ from tdopf.model.arrays import FloatArray
 Variables = dict[str, FloatArray | str]
 
 _NUMBER = re.compile(r"(?:\d+(?:\.(?![*/^])\d*)?|\.\d+)(?:[eE][-+]?\d+)?")
-_TOKEN = re.compile(rf"{_NUMBER.pattern}|[A-Za-z]\w*(?:\.[A-Za-z]\w*)*|\.[*/^]|\S")
-_CONSTANTS = {"pi": np.pi, "Inf": np.inf, "inf": np.inf}
+_TOKEN = re.compile(rf"{_NUMBER.pattern}|[A-Za-z]\w*(?:\.[A-Za-z]\w*)*|\.[*/^]|[<>=~!]=|&&|\|\||\S")
+_CONSTANTS = {"pi": np.pi, "Inf": np.inf, "inf": np.inf, "true": 1.0, "false": 0.0}
 _FUNCTIONS: dict[str, np.ufunc] = {
     "sqrt": np.sqrt,
     "abs": np.abs,
@@ -23,7 +24,9 @@ _FUNCTIONS: dict[str, np.ufunc] = {
     "acos": np.arccos,
     "atan": np.arctan,
 }
-_MAX_TOKEN_COUNT = 200  # Also bounds the recursion depth.
+_COMPARISONS = {"==": eq, "~=": ne, "!=": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
+_MAX_TOKEN_COUNT = 200
+_MAX_PARENTHESIS_COUNT = 50  # Bounds the recursion depth.
 
 
 class ExpressionError(ValueError):
@@ -34,6 +37,12 @@ def evaluate_expression(text: str, variables: Variables) -> FloatArray:
     """Return the value of ``text`` as a two-dimensional array."""
     with _open_parser(text, variables) as parser:
         return parser.parse_sum()
+
+
+def evaluate_condition(text: str, variables: Variables) -> bool:
+    """Return whether ``text``, which may compare scalars and combine them with ``~``, ``&&`` and ``||``, is true."""
+    with _open_parser(text, variables) as parser:
+        return bool(_get_scalar(parser.parse_disjunction()))
 
 
 def execute_assignment(text: str, variables: Variables) -> None:
@@ -71,6 +80,8 @@ class _Parser:
         self.variables = variables
         if len(self.tokens) > _MAX_TOKEN_COUNT:
             raise ExpressionError(f"it has more than {_MAX_TOKEN_COUNT} tokens")
+        if self.tokens.count("(") > _MAX_PARENTHESIS_COUNT:
+            raise ExpressionError(f"it has more than {_MAX_PARENTHESIS_COUNT} opening parentheses")
 
     def pop_token(self) -> str:
         if not self.tokens:
@@ -90,6 +101,24 @@ class _Parser:
             raise ExpressionError(f"{name!r} is not a numeric variable or a supported function")
         return value
 
+    def parse_disjunction(self) -> FloatArray:
+        value = self.parse_conjunction()
+        while self.accept_token("||", "|"):
+            value = np.logical_or(_get_scalar(value), self.parse_conjunction()).astype(float)
+        return value
+
+    def parse_conjunction(self) -> FloatArray:
+        value = self.parse_comparison()
+        while self.accept_token("&&", "&"):
+            value = np.logical_and(_get_scalar(value), self.parse_comparison()).astype(float)
+        return value
+
+    def parse_comparison(self) -> FloatArray:
+        value = self.parse_sum()
+        while operator := self.accept_token(*_COMPARISONS):
+            value = np.full((1, 1), float(_COMPARISONS[operator](_get_scalar(value), _get_scalar(self.parse_sum()))))
+        return value
+
     def parse_sum(self) -> FloatArray:
         value = self.parse_product()
         while operator := self.accept_token("+", "-"):
@@ -103,6 +132,8 @@ class _Parser:
         return value
 
     def parse_power(self) -> FloatArray:
+        if self.accept_token("~", "!"):
+            return (self.parse_power() == 0).astype(float)
         sign = self.parse_sign()
         value = self.parse_operand()
         while operator := self.accept_token("^", ".^"):
@@ -117,7 +148,7 @@ class _Parser:
         if _NUMBER.fullmatch(token):
             return np.full((1, 1), float(token))
         if token == "(":
-            value = self.parse_sum()
+            value = self.parse_disjunction()
             self.expect_token(")")
             return value
         if token == "[":

@@ -1,50 +1,51 @@
-"""Reader of MATPOWER version 2 case files."""
+"""Reader of MATPOWER case files."""
 
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.formats.matpower.costs import parse_costs
+from tdopf.formats.matpower.costs import parse_generator_costs
+from tdopf.formats.matpower.expression import Variables
+from tdopf.formats.matpower.fields import (
+    CAPABILITY_COLUMNS,
+    COLUMNS,
+    REQUIRED_COLUMN_COUNTS,
+    Treatment,
+    classify_column,
+    list_refused_fields,
+    list_unknown_fields,
+)
 from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
 from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
 
-COLUMNS = {
-    "bus": ("bus_i", "type", "Pd", "Qd", "Gs", "Bs", "area", "Vm", "Va", "baseKV", "zone", "Vmax", "Vmin"),
-    "gen": ("bus", "Pg", "Qg", "Qmax", "Qmin", "Vg", "mBase", "status", "Pmax", "Pmin"),
-    "branch": ("fbus", "tbus", "r", "x", "b", "rateA", "rateB", "rateC", "ratio", "angle", "status"),
-}
-OPTIONAL_COLUMNS = {
-    "bus": (),
-    "gen": ("Pc1", "Pc2", "Qc1min", "Qc1max", "Qc2min", "Qc2max"),
-    "branch": ("angmin", "angmax"),
-}
 PQ_BUS, PV_BUS, REFERENCE_BUS, ISOLATED_BUS = 1, 2, 3, 4
 UNLIMITED_ANGLE_DEG = 360.0
+_VERSION_2_GEN_WIDTH = 21
 
-# Fields that change the optimal power flow, so that ignoring them would misread the case.
-_UNSUPPORTED_FIELDS = {
-    "dcline": "DC lines",
-    "A": "user-defined constraints",
-    "N": "user-defined costs",
-    "if.map": "interface flow limits",
-    "storage": "transmission storage units",
-    "switch": "transmission switches",
-}
-_DC_LINE_STATUS_COLUMN = 2
+
+class ImportedNetwork(NamedTuple):
+    network: TransmissionNetwork
+    warnings: tuple[str, ...]
 
 
 class _Matrix:
-    """One matrix of a case, with columns by name and checks that report by element."""
+    """One matrix of a case, with the honoured columns by name and checks that report by element."""
 
     def __init__(self, name: str, values: FloatArray, problems: ProblemList) -> None:
-        names = COLUMNS[name] + OPTIONAL_COLUMNS[name]
+        names = COLUMNS[name]
         padded = np.zeros((len(names), len(values)))
         padded[: values.shape[1]] = values.T[: len(names)]
-        self._columns = dict(zip(names, padded, strict=True))
+        self._columns = {
+            column: column_values
+            for column, column_values in zip(names, padded, strict=True)
+            if classify_column(name, column) is Treatment.HONOURED
+        }
         self._name = name
         self._problems = problems
         self.checked_rows = np.ones(len(values), bool)  # Narrowed to the rows in service once those are known.
@@ -88,14 +89,25 @@ def read_matpower(path: Path | str) -> TransmissionNetwork:
 
 def parse_matpower(text: str, source: str) -> TransmissionNetwork:
     """Parse and validate the text of a case; ``source`` names it in error messages."""
-    fields = evaluate_case(text, source)
-    problems = ProblemList(source)
+    return import_matpower(text, source).network
+
+
+def import_matpower(text: str, source: str) -> ImportedNetwork:
+    """Return what ``parse_matpower`` does, with warnings about data that does not take effect."""
+    return convert_case(evaluate_case(text, source), source)
+
+
+def convert_case(fields: Variables, source: str) -> ImportedNetwork:
+    """Validate and convert the ``fields`` of a case structure."""
+    problems, warnings = ProblemList(source), []
     arrays = _check_structure(fields, problems)
     problems.raise_if_any()
-    for name, feature in _UNSUPPORTED_FIELDS.items():
-        values = fields.get(name, np.empty((0, 0)))
-        if isinstance(values, str) or (values[:, _DC_LINE_STATUS_COLUMN:][:, :1] if name == "dcline" else values).any():
-            problems.add(f"mpc.{name}: {feature} are not supported")
+    for problem in list_refused_fields(fields):
+        problems.add(problem)
+    if unknown := list_unknown_fields(fields):
+        warnings.append(f"fields that MATPOWER does not define are ignored: mpc.{', mpc.'.join(unknown)}")
+    if _get_version(fields) == "1":
+        warnings += _remove_version_1_results(arrays)
 
     buses = _build_buses(_Matrix("bus", arrays["bus"], problems))
     generators = _build_generators(_Matrix("gen", arrays["gen"], problems), arrays["gencost"], buses, problems)
@@ -106,19 +118,36 @@ def parse_matpower(text: str, source: str) -> TransmissionNetwork:
     except InputError as error:
         problems.extend(error)
     problems.raise_if_any()
-    return network
+    warnings += _describe_free_loads(generators)
+    return ImportedNetwork(network, tuple(f"{source}: {warning}" for warning in warnings))
 
 
-def _check_structure(fields: dict[str, FloatArray | str], problems: ProblemList) -> dict[str, FloatArray]:
+def _get_version(fields: Variables) -> str:
+    """Without ``mpc.version``, MATPOWER infers the version from the width of ``gen``."""
+    if "version" not in fields:
+        return "1" if np.shape(fields.get("gen", ""))[1:] < (_VERSION_2_GEN_WIDTH,) else "2"
+    version = fields["version"]
+    return version if isinstance(version, str) else " ".join(f"{value:g}" for value in version.ravel())
+
+
+def _remove_version_1_results(arrays: dict[str, FloatArray]) -> list[str]:
+    """Remove the columns that version 2 would read as limits; return a warning if they may have been meant so."""
+    has_angle_columns = arrays["branch"].shape[1] == COLUMNS["branch"].index("angmax") + 1
+    for name in ("gen", "branch"):
+        arrays[name] = arrays[name][:, : REQUIRED_COLUMN_COUNTS[name]]
+    warning = "the case has format version 1, so columns 12 and 13 of mpc.branch are not angle limits"
+    return [f"{warning}; add mpc.version = '2' if they are"] if has_angle_columns else []
+
+
+def _check_structure(fields: Variables, problems: ProblemList) -> dict[str, FloatArray]:
     arrays = {name: value for name, value in fields.items() if isinstance(value, np.ndarray)}
-    version = fields.get("version", "2")
-    if np.ravel(version).tolist() not in (["2"], [2]):
-        problems.add(f"mpc.version is {version}; only version 2 is supported")
+    if (version := _get_version(fields)) not in ("1", "2"):
+        problems.add(f"mpc.version is {version}; expected 1 or 2")
     for name in ("baseMVA", "bus", "gen", "branch", "gencost"):
         if name not in arrays or (arrays[name].size == 0 and name != "branch"):
             problems.add(f"mpc.{name} is missing, empty or not numeric")
-        elif len(arrays[name]) and arrays[name].shape[1] < len(COLUMNS.get(name, ())):
-            problems.add(f"mpc.{name} has {arrays[name].shape[1]} columns; expected at least {len(COLUMNS[name])}")
+        elif len(arrays[name]) and arrays[name].shape[1] < (width := REQUIRED_COLUMN_COUNTS.get(name, 0)):
+            problems.add(f"mpc.{name} has {arrays[name].shape[1]} columns; expected at least {width}")
         elif name == "baseMVA" and not (arrays[name].size == 1 and 0 < arrays[name].item() < np.inf):
             problems.add(f"mpc.baseMVA is {arrays[name].squeeze()}; expected one positive number")
     return arrays
@@ -156,12 +185,59 @@ def _build_generators(gen: _Matrix, gencost: FloatArray, buses: Buses, problems:
     gen.checked_rows = (gen["status"] > 0) & buses.in_service[bus_index]
     gen.check_interval("Pmin", "Pmax")
     gen.check_interval("Qmin", "Qmax")
-    is_sloped = (gen["Qc1min"] != gen["Qc2min"]) | (gen["Qc1max"] != gen["Qc2max"])
-    gen.report_rows(
-        is_sloped & (gen["Pc1"] != gen["Pc2"]), "PQ capability curves (Pc1 {Pc1}, Pc2 {Pc2}) are not supported"
+    cost, reactive_cost = parse_generator_costs(gencost, len(bus_index), problems)
+    generators = Generators(
+        bus_index=bus_index,
+        in_service=gen.checked_rows,
+        p_min_mw=gen["Pmin"],
+        p_max_mw=gen["Pmax"],
+        q_min_mvar=gen["Qmin"],
+        q_max_mvar=gen["Qmax"],
+        cost_polynomial=cost.polynomial,
+        segment_generator=cost.segment_owner,
+        segment_slope=cost.segment_slope,
+        segment_intercept=cost.segment_intercept,
+        capability_curve=_build_capability_curves(gen),
+        q_per_p=_compute_load_power_factors(gen),
+        reactive_cost=reactive_cost,
     )
-    costs = parse_costs(gencost, len(bus_index), problems)
-    return Generators(bus_index, gen.checked_rows, gen["Pmin"], gen["Pmax"], gen["Qmin"], gen["Qmax"], *costs)
+    lowest, highest = compute_active_power_range(generators)
+    gen.report_rows(
+        (gen["Pmin"] <= gen["Pmax"]) & (gen["Qmin"] <= gen["Qmax"]) & ~(lowest <= highest),
+        "no output within Pmin {Pmin}, Pmax {Pmax}, Qmin {Qmin} and Qmax {Qmax} is on or inside the capability curve",
+    )
+    return generators
+
+
+def _build_capability_curves(gen: _Matrix) -> FloatArray | None:
+    gen.check_finite(*CAPABILITY_COLUMNS)
+    curve = np.column_stack([gen[column] for column in CAPABILITY_COLUMNS])
+    is_trivial = (curve[:, 2:] == gen["Qmin"][:, None]).all(axis=1) & (gen["Qmin"] == gen["Qmax"])
+    has_curve = curve[:, :2].any(axis=1) & ~is_trivial
+    gen.report_rows(has_curve & (gen["Pc1"] == gen["Pc2"]), "Pc1 and Pc2 are both {Pc1}; set both to 0 for no curve")
+    gen.report_rows(
+        has_curve & (gen["Qc1max"] <= gen["Qc1min"]) & (gen["Qc2max"] <= gen["Qc2min"]),
+        "the capability curve has no reactive range at Pc1 {Pc1} or Pc2 {Pc2}; set both to 0 for no curve",
+    )
+    return np.where(has_curve[:, None], curve, 0.0) if has_curve.any() else None
+
+
+def _compute_load_power_factors(gen: _Matrix) -> FloatArray | None:
+    """Return ``q_per_p``. A dispatchable load keeps the ratio of its one nonzero Q limit to ``Pmin``."""
+    is_tied = (gen["Pmax"] == 0) & (gen["Pmin"] < 0) & ((gen["Qmin"] == 0) != (gen["Qmax"] == 0))
+    with np.errstate(all="ignore"):
+        ratio = (gen["Qmin"] + gen["Qmax"]) / gen["Pmin"]
+    is_finite = np.isfinite(ratio) & np.isfinite(gen["Pmin"])
+    gen.report_rows(is_tied & ~is_finite, "a dispatchable load needs finite limits, which define its power factor")
+    return np.where(is_tied & is_finite, ratio, np.nan) if is_tied.any() else None
+
+
+def _describe_free_loads(generators: Generators) -> list[str]:
+    """MATPOWER refuses these generators, but PGLib has them."""
+    is_load = generators.in_service & (generators.p_max_mw == 0) & (generators.p_min_mw < 0)
+    rows = np.flatnonzero(is_load & (generators.q_min_mvar != 0) & (generators.q_max_mvar != 0))
+    warning = f"{len(rows)} dispatchable load(s) have a free power factor, because neither Qmin nor Qmax is 0"
+    return [f"{warning}; the first is gen {rows[0] + 1}"] if len(rows) else []
 
 
 def _build_branches(branch: _Matrix, buses: Buses) -> Branches:

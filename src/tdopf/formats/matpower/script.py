@@ -1,14 +1,20 @@
 """Evaluation of the MATLAB subset that MATPOWER case files use.
 
-A case is a sequence of assignments: literal matrices, then sometimes arithmetic that converts their units. Any other
-statement could change the data in a way that this module cannot follow, so it is refused and quoted.
+A case is a sequence of assignments: literal matrices, then sometimes arithmetic that converts their units, or an ``if``
+block. Any other statement could change the data in a way that this module cannot follow, so it is refused and quoted.
 """
 
 import re
 
 import numpy as np
 
-from tdopf.formats.matpower.expression import ExpressionError, Variables, evaluate_expression, execute_assignment
+from tdopf.formats.matpower.expression import (
+    ExpressionError,
+    Variables,
+    evaluate_condition,
+    evaluate_expression,
+    execute_assignment,
+)
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 
@@ -16,7 +22,13 @@ _STRING = r"'[^'\n]*'|\"[^\"\n]*\""
 _BLOCK_COMMENT_MARKER = re.compile(r"\n[ \t]*%([{}])[ \t]*(?=\n)")
 _COMMENT_OR_CONTINUATION = re.compile(rf"(?=['\"%#]|\.\.\.)(?:({_STRING})|[%#].*|\.\.\..*\n)")
 _SEPARATORS = re.compile(r"[\s;,]*")
-_FUNCTION = re.compile(r"function\s+\[?\s*(\w+)\s*\]?\s*=.*")
+_FUNCTION = re.compile(r"function\s*(?:\s(\w+)|\[([\w\s,]+)\])\s*=.*")
+_BLOCK_KEYWORD = re.compile(r"(if|elseif|else|end|endif)\b(?!\s*=[^=])([^;,\n]*)")
+# Everything that affects the nesting of blocks. Between brackets, `end` is a subscript.
+_NESTING_TOKEN = re.compile(
+    rf"(?<![\w.)\]}}'])(?:{_STRING})|[(\[{{)\]}}]"
+    r"|(?<![\w.])(?:if|for|parfor|while|switch|try|elseif|else|end(?:if|for|while|switch)?)\b"
+)
 _MATRIX = re.compile(r"([\w.]+)\s*=\s*\[([^\]]*+)\][ \t]*(?=[;,\n])")
 _TEXT = re.compile(rf"([\w.]+)\s*=\s*((?:{_STRING})++|\{{(?:{_STRING}|[^'\"}}]++)*+\}}'?)[ \t]*(?=[;,\n])")
 _INDEX_FUNCTION = re.compile(r"\[([\w\s,~]*)\]\s*=\s*(idx_bus|idx_gen|idx_brch|idx_cost)\b(?:\(\))?")
@@ -45,8 +57,8 @@ def evaluate_case(text: str, source: str) -> dict[str, FloatArray | str]:
     """Return the fields of the case structure: two-dimensional arrays, or the source text of strings and cells."""
     code = _remove_comments(text)
     variables: Variables = {}
-    prefix = "mpc."
-    position = 0
+    position = open_block_count = 0
+    outputs: list[str] = []
     while (position := _get_match_end(_SEPARATORS, code, position)) < len(code):
         end = _get_match_end(_STATEMENT, code, position)
         statement = code[position:end].strip()
@@ -59,10 +71,13 @@ def evaluate_case(text: str, source: str) -> dict[str, FloatArray | str]:
             elif match := _INDEX_FUNCTION.match(code, position):
                 _define_constants(variables, match[1], _INDEX_CONSTANTS[match[2]][1])
             elif not variables and (match := _FUNCTION.match(code, position)):
-                prefix = f"{match[1]}."
+                outputs = (match[1] or match[2]).replace(",", " ").split()
             elif statement == "define_constants":
                 for names, values in _INDEX_CONSTANTS.values():
                     _define_constants(variables, names, values)
+            elif (keyword := _BLOCK_KEYWORD.match(code, position)) and (keyword[1] == "if" or open_block_count):
+                end, is_open = _follow_condition(code, keyword, variables)
+                open_block_count += is_open - (keyword[1] != "if")
             elif statement in ("return", "end", "endfunction"):
                 break
             else:
@@ -73,7 +88,40 @@ def evaluate_case(text: str, source: str) -> dict[str, FloatArray | str]:
                 "load the case in MATPOWER and save it in version 2 format with savecase"
             ) from None
         position = match.end() if match else end
+    if len(outputs) > 1:  # Version 1 returns the matrices separately, in this order.
+        pairs = zip(("baseMVA", "bus", "gen", "branch", "areas", "gencost"), outputs, strict=False)
+        return {"version": "1"} | {field: variables[name] for field, name in pairs if name in variables}
+    prefix = f"{outputs[0]}." if outputs else "mpc."
     return {name.removeprefix(prefix): value for name, value in variables.items() if name.startswith(prefix)}
+
+
+def _follow_condition(code: str, keyword: re.Match[str], variables: Variables) -> tuple[int, bool]:
+    """Return the position at which execution continues after ``keyword``, and whether that is inside its block."""
+    is_searching = keyword[1] == "if"  # Execution reaches `else` or `elseif` only at the end of the chosen branch.
+    while not keyword[1].startswith("end"):
+        if is_searching and keyword[1] == "else":
+            return keyword.end(1), True
+        if is_searching and evaluate_condition(keyword[2], variables):
+            return keyword.end(), True
+        keyword = _find_next_branch(code, keyword.end(1))
+    return keyword.end(1), False
+
+
+def _find_next_branch(code: str, position: int) -> re.Match[str]:
+    """Return the next ``elseif``, ``else`` or ``end`` of the block that contains ``position``."""
+    block_depth = bracket_depth = 0
+    for token in _NESTING_TOKEN.finditer(code, position):
+        text = token[0]
+        bracket_depth += (text in "([{") - (text in ")]}")
+        if bracket_depth or not text.isalpha():
+            continue
+        if not text.startswith(("else", "end")):
+            block_depth += 1
+        elif block_depth:
+            block_depth -= text.startswith("end")
+        elif keyword := _BLOCK_KEYWORD.match(code, token.start()):
+            return keyword
+    raise ExpressionError("its block has no end")
 
 
 def _get_match_end(pattern: re.Pattern[str], code: str, position: int) -> int:

@@ -8,15 +8,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tdopf.formats.matpower.costs import build_gencost
-from tdopf.formats.matpower.reader import (
-    COLUMNS,
-    ISOLATED_BUS,
-    OPTIONAL_COLUMNS,
-    PQ_BUS,
-    PV_BUS,
-    REFERENCE_BUS,
-    UNLIMITED_ANGLE_DEG,
-)
+from tdopf.formats.matpower.fields import CAPABILITY_COLUMNS, COLUMNS, REQUIRED_COLUMN_COUNTS
+from tdopf.formats.matpower.reader import ISOLATED_BUS, PQ_BUS, PV_BUS, REFERENCE_BUS, UNLIMITED_ANGLE_DEG
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
@@ -50,13 +43,17 @@ def format_matpower(
     )
 
 
+def _fill_required_columns(field: str, value: float) -> dict[str, ArrayLike]:
+    return dict.fromkeys(COLUMNS[field][: REQUIRED_COLUMN_COUNTS[field]], value)
+
+
 def _build_bus_columns(network: TransmissionNetwork, solution: TransmissionSolution | None) -> dict[str, ArrayLike]:
     buses, generators = network.buses, network.generators
     bus_type = np.full(len(buses.number), PQ_BUS)
     bus_type[generators.bus_index[generators.in_service]] = PV_BUS
     bus_type[buses.is_reference] = REFERENCE_BUS
     bus_type[~buses.in_service] = ISOLATED_BUS
-    columns: dict[str, ArrayLike] = dict.fromkeys(COLUMNS["bus"], 1)
+    columns: dict[str, ArrayLike] = _fill_required_columns("bus", 1)
     columns.update(bus_i=buses.number, type=bus_type, Pd=buses.load_mw, Qd=buses.load_mvar, Va=0)
     columns.update(Gs=buses.shunt_mw, Bs=buses.shunt_mvar, baseKV=buses.base_kv)
     columns.update(Vmax=buses.voltage_max_pu, Vmin=buses.voltage_min_pu)
@@ -69,10 +66,20 @@ def _build_generator_columns(
     network: TransmissionNetwork, solution: TransmissionSolution | None
 ) -> dict[str, ArrayLike]:
     generators = network.generators
-    columns: dict[str, ArrayLike] = dict.fromkeys(COLUMNS["gen"], 0)
+    columns: dict[str, ArrayLike] = _fill_required_columns("gen", 0)
     columns.update(bus=network.buses.number[generators.bus_index], Vg=1, mBase=network.base_mva)
     columns.update(status=generators.in_service, Pmax=generators.p_max_mw, Pmin=generators.p_min_mw)
     columns.update(Qmax=generators.q_max_mvar, Qmin=generators.q_min_mvar)
+    if (q_per_p := generators.q_per_p) is not None:
+        # The format implies the power factor by the limits, so a changed range of P needs a matching one of Q.
+        with np.errstate(all="ignore"):
+            is_implied = (generators.q_min_mvar + generators.q_max_mvar) / generators.p_min_mw == q_per_p
+            ends = q_per_p * np.array([generators.p_min_mw, generators.p_max_mw])
+        is_kept = np.isnan(q_per_p) | (is_implied & (generators.p_max_mw == 0))
+        columns.update(Qmax=np.where(is_kept, generators.q_max_mvar, ends.max(axis=0)))
+        columns.update(Qmin=np.where(is_kept, generators.q_min_mvar, ends.min(axis=0)))
+    if generators.capability_curve is not None:
+        columns.update(zip(CAPABILITY_COLUMNS, generators.capability_curve.T, strict=True))
     if solution is not None:
         columns.update(Pg=solution.generator_p_mw, Qg=solution.generator_q_mvar)
         columns.update(Vg=solution.voltage_pu[generators.bus_index])
@@ -84,7 +91,7 @@ def _build_branch_columns(
 ) -> dict[str, ArrayLike]:
     branches, number = network.branches, network.buses.number
     is_line = (branches.tap_ratio == 1) & (branches.shift_deg == 0)
-    columns: dict[str, ArrayLike] = dict.fromkeys(COLUMNS["branch"] + OPTIONAL_COLUMNS["branch"], 0)
+    columns: dict[str, ArrayLike] = _fill_required_columns("branch", 0)
     columns.update(fbus=number[branches.from_index], tbus=number[branches.to_index], status=branches.in_service)
     columns.update(r=branches.resistance_pu, x=branches.reactance_pu, b=branches.charging_pu)
     columns.update(rateA=np.where(np.isinf(branches.rating_mva), 0, branches.rating_mva))

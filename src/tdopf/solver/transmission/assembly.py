@@ -8,7 +8,7 @@ import numpy as np
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
 from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power, scale_complex
-from tdopf.solver.transmission.formulation import Formulation, UnsignedArray
+from tdopf.solver.transmission.formulation import Formulation
 
 # Dual regularization keeps weight * |grad g|^2 of a branch row below this. Without it, rounding in the rank-one term
 # swamps the rest of the block, and congested cases stall near the optimum.
@@ -113,8 +113,6 @@ def complete_diagonal(
     slope: FloatArray,
     compliance: FloatArray,
     dual_shift: float,
-    generator_bus: UnsignedArray,
-    generator_compliance: FloatArray,
     diagonal: FloatArray,
 ) -> None:
     """Fill ``diagonal`` with the upper triangles of ``network_diagonal`` plus the terms local to a bus, symmetrized."""
@@ -128,9 +126,6 @@ def complete_diagonal(
             diagonal[bus, 2 + axis, 1] += slope[bus, axis]
             diagonal[bus, 2 + axis, 2 + axis] = -compliance[bus, axis, axis] - dual_shift
             diagonal[bus, 2 + axis, 3 - axis] = -compliance[bus, 0, 1]
-    for generator, bus in enumerate(generator_bus):
-        for axis in range(2):
-            diagonal[bus, 2 + axis, 2 + axis] -= generator_compliance[generator, axis]
 
 
 @compile_inline

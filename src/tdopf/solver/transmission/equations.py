@@ -35,12 +35,20 @@ def compute_terminal_power(
     return scale_complex(near, own + transfer), (by_angle, own + own + transfer, scale_complex(near, mutual))
 
 
+@compile_inline
+def _multiply_segment(model: Formulation, row: int, generation: FloatArray) -> float:
+    """Return the linear part of a segment's inequality at the flat generator variables ``generation``."""
+    start = 3 * model.segment_generator[row]
+    power_part = model.segment_slope[row, 0] * generation[start] + model.segment_slope[row, 1] * generation[start + 1]
+    return model.segment_is_cost[row] * generation[start + 2] - power_part
+
+
 @compile_kernel
-def evaluate_costs(polynomial: FloatArray, generation: FloatArray) -> FloatArray:
-    """Return [(value, first derivative, second derivative), generator] of the cost polynomials."""
+def evaluate_costs(polynomial: FloatArray, generation: FloatArray, axis: int) -> FloatArray:
+    """Return [(value, first derivative, second derivative), generator] of polynomials in P (``axis`` 0) or Q (1)."""
     result = np.empty((3, len(polynomial)))
     for generator in range(len(polynomial)):
-        power = generation[generator, 0]
+        power = generation[generator, axis]
         value = first = second = 0.0
         for degree in range(polynomial.shape[1] - 1, -1, -1):
             second = second * power + 2 * first
@@ -57,7 +65,8 @@ def evaluate_balance(model: Formulation, x: FloatArray, mutual: ComplexArray, ba
         balance[bus] = model.load[bus] + scale_complex(x[2 * bus + 1] * x[2 * bus + 1], model.shunt[bus])
     generation = x[2 * len(balance) :]
     for generator, bus in enumerate(model.generator_bus):
-        balance[bus] -= complex(generation[3 * generator], generation[3 * generator + 1])
+        active = generation[3 * generator]
+        balance[bus] -= complex(active, generation[3 * generator + 1] + model.q_per_p[generator] * active)
     for terminal in range(0, len(mutual), 2):
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal + 1]]
         rotation = complex(np.cos(difference), np.sin(difference))
@@ -76,9 +85,8 @@ def evaluate_inequalities(
     for row, variable in enumerate(model.bound_variable):
         values[row] = model.bound_sign[row] * (x[variable] - model.bound_limit[row])
     generation = x[2 * len(model.load) :]
-    for row, generator in enumerate(model.segment_generator):
-        segment_cost = model.segment_slope[row] * generation[3 * generator] + model.segment_intercept[row]
-        values[model.segment_start + row] = generation[3 * generator + 2] - segment_cost
+    for row in range(len(model.segment_generator)):
+        values[model.segment_start + row] = _multiply_segment(model, row, generation) - model.segment_intercept[row]
     for row, terminal in enumerate(model.angle_terminal):
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal ^ 1]]
         values[model.angle_start + row] = model.angle_limit[row] - difference
@@ -99,7 +107,7 @@ def add_balance_gradient(
         price = complex(y[bus, 0], y[bus, 1])
         result[2 * bus + 1] += 2 * x[2 * bus + 1] * compute_inner_product(price, model.shunt[bus])
     for generator, bus in enumerate(model.generator_bus):
-        result[y.size + 3 * generator] -= y[bus, 0]
+        result[y.size + 3 * generator] -= y[bus, 0] + model.q_per_p[generator] * y[bus, 1]
         result[y.size + 3 * generator + 1] -= y[bus, 1]
     for terminal, bus in enumerate(model.terminal_bus):
         near, far = 2 * bus, 2 * model.terminal_bus[terminal ^ 1]
@@ -122,8 +130,10 @@ def subtract_inequality_gradient(
         result[variable] -= model.bound_sign[row] * weights[row]
     generation = result[2 * len(model.load) :]
     for row, generator in enumerate(model.segment_generator):
-        generation[3 * generator] += model.segment_slope[row] * weights[model.segment_start + row]
-        generation[3 * generator + 2] -= weights[model.segment_start + row]
+        weight = weights[model.segment_start + row]
+        generation[3 * generator] += model.segment_slope[row, 0] * weight
+        generation[3 * generator + 1] += model.segment_slope[row, 1] * weight
+        generation[3 * generator + 2] -= model.segment_is_cost[row] * weight
     for row, terminal in enumerate(model.angle_terminal):
         weight = weights[model.angle_start + row]
         result[2 * model.terminal_bus[terminal]] += weight
@@ -145,9 +155,8 @@ def multiply_inequality_jacobian(
     for row, variable in enumerate(model.bound_variable):
         result[row] = model.bound_sign[row] * dx[variable]
     generation = dx[2 * len(model.load) :]
-    for row, generator in enumerate(model.segment_generator):
-        cost_change = model.segment_slope[row] * generation[3 * generator]
-        result[model.segment_start + row] = generation[3 * generator + 2] - cost_change
+    for row in range(len(model.segment_generator)):
+        result[model.segment_start + row] = _multiply_segment(model, row, generation)
     for row, terminal in enumerate(model.angle_terminal):
         near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]
         result[model.angle_start + row] = dx[far] - dx[near]

@@ -4,12 +4,13 @@
 
 ``x`` holds (angle, voltage) per bus, then (P, Q, epigraph) per generator, for every row of the network. The epigraph
 variable bounds a piecewise-linear cost from above. Out-of-service variables, and powers with equal bounds, are fixed.
+A generator injects ``P + j (Q + q_per_p * P)``; at a fixed power factor its Q variable is zero.
 
 A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
 ``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in four groups:
 
     bound     sign * (x[variable] - limit)
-    segment   epigraph - slope * P - intercept
+    segment   is_cost * epigraph - slope . (P, Q) - intercept, for cost curves and capability curves
     angle     limit - (angle at the terminal - angle at the opposite terminal)
     flow      1 - |power into the terminal|^2 / rating^2
 """
@@ -20,12 +21,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
-from tdopf.model.transmission import Branches, TransmissionNetwork
+from tdopf.model.transmission import Branches, Buses, TransmissionNetwork
+from tdopf.solver.transmission.generator_model import FIXED_WIDTH_PU, GeneratorModel, build_generator_model
 
 # Numba omits the negative-index check for unsigned indices.
 UnsignedArray = NDArray[np.uint32]
 
-FIXED_WIDTH_PU = 1e-8  # A variable whose bounds are closer than this is fixed at their midpoint.
 # Equal voltage bounds are widened to this instead, since a bus without a free voltage can have a singular pivot block.
 VOLTAGE_WIDTH_MIN_PU = 1e-7
 
@@ -37,7 +38,9 @@ class Formulation(NamedTuple):
     load: ComplexArray  # Per bus.
     shunt: ComplexArray  # Power consumed at 1 pu.
     generator_bus: UnsignedArray
+    q_per_p: FloatArray  # Zero for a generator with a free power factor.
     cost_polynomial: FloatArray  # $/h, in P per unit.
+    reactive_cost_polynomial: FloatArray  # $/h, in Q per unit; no columns without reactive costs.
     epigraph_cost: FloatArray  # $/h per unit of the epigraph variable; zero without segments.
     terminal_bus: UnsignedArray
     self_admittance: ComplexArray  # Per terminal, conjugated; zero when out of service.
@@ -46,7 +49,8 @@ class Formulation(NamedTuple):
     bound_sign: FloatArray
     bound_limit: FloatArray
     segment_generator: UnsignedArray
-    segment_slope: FloatArray
+    segment_is_cost: FloatArray
+    segment_slope: FloatArray  # [segment, (P, Q)]
     segment_intercept: FloatArray
     angle_terminal: UnsignedArray
     angle_limit: FloatArray
@@ -59,16 +63,11 @@ class Formulation(NamedTuple):
 
 
 def build_formulation(network: TransmissionNetwork) -> Formulation:
-    buses, generators, branches, base_mva = network.buses, network.generators, network.branches, network.base_mva
+    buses, branches, base_mva = network.buses, network.branches, network.base_mva
+    generators = build_generator_model(network.generators, base_mva)
+    segments = generators.segments
 
-    segments = np.flatnonzero(generators.in_service[generators.segment_generator])
-    segment_generator = generators.segment_generator[segments]
-    segment_slope = generators.segment_slope[segments] * base_mva
-    # Dividing by the steepest slope gives the epigraph variable the magnitude of a per-unit power.
-    epigraph_cost = np.zeros(len(generators.bus_index))
-    np.maximum.at(epigraph_cost, segment_generator, np.maximum(np.abs(segment_slope), 1.0))
-
-    lower, upper = _build_variable_bounds(network, has_segments=epigraph_cost > 0)
+    lower, upper = _build_variable_bounds(network.buses, generators)
     is_free = upper - lower > FIXED_WIDTH_PU
     limits = _interleave_columns(lower, upper)
     bounds = np.flatnonzero(np.isfinite(limits) & np.repeat(is_free, 2))
@@ -80,26 +79,28 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     flow_terminal = np.flatnonzero(terminal_in_service & np.isfinite(rating))
     self_admittance, mutual_admittance = _compute_terminal_admittances(branches)
 
-    cost_polynomial = generators.cost_polynomial * float(base_mva) ** np.arange(generators.cost_polynomial.shape[1])
-    group_ends = np.cumsum([len(bounds), len(segments), len(angle_terminal), len(flow_terminal)]).tolist()
+    group_ends = np.cumsum([len(bounds), len(segments.generator), len(angle_terminal), len(flow_terminal)]).tolist()
     return Formulation(
         lower=lower,
         upper=upper,
         is_free=is_free,
         load=np.where(buses.in_service, (buses.load_mw + 1j * buses.load_mvar) / base_mva, 0),
         shunt=np.where(buses.in_service, (buses.shunt_mw - 1j * buses.shunt_mvar) / base_mva, 0),
-        generator_bus=generators.bus_index.astype(np.uint32),
-        cost_polynomial=np.ascontiguousarray(np.where(generators.in_service[:, None], cost_polynomial, 0.0)),
-        epigraph_cost=epigraph_cost,
+        generator_bus=network.generators.bus_index.astype(np.uint32),
+        q_per_p=generators.q_per_p,
+        cost_polynomial=generators.cost_polynomial,
+        reactive_cost_polynomial=generators.reactive_cost_polynomial,
+        epigraph_cost=generators.epigraph_cost,
         terminal_bus=_interleave_columns(branches.from_index, branches.to_index).astype(np.uint32),
         self_admittance=self_admittance,
         mutual_admittance=mutual_admittance,
         bound_variable=(bounds >> 1).astype(np.uint32),
         bound_sign=1.0 - 2.0 * (bounds & 1),
         bound_limit=limits[bounds],
-        segment_generator=segment_generator.astype(np.uint32),
-        segment_slope=segment_slope / epigraph_cost[segment_generator],
-        segment_intercept=generators.segment_intercept[segments] / epigraph_cost[segment_generator],
+        segment_generator=segments.generator.astype(np.uint32),
+        segment_is_cost=segments.is_cost,
+        segment_slope=np.ascontiguousarray(segments.slope),
+        segment_intercept=segments.intercept,
         angle_terminal=angle_terminal.astype(np.uint32),
         angle_limit=angle_limit[angle_terminal],
         flow_terminal=flow_terminal.astype(np.uint32),
@@ -115,20 +116,15 @@ def _interleave_columns(*columns: np.ndarray) -> np.ndarray:
     return np.column_stack(columns).ravel()
 
 
-def _build_variable_bounds(network: TransmissionNetwork, has_segments: BoolArray) -> tuple[FloatArray, FloatArray]:
-    buses, generators = network.buses, network.generators
+def _build_variable_bounds(buses: Buses, generators: GeneratorModel) -> tuple[FloatArray, FloatArray]:
+    def build_side(angle: float, voltage_pu: FloatArray, generator_side: FloatArray) -> FloatArray:
+        bus_side = _interleave_columns(np.full(len(voltage_pu), angle), voltage_pu)
+        return np.append(np.where(np.repeat(buses.in_service, 2), bus_side, 0.0), generator_side)
 
-    def build_side(infinity: float, voltage_pu: FloatArray, p_mw: FloatArray, q_mvar: FloatArray) -> FloatArray:
-        bus_side = _interleave_columns(np.full(len(voltage_pu), infinity), voltage_pu)
-        epigraph = np.where(has_segments, infinity, 0.0)
-        generator_side = _interleave_columns(p_mw / network.base_mva, q_mvar / network.base_mva, epigraph)
-        return np.where(in_service, np.concatenate([bus_side, generator_side]), 0.0)
-
-    in_service = np.concatenate([np.repeat(buses.in_service, 2), np.repeat(generators.in_service, 3)])
     widening = np.maximum(VOLTAGE_WIDTH_MIN_PU - (buses.voltage_max_pu - buses.voltage_min_pu), 0) / 2
     return (
-        build_side(-np.inf, buses.voltage_min_pu - widening, generators.p_min_mw, generators.q_min_mvar),
-        build_side(np.inf, buses.voltage_max_pu + widening, generators.p_max_mw, generators.q_max_mvar),
+        build_side(-np.inf, buses.voltage_min_pu - widening, generators.lower),
+        build_side(np.inf, buses.voltage_max_pu + widening, generators.upper),
     )
 
 

@@ -82,9 +82,12 @@ class MasterPoint:
         self.softness = softness
 
         costs, self.marginal_cost, self.cost_curvature = equations.evaluate_costs(
-            model.cost_polynomial, iterate.generation
+            model.cost_polynomial, iterate.generation, 0
         )
-        self.cost = float((costs + model.epigraph_cost * iterate.generation[:, 2]).sum())  # $/h
+        reactive_costs, self.reactive_marginal_cost, self.reactive_cost_curvature = equations.evaluate_costs(
+            model.reactive_cost_polynomial, iterate.generation, 1
+        )
+        self.cost = float((costs + reactive_costs + model.epigraph_cost * iterate.generation[:, 2]).sum())  # $/h
 
         self.mutual = np.empty_like(model.mutual_admittance)
         self.balance = np.empty((problem.bus_count, 2))
@@ -105,6 +108,7 @@ class MasterPoint:
         gradient = np.zeros_like(iterate.x)
         gradient[1:generator_start:2] = self.voltage_gradient
         gradient[generator_start::3] = self.problem.cost_scale * self.marginal_cost
+        gradient[generator_start + 1 :: 3] = self.problem.cost_scale * self.reactive_marginal_cost
         gradient[generator_start + 2 :: 3] = self.problem.cost_scale * model.epigraph_cost
         equations.add_balance_gradient(model, iterate.x, self.mutual, iterate.y, gradient)
         equations.subtract_inequality_gradient(model, self.flow_gradient, iterate.z, gradient)
@@ -149,6 +153,6 @@ def compute_nominal_ranges(model: Formulation) -> tuple[FloatArray, FloatArray]:
 def _compute_cost_scale(model: Formulation) -> float:
     generator_start = 2 * len(model.load)
     generation = compute_nominal_ranges(model)[0][generator_start:].reshape(-1, 3)
-    marginal_cost = np.abs(equations.evaluate_costs(model.cost_polynomial, generation)[1]) + model.epigraph_cost
+    marginal_cost = np.abs(equations.evaluate_costs(model.cost_polynomial, generation, 0)[1]) + model.epigraph_cost
     largest = marginal_cost[model.is_free[generator_start::3]].max(initial=PRICE_SCALE)
     return PRICE_SCALE / float(largest)

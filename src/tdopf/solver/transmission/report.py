@@ -15,12 +15,13 @@ def build_solution(
     problem: MasterProblem, iterate: MasterIterate, boundary_p_mw: FloatArray, boundary_q_mvar: FloatArray
 ) -> TransmissionSolution:
     network = problem.network
+    p_mw, q_mvar = iterate.generation[:, :2].T * network.base_mva
     return TransmissionSolution(
         voltage_pu=iterate.voltage.copy(),
         angle_deg=np.degrees(_subtract_reference_angles(network, iterate.angle)),
         price_per_mwh=iterate.y[:, 0] / (problem.cost_scale * network.base_mva),
-        generator_p_mw=iterate.generation[:, 0] * network.base_mva,
-        generator_q_mvar=iterate.generation[:, 1] * network.base_mva,
+        generator_p_mw=p_mw.copy(),
+        generator_q_mvar=q_mvar + problem.formulation.q_per_p * p_mw,
         boundary_p_mw=boundary_p_mw,
         boundary_q_mvar=boundary_q_mvar,
     )

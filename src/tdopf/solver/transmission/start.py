@@ -40,9 +40,12 @@ def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatAr
     iterate.angle[:], voltage = _minimize_series_flows(problem, central_voltage, voltage_weight)
     np.copyto(iterate.voltage, voltage, where=model.is_free[voltages])
 
-    segment_cost = model.segment_slope * iterate.generation[model.segment_generator, 0] + model.segment_intercept
-    iterate.generation[model.segment_generator, 2] = -np.inf
-    np.maximum.at(iterate.generation[:, 2], model.segment_generator, segment_cost + options.cold_bound_margin)
+    is_cost = model.segment_is_cost > 0
+    owner = model.segment_generator[is_cost]
+    segment_cost = (model.segment_slope[is_cost] * iterate.generation[owner, :2]).sum(axis=1)
+    iterate.generation[owner, 2] = -np.inf
+    segment_cost += model.segment_intercept[is_cost]
+    np.maximum.at(iterate.generation[:, 2], owner, segment_cost + options.cold_bound_margin)
     _center_inequalities(problem, iterate, np.arange(model.inequality_count), barrier)
     return iterate
 

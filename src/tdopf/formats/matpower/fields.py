@@ -1,0 +1,91 @@
+"""What the reader does with each field of a MATPOWER case, and with each column of its matrices."""
+
+from collections.abc import Iterator
+from enum import Enum
+
+import numpy as np
+
+from tdopf.formats.matpower.expression import Variables
+
+
+class Treatment(Enum):
+    HONOURED = "honoured"
+    WITHOUT_EFFECT = "without effect"  # Also in MATPOWER's AC OPF: a label, a starting point or a result.
+    REFUSED = "refused"  # Ignoring it would change the problem.
+
+
+# Every column in MATPOWER's order, which includes those that a solved case appends.
+COLUMNS = {
+    name: tuple(columns.split())
+    for name, columns in {
+        "bus": "bus_i type Pd Qd Gs Bs area Vm Va baseKV zone Vmax Vmin lam_P lam_Q mu_Vmax mu_Vmin",
+        "gen": "bus Pg Qg Qmax Qmin Vg mBase status Pmax Pmin Pc1 Pc2 Qc1min Qc1max Qc2min Qc2max "
+        "ramp_agc ramp_10 ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
+        "branch": "fbus tbus r x b rateA rateB rateC ratio angle status angmin angmax "
+        "Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
+    }.items()
+}
+# The columns that every case has. In version 1, all later columns are results.
+REQUIRED_COLUMN_COUNTS = {"bus": 13, "gen": 10, "branch": 11}
+CAPABILITY_COLUMNS = COLUMNS["gen"][10:16]
+_COLUMNS_WITHOUT_EFFECT = {
+    "bus": "area Vm Va zone lam_P lam_Q mu_Vmax mu_Vmin",
+    "gen": "Pg Qg Vg mBase ramp_agc ramp_10 ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
+    "branch": "rateB rateC Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
+}
+
+_HONOURED_FIELDS = "version baseMVA bus gen branch gencost"
+_FIELDS_WITHOUT_EFFECT = (
+    "areas bus_name bus_label gen_name branch_name gentype genfuel genloc emissions "  # Labels.
+    "f et success iterations x order "  # Results.
+    "l u Cw H fparm z0 zl zu basekVA freq lc dclinecost"  # Parameters of refused fields.
+)
+_REFUSED_FIELDS = {
+    "dcline": "DC lines",
+    "A": "user-defined constraints",
+    "user_constraints": "user-defined constraints",
+    "N": "user-defined costs",
+    "userfcn": "callback functions",
+    "if": "interface flow limits",
+    "reserves": "reserve requirements",
+    "softlims": "soft limits",
+    "sys_wide_zip_loads": "voltage-dependent transmission loads",
+    "storage": "transmission storage units",
+    "switch": "transmission switches",
+    **dict.fromkeys(
+        ("bus3p", "gen3p", "line3p", "load3p", "shunt3p", "xfmr3p", "buslink"), "three-phase elements in the case"
+    ),
+}
+_DC_LINE_STATUS_COLUMN = 2
+
+
+def classify_field(name: str) -> Treatment | None:
+    """Return the treatment of a field such as ``reserves.req``, or None if MATPOWER does not define it."""
+    name = name.partition(".")[0]
+    if name in _HONOURED_FIELDS.split():
+        return Treatment.HONOURED
+    if name in _FIELDS_WITHOUT_EFFECT.split():
+        return Treatment.WITHOUT_EFFECT
+    return Treatment.REFUSED if name in _REFUSED_FIELDS else None
+
+
+def classify_column(matrix: str, column: str) -> Treatment:
+    return Treatment.WITHOUT_EFFECT if column in _COLUMNS_WITHOUT_EFFECT[matrix].split() else Treatment.HONOURED
+
+
+def list_refused_fields(fields: Variables) -> Iterator[str]:
+    """Yield a problem for each refused field that has any data."""
+    used = (name.partition(".")[0] for name, value in fields.items() if _has_data(name, value))
+    for name in dict.fromkeys(used):
+        if classify_field(name) is Treatment.REFUSED:
+            yield f"mpc.{name}: {_REFUSED_FIELDS[name]} are not supported; remove the field to solve without them"
+
+
+def list_unknown_fields(fields: Variables) -> list[str]:
+    return list(dict.fromkeys(name.partition(".")[0] for name in fields if classify_field(name) is None))
+
+
+def _has_data(name: str, value: np.ndarray | str) -> bool:
+    if isinstance(value, str):
+        return bool(value.strip("{} \t\n"))
+    return bool((value[:, _DC_LINE_STATUS_COLUMN:][:, :1] if name == "dcline" else value).any())

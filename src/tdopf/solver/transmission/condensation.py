@@ -1,0 +1,130 @@
+"""Elimination of the generators' variables from the Newton system.
+
+Each generator's 3x3 Hessian is factored as ``L D L'``, in the order epigraph, Q, P:
+
+    mean_slope   the epigraph's response to P and to Q
+    q_response   Q's response to P, which is nonzero where a segment depends on both
+    compliance   the reciprocals of D, as (P, Q, epigraph); zero for a fixed variable
+
+Each pivot is computed as a sum of squares, because the usual differences cancel when a segment's weight is large.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
+from tdopf.solver.transmission.formulation import Formulation
+
+# For a generator with a linear cost and no bounds. It changes the matrix but not the residuals.
+GENERATOR_CURVATURE_MIN = 1e-10
+
+
+class GeneratorFactors(NamedTuple):
+    mean_slope: FloatArray
+    q_response: FloatArray
+    compliance: FloatArray
+
+
+@compile_kernel
+def factor_generators(model: Formulation, curvature: FloatArray, weight: FloatArray) -> GeneratorFactors:
+    """``curvature`` is the Hessian's diagonal per variable without the segments, and ``weight`` is per inequality."""
+    count, bus_variable_count = len(model.generator_bus), 2 * len(model.load)
+    mean_slope, q_response, compliance = np.zeros((count, 2)), np.zeros(count), np.zeros((count, 3))
+    weight, slope, is_cost = weight[model.segment_start :], model.segment_slope, model.segment_is_cost
+    end = 0
+    for generator in range(count):
+        start, variable = end, bus_variable_count + 3 * generator
+        while end < len(model.segment_generator) and model.segment_generator[end] == generator:
+            end += 1
+
+        epigraph_pivot = p_mean = q_mean = 0.0
+        for row in range(start, end):
+            epigraph_pivot += is_cost[row] * weight[row]
+            p_mean += is_cost[row] * weight[row] * slope[row, 0]
+            q_mean += is_cost[row] * weight[row] * slope[row, 1]
+        if model.is_free[variable + 2]:
+            p_mean, q_mean = p_mean / epigraph_pivot, q_mean / epigraph_pivot
+            compliance[generator, 2] = 1 / epigraph_pivot
+
+        q_curvature, response = curvature[variable + 1] + GENERATOR_CURVATURE_MIN, 0.0
+        if model.is_free[variable + 1]:
+            q_pivot = q_curvature
+            for row in range(start, end):
+                q_slope = slope[row, 1] - is_cost[row] * q_mean
+                q_pivot += weight[row] * q_slope**2
+                response -= weight[row] * q_slope * (slope[row, 0] - is_cost[row] * p_mean)
+            response /= q_pivot
+            compliance[generator, 1] = 1 / q_pivot
+
+        if model.is_free[variable]:
+            p_pivot = curvature[variable] + GENERATOR_CURVATURE_MIN + q_curvature * response**2
+            for row in range(start, end):
+                deviation = slope[row, 0] + response * slope[row, 1] - is_cost[row] * (p_mean + response * q_mean)
+                p_pivot += weight[row] * deviation**2
+            compliance[generator, 0] = 1 / p_pivot
+        mean_slope[generator, 0], mean_slope[generator, 1], q_response[generator] = p_mean, q_mean, response
+    return GeneratorFactors(mean_slope, q_response, compliance)
+
+
+@compile_kernel
+def subtract_generator_compliance(model: Formulation, factors: GeneratorFactors, diagonal: FloatArray) -> None:
+    """Subtract the generators' response to the prices from the price entries of each bus's block."""
+    for generator, bus in enumerate(model.generator_bus):
+        compliance, q_gain = factors.compliance[generator, 0], factors.q_response[generator] + model.q_per_p[generator]
+        diagonal[bus, 2, 2] -= compliance
+        diagonal[bus, 2, 3] -= compliance * q_gain
+        diagonal[bus, 3, 2] -= compliance * q_gain
+        diagonal[bus, 3, 3] -= compliance * q_gain**2 + factors.compliance[generator, 1]
+
+
+@compile_kernel
+def build_right_hand_side(
+    model: Formulation, factors: GeneratorFactors, gradient: FloatArray, balance: FloatArray
+) -> FloatArray:
+    """Return the right-hand side of the condensed system, [bus, (angle, voltage, P price, Q price)]."""
+    result = np.empty((len(balance), 4))
+    for bus in range(len(balance)):
+        for axis in range(2):
+            result[bus, axis] = -gradient[2 * bus + axis]
+            result[bus, 2 + axis] = -balance[bus, axis]
+    for generator, bus in enumerate(model.generator_bus):
+        p_gradient, q_gradient = _reduce_gradient(factors, gradient, balance.size, generator)
+        p_step = -factors.compliance[generator, 0] * p_gradient
+        q_gain = factors.q_response[generator] + model.q_per_p[generator]
+        result[bus, 2] += p_step
+        result[bus, 3] += q_gain * p_step - factors.compliance[generator, 1] * q_gradient
+    return result
+
+
+@compile_kernel
+def expand_solution(
+    model: Formulation, factors: GeneratorFactors, gradient: FloatArray, solution: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return dx and dy, given the ``solution`` of the condensed system."""
+    dx, dy = np.empty(len(gradient)), np.empty((len(solution), 2))
+    for bus in range(len(solution)):
+        for axis in range(2):
+            dx[2 * bus + axis] = solution[bus, axis]
+            dy[bus, axis] = solution[bus, 2 + axis]
+    for generator, bus in enumerate(model.generator_bus):
+        p_gradient, q_gradient = _reduce_gradient(factors, gradient, dy.size, generator)
+        start, response = dy.size + 3 * generator, factors.q_response[generator]
+        price_step = dy[bus, 0] + (response + model.q_per_p[generator]) * dy[bus, 1]
+        dx[start] = factors.compliance[generator, 0] * (price_step - p_gradient)
+        dx[start + 1] = factors.compliance[generator, 1] * (dy[bus, 1] - q_gradient) + response * dx[start]
+        cost_step = factors.mean_slope[generator, 0] * dx[start] + factors.mean_slope[generator, 1] * dx[start + 1]
+        dx[start + 2] = cost_step - factors.compliance[generator, 2] * gradient[start + 2]
+    return dx, dy
+
+
+@compile_inline
+def _reduce_gradient(
+    factors: GeneratorFactors, gradient: FloatArray, generator_start: int, generator: int
+) -> tuple[float, float]:
+    """Return the P and Q entries of ``L^-1 gradient``."""
+    start = generator_start + 3 * generator
+    q_gradient = gradient[start + 1] + factors.mean_slope[generator, 1] * gradient[start + 2]
+    p_gradient = gradient[start] + factors.mean_slope[generator, 0] * gradient[start + 2]
+    return p_gradient + factors.q_response[generator] * q_gradient, q_gradient
