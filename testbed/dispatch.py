@@ -10,7 +10,7 @@ from tdopf.verification.power_flow import solve_power_flow
 @dataclass(frozen=True)
 class DispatchFlow:
     voltage_pu: np.ndarray
-    loading: float  # The largest current in a line, over its limit.
+    loading: float  # The largest current, over its limit.
     draw_mva: complex
 
 
@@ -23,5 +23,7 @@ def solve_dispatch(feeder, conditions, solution, source_pu):
             lines = feeder.circuit.lines
             limit = np.tile(np.repeat(lines.current_max_pu, np.diff(lines.offset)), 2) * conditions.ampacity_scale
             loading = (np.abs(flow.terminal_current_pu[: len(limit)]) / limit).max()
+            rated_limit = feeder.circuit.elements.rated.max_amps * conditions.ampacity_scale
+            loading = (np.abs(flow.rated_current_amps) / rated_limit).max(initial=loading)
             return DispatchFlow(solution.voltage_pu, loading, flow.draw_mva)
     raise AssertionError(f"the power flow of feeder {feeder.name} did not converge")

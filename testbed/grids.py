@@ -23,11 +23,11 @@ _PUBLIC_COLUMNS = ("feeder", "bus", "model", "source_ratio", "voltage_min_pu", "
 _PUBLIC_ROWS = (
     ("ieee13", 4, "ieee/13Bus/IEEE13Nodeckt.dss", 1.0, 0.93, 1.08, 1.7),
     ("ieee34", 5, "ieee/34Bus/ieee34Mod1.dss", 1.05, 0.89, 1.08, 1.0),
-    ("ieee37", 9, "ieee/37Bus/ieee37.dss", 1.0, 0.89, 1.06, 1.1),
+    ("ieee37", 9, "ieee/37Bus/ieee37.dss", 1.0, 0.89, 1.06, 1.3),
     ("ieee123", 10, "ieee/123Bus/IEEE123Master.dss", 1.0, 0.94, 1.08, 1.8),
     ("european_lv", 11, "ieee/LVTestCase/Master.dss", 1.05, 0.95, 1.09, 1.0),
     ("ieee8500", 4, "ieee/8500-Node/Master.dss", 1.05, 0.89, 1.09, 1.6),
-    ("ckt5", 5, "epri/ckt5/Master_ckt5.dss", 1.05, 0.91, 1.08, 1.1),
+    ("ckt5", 5, "epri/ckt5/Master_ckt5.dss", 1.05, 0.91, 1.08, 1.6),
     ("smart_ds", 13, _SMART_DS, 1.03, 0.92, 1.07, 1.2),
 )
 PUBLIC_FEEDERS = {row[0]: PUBLIC_DATA_DIRECTORY / "feeders" / row[2] for row in _PUBLIC_ROWS}

@@ -13,7 +13,7 @@ from testbed.random_grids import write_planned_grid
 
 _EXPECTED_PHRASES = {
     "feeder_voltage": ("node ", " voltage_m"),
-    "feeder_current": ("line.", "above normamps x ampacity_scale 0.01"),
+    "feeder_current": ("line.", "above its rating x ampacity_scale 0.01"),
     "exclusive_windows": ("exclude each other", "below voltage_min_pu", "above voltage_max_pu"),
     "branch_rating": ("branch.", "MVA above the rating"),
     "generator_capacity": ("active power", "deficit"),

@@ -65,8 +65,9 @@ class FeederModel:
         port_voltage = self._build_port_matrix(limits.port) @ self.voltage
         base = np.where(limits.is_line_to_line, np.sqrt(3), 1)
         self._limit_magnitudes(port_voltage, base, conditions.voltage_min_pu**2, conditions.voltage_max_pu**2)
-        current_limit = np.concatenate([line_limit, to_end_limit, circuit.elements.current_max_pu])
-        self._limit_magnitudes(terminal_current, conditions.ampacity_scale * current_limit)
+        self._limit_magnitudes(terminal_current, conditions.ampacity_scale * np.append(line_limit, to_end_limit))
+        rated_amps = _assemble_rated_rows(circuit, conditions) @ self.voltage
+        self._limit_magnitudes(rated_amps, conditions.ampacity_scale * circuit.elements.rated.max_amps)
 
         # Start from the solution at a bus voltage of 1 with the loads as admittances.
         equations = sparse.vstack([outflow + linearized_load_current, voltage_laws], format="csc")
@@ -140,6 +141,19 @@ def _assemble_blocks(offset, entries):
     row_starts = np.concatenate([[0], row_sizes.cumsum()])
     columns = np.arange(len(entries)) + np.repeat(np.repeat(offset[:-1], sizes) - row_starts[:-1], row_sizes)
     return sparse.csr_array((entries, columns, row_starts), shape=(offset[-1], offset[-1]))
+
+
+def _assemble_rated_rows(circuit, conditions):
+    """Return the matrix from the node voltages to the rated currents in amperes."""
+    elements, rated = circuit.elements, circuit.elements.rated
+    nodes = [elements.node[elements.offset[index] : elements.offset[index + 1]] for index in rated.element_index]
+    sizes = np.array([len(each) for each in nodes], int)
+    entries = rated.admittance.copy()
+    for regulator, tap in zip(circuit.regulators, conditions.device_setting, strict=False):
+        rows = np.tensordot(tap ** -np.arange(3), regulator.rated_terms, 1)
+        entries[rated.element_index.repeat(sizes) == regulator.element_index] = rows.ravel()
+    columns, shape = np.concatenate([elements.node[:0], *nodes]), (len(nodes), len(circuit.nodes.name))
+    return sparse.csr_array((entries, columns, np.append(0, sizes.cumsum())), shape=shape)
 
 
 def _apply_device_settings(circuit, conditions):

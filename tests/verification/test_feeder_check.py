@@ -88,7 +88,7 @@ def test_line_current_limits(solved, line):
     )
     near, far = solution.voltage_pu[lines.from_node[conductors]], solution.voltage_pu[lines.to_node[conductors]]
     series = np.linalg.solve(impedance, near - far)
-    lines.current_max_pu[:] = feeder.circuit.elements.current_max_pu[:] = np.inf
+    lines.current_max_pu[:] = feeder.circuit.elements.rated.max_amps[:] = np.inf
     lines.current_max_pu[index] = np.abs([shunt @ near + series, shunt @ far - series]).max()
 
     assert find_violations(feeder, solution, bus_voltage_pu, ampacity_scale=1 - 5e-6) == {}

@@ -54,6 +54,22 @@ class Lines:
     impedance: ComplexArray
     end_admittance: ComplexArray  # Half of the shunt admittance.
     current_max_pu: FloatArray  # Per line, before ampacity_scale; infinite if unlimited.
+    is_default_rating: BoolArray  # The model states no rating, so current_max_pu is the engine's default.
+
+
+@dataclass(frozen=True, slots=True)
+class RatedCurrents:
+    """The conductor currents of admittance elements that a rating limits, sorted by element.
+
+    A current in amperes is its row of ``admittance`` times the voltages of its element's nodes. It is not a node's
+    current, because a conductor may be grounded or share its node with another one.
+    """
+
+    element_index: IndexArray
+    admittance: ComplexArray  # Concatenated rows, at the imported device settings.
+    max_amps: FloatArray  # Before ampacity_scale.
+    winding: IndexArray  # From 1; 0 if the element is not a transformer.
+    is_default: BoolArray  # The model states no rating, so max_amps is the engine's default.
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +83,7 @@ class AdmittanceElements:
     offset: IndexArray
     node: IndexArray
     admittance: ComplexArray
-    current_max_pu: FloatArray  # Per entry of node, before ampacity_scale; finite only for lines.
+    rated: RatedCurrents
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,6 +144,7 @@ class Regulator:
     tap_step: float  # Whole positions are tap_min + k * tap_step.
     winding_port: IndexArray  # [phase, 2]: the terminals of winding 2.
     admittance_terms: ComplexArray  # [3, node, node]: the admittance is the sum of terms[k] / tap ** k.
+    rated_terms: ComplexArray  # [3, rated current, node]: the same for the element's rows of RatedCurrents.admittance.
 
 
 @dataclass(frozen=True, slots=True)

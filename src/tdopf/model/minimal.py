@@ -2,7 +2,18 @@
 
 import numpy as np
 
-from tdopf.model.circuit import GROUND, AdmittanceElements, Circuit, Ders, Lines, Loads, Nodes, Source, VoltageLimits
+from tdopf.model.circuit import (
+    GROUND,
+    AdmittanceElements,
+    Circuit,
+    Ders,
+    Lines,
+    Loads,
+    Nodes,
+    RatedCurrents,
+    Source,
+    VoltageLimits,
+)
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
 
@@ -15,8 +26,10 @@ def build_minimal_feeder() -> Feeder:
     circuit = Circuit(
         nodes=Nodes(np.array([b"bus.1"]), zero, one),
         source=Source(zero, np.ones(1, complex), np.ones((1, 1), complex)),
-        lines=Lines(names, zero, indices, indices, matrices, matrices, floats),
-        elements=AdmittanceElements(names, zero, indices, matrices, floats),
+        lines=Lines(names, zero, indices, indices, matrices, matrices, floats, floats > 0),
+        elements=AdmittanceElements(
+            names, zero, indices, matrices, RatedCurrents(indices, matrices, floats, indices, floats > 0)
+        ),
         loads=Loads(
             np.array([b"load.a"]), load_offset, port, zero + 3, 2 * one, one / 4, one / 2, one, np.zeros((1, 7))
         ),

@@ -10,7 +10,7 @@ from tdopf.model.arrays import ComplexArray
 from tdopf.synthetic.envelope import LEVEL_MAX, LEVEL_MIN, SOURCE_WINDOW, RandomStream, create_rng
 from tdopf.synthetic.feeder_ders import create_ders
 from tdopf.synthetic.feeder_layout import build_layout
-from tdopf.synthetic.feeder_network import SECONDARY_BASES_KV, SOURCE_KV, create_network
+from tdopf.synthetic.feeder_network import SECONDARY_BASES_KV, SOURCE_KV, create_network, rate_transformer
 from tdopf.synthetic.feeder_plan import FeederPlan
 from tdopf.synthetic.feeder_script import format_script
 from tdopf.synthetic.feeder_witness import FeederWitness
@@ -55,8 +55,10 @@ def generate_feeder(grid_directory: Path, plan: FeederPlan) -> GeneratedFeeder:
         element.properties.update(control_properties.get(element.name, {}))
         if element.name.startswith("line."):
             rating = fleet.line_ratings.get(element.name, float(element.properties["normamps"]))
-            required = _CURRENT_MARGIN * extremes.current_max_amps[element.name]
+            required = _CURRENT_MARGIN * extremes.current_max_amps[element.name].max()
             element.properties["normamps"] = math.ceil(max(rating, required))
+        elif element.name.startswith("transformer."):
+            rate_transformer(element, _CURRENT_MARGIN * extremes.current_max_amps[element.name])
     model_path = f"feeders/{plan.name}.dss"
     (grid_directory / model_path).parent.mkdir(exist_ok=True)
     (grid_directory / model_path).write_text(format_script(network + fleet.elements, voltage_bases_kv))

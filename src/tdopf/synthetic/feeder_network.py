@@ -1,10 +1,12 @@
 """The passive equipment of a feeder: substation, lines, regulators, capacitors, service transformers and loads."""
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.model.arrays import FloatArray
 from tdopf.synthetic.feeder_layout import THREE_PHASES, Customer, FeederLayout, Service
 from tdopf.synthetic.feeder_plan import WIDE_LOAD_BAND, FeederPlan
 from tdopf.synthetic.feeder_script import Element, create_element, describe_connection, format_terminal
@@ -12,6 +14,7 @@ from tdopf.synthetic.feeder_script import Element, create_element, describe_conn
 SOURCE_KV = 115.0
 SECONDARY_BASES_KV = (0.48, 0.208)
 CONTROL_BASE_VOLTS = 120.0
+_DEFAULT_NORMAL_LOADING = 1.1  # The engine's NormHkVA over kVA.
 
 
 class _Conductor(NamedTuple):
@@ -59,6 +62,15 @@ def _create_transformer(
     arrays = zip(("buses", "conns", "kvs", "kvas", "%rs"), columns, strict=True)
     properties = {key: f"[{' '.join(values)}]" for key, values in arrays}
     return create_element(f"transformer.{name}", phases=phase_count, windings=len(windings), **properties, xhl=xhl)
+
+
+def rate_transformer(transformer: Element, required_amps: FloatArray) -> None:
+    """Raise ``NormHkVA`` above its default if the [winding, conductor] currents need it. That changes no impedance."""
+    phase_count = int(transformer.properties["phases"])
+    kv, kva = (np.array(str(transformer.properties[key]).strip("[]").split(), float) for key in ("kvs", "kvas"))
+    required_kva = (required_amps[:, :phase_count].max(axis=1) * kv).max() * phase_count**0.5
+    if required_kva > _DEFAULT_NORMAL_LOADING * kva[0]:
+        transformer.properties["normhkva"] = math.ceil(required_kva)
 
 
 def _create_regulator_control(name: str, layout: FeederLayout) -> Element:

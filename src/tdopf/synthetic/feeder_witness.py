@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from dss import DSS
 
+from tdopf.model.arrays import FloatArray
 from tdopf.synthetic.envelope import LOAD_NOISE, SOURCE_WINDOW
 from tdopf.synthetic.feeder_ders import DerFleet
 from tdopf.synthetic.feeder_layout import THREE_PHASES, FeederLayout
@@ -23,7 +24,7 @@ from tdopf.synthetic.feeder_script import Properties, format_elements
 class WitnessExtremes:
     voltage_min_pu: float
     voltage_max_pu: float
-    current_max_amps: dict[str, float]  # By element name, over all conductors and terminals.
+    current_max_amps: dict[str, FloatArray]  # By element name: [terminal, conductor].
 
 
 @cache
@@ -70,14 +71,18 @@ class FeederWitness:
         To first order, a voltage or current is monotone in each load, in a direction that depends only on the
         load's phase. Its extremes are therefore where all the loads of each phase are at the same end of their noise.
         """
-        voltages, currents = [], []
+        voltages, currents, elements = [], [], self._circuit.PDElements
         for level, window in ((level_min, SOURCE_WINDOW), (level_max, -SOURCE_WINDOW)):
             for phase_noise in itertools.product((-LOAD_NOISE, LOAD_NOISE), repeat=3):
                 self._solve(level, source_pu * (1 + window), phase_noise)
                 voltages.append(self._circuit.AllBusVmagPu)
-                currents.append(self._circuit.PDElements.AllMaxCurrents(True))
-        names = [name.lower() for name in self._circuit.PDElements.AllNames]
-        current_max_amps = dict(zip(names, np.max(currents, axis=0).tolist(), strict=True))
+                currents.append(np.abs(elements.AllCurrents.view(complex)))
+        terminal_counts = elements.AllNumTerminals
+        parts = np.split(np.max(currents, axis=0), np.cumsum(terminal_counts * elements.AllNumConductors)[:-1])
+        current_max_amps = {
+            name.lower(): part.reshape(count, -1)
+            for name, part, count in zip(elements.AllNames, parts, terminal_counts, strict=True)
+        }
         return WitnessExtremes(float(np.min(voltages)), float(np.max(voltages)), current_max_amps)
 
     def compute_control_properties(self) -> dict[str, Properties]:

@@ -8,6 +8,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.ratings import describe_rating
 from tdopf.model.result import Columns, Tables, build_feeder_solution
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.findings import (
@@ -74,7 +75,7 @@ def verify_feeder(
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
         _check_voltage_limits(findings, circuit, conditions, solution.voltage_pu)
-        _check_currents(findings, circuit, conditions, flow.terminal_current_pu)
+        _check_currents(findings, circuit, conditions, flow)
         _check_ders(findings, circuit, conditions, solution)
         low, high = flow.draw_range_mva
         der_mw = solution.der_p_kw / 1e3
@@ -123,28 +124,34 @@ def _check_voltage_limits(
     findings.check_bounds(Elements(circuit.nodes.name, "node.", limits.port), "voltage", magnitude, bounds, "pu")
 
 
-def _check_currents(
-    findings: Findings, circuit: Circuit, conditions: FeederConditions, terminal_current_pu: ComplexArray
-) -> None:
-    """Check the conductor ends that are near their limit; a line is reported once, by its most loaded end."""
-    lines, elements = circuit.lines, circuit.elements
-    line_max = np.repeat(lines.current_max_pu, np.diff(lines.offset))
-    limit_pu = np.concatenate((line_max, line_max, elements.current_max_pu)) * conditions.ampacity_scale
-    loading = np.abs(terminal_current_pu[: len(limit_pu)]) / limit_pu
+def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederConditions, flow: PowerFlow) -> None:
+    """Check the conductor ends that are near their limit; an element is reported once, by its most loaded end."""
+    lines, rated = circuit.lines, circuit.elements.rated
+    line_max = np.tile(np.repeat(lines.current_max_pu, np.diff(lines.offset)), 2)
+    loading = np.concatenate(
+        (np.abs(flow.terminal_current_pu[: len(line_max)]) / line_max, np.abs(flow.rated_current_amps) / rated.max_amps)
+    )
+    loading /= conditions.ampacity_scale
     terminal = np.flatnonzero(~(loading < _MIN_CHECKED_LOADING))
     if not len(terminal):
         return
     terminal = terminal[np.argsort(-loading[terminal], kind="stable")]
-    conductor_count = len(line_max)
-    starts = np.concatenate((lines.offset[:-1], elements.offset + conductor_count))
-    owner = np.searchsorted(starts, np.where(terminal < conductor_count, terminal, terminal - conductor_count), "right")
-    owner, first = np.unique(owner - 1, return_index=True)
+    line_count = len(lines.name)
+    line = np.tile(np.repeat(np.arange(line_count), np.diff(lines.offset)), 2)
+    owner, first = np.unique(np.append(line, line_count + rated.element_index)[terminal], return_index=True)
     terminal = terminal[first]
-    node = np.concatenate((lines.from_node, lines.to_node, elements.node))[terminal]
-    limit_a = limit_pu[terminal] * 1e3 / circuit.nodes.base_kv[node]
-    names = Elements(np.concatenate((lines.name, elements.name)), key_index=owner)
+    rating_index = np.append(line, line_count + np.arange(len(rated.max_amps)))[terminal]
+    line_max_amps = line_max * 1e3 / np.tile(circuit.nodes.base_kv[lines.from_node], 2)
+    limit_a = np.append(line_max_amps, rated.max_amps)[terminal] * conditions.ampacity_scale
     findings.check_bounds(
-        names, "current", loading[terminal] * limit_a, (None, limit_a), "A", base=limit_a, tolerance=RELATIVE_TOLERANCE
+        Elements(np.concatenate((lines.name, circuit.elements.name)), key_index=owner),
+        "current",
+        loading[terminal] * limit_a,
+        (None, limit_a),
+        "A",
+        base=limit_a,
+        tolerance=RELATIVE_TOLERANCE,
+        describe_bound=lambda index: describe_rating(circuit, rating_index[index]),
     )
 
 

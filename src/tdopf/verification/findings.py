@@ -1,6 +1,7 @@
 """The tolerances of the release check, and what it finds: violations and binding limits."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,7 +10,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.result import LIMITS_SCHEMA, Columns
 
 TOLERANCE_PU = 1e-6  # Voltages; powers on the transmission case's baseMVA; angles in radians.
-RELATIVE_TOLERANCE = 1e-5  # Line currents and DER limits.
+RELATIVE_TOLERANCE = 1e-5  # Currents and DER limits.
 OBJECTIVE_TOLERANCE = 1e-6  # Relative.
 BOUNDARY_TOLERANCE_PU = 1e-12  # Between the voltage at which a feeder was checked and that of its bus.
 KKT_TOLERANCE = 1e-6
@@ -88,6 +89,7 @@ class Findings:
         base: FloatArray | float = 1.0,
         tolerance: float = TOLERANCE_PU,
         list_binding: bool = True,
+        describe_bound: Callable[[int], str] | None = None,
     ) -> None:
         """Require ``value`` to be within ``tolerance * base`` of the lower and upper ``bounds``."""
         for limit, sign, bound in ((f"{quantity}_min", -1, bounds[0]), (f"{quantity}_max", 1, bounds[1])):
@@ -103,6 +105,7 @@ class Findings:
             for index in _select_worst(excess_pu, tolerance):
                 amount = abs(float(value[index] - bound[index]))
                 detail = f"value {value[index]:.9g}, limit {bound[index]:.9g}"
+                detail += f"; {describe_bound(index)}" if describe_bound else ""
                 self.add_violation(elements.get_name(index), limit, amount, unit, detail)
             self._binding_rows += [
                 (elements.get_name(index).encode(), limit.encode(), value[index], bound[index], unit.encode())

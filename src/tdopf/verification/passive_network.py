@@ -104,6 +104,33 @@ def _compute_line_currents(
     return current
 
 
+@_compile
+def _multiply_rows(
+    offset: IndexArray, node: IndexArray, row_element: IndexArray, rows: ComplexArray, voltage: ComplexArray
+) -> ComplexArray:
+    """Multiply each of the concatenated ``rows`` by the voltages of its element's nodes."""
+    product = np.zeros(len(row_element), np.complex128)
+    entry = 0
+    for row, element in enumerate(row_element):
+        for terminal in range(offset[element], offset[element + 1]):
+            product[row] += rows[entry] * voltage[node[terminal]]
+            entry += 1
+    return product
+
+
+def _compute_rated_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:
+    rated = circuit.elements.rated
+    moved = [(item, tap) for item, tap in zip(circuit.regulators, device_setting, strict=False) if tap != item.tap]
+    if not moved:
+        return rated.admittance
+    admittance = rated.admittance.copy()
+    entry_element = np.repeat(rated.element_index, np.diff(circuit.elements.offset)[rated.element_index])
+    for regulator, tap in moved:
+        rows = np.tensordot(tap ** -np.arange(3.0), regulator.rated_terms, 1)
+        admittance[entry_element == regulator.element_index] = rows.ravel()
+    return admittance
+
+
 def _compute_element_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:
     taps, step_counts = device_setting[: len(circuit.regulators)], device_setting[len(circuit.regulators) :]
     matrices = {
@@ -132,6 +159,7 @@ class PassiveNetwork:
         self._circuit = circuit
         self._series_admittance = _invert_blocks(lines.offset, lines.impedance)
         self._element_admittance = _compute_element_admittance(circuit, device_setting)
+        self._rated_admittance = _compute_rated_admittance(circuit, device_setting)
         self._source_offset = np.array([0, len(source.node)], np.int32)
         self._source_admittance = _invert_blocks(self._source_offset, source.impedance.ravel())
         self.terminal_node = np.concatenate((lines.from_node, lines.to_node, elements.node, source.node))
@@ -152,6 +180,13 @@ class PassiveNetwork:
                 _multiply_blocks(elements.offset, self._element_admittance, voltage.take(elements.node)),
                 _multiply_blocks(self._source_offset, self._source_admittance, voltage[source.node] - source_voltage),
             )
+        )
+
+    def compute_rated_amps(self, voltage: ComplexArray) -> ComplexArray:
+        """Return the currents of ``circuit.elements.rated``."""
+        elements = self._circuit.elements
+        return _multiply_rows(
+            elements.offset, elements.node, elements.rated.element_index, self._rated_admittance, voltage
         )
 
     def list_admittances(self) -> ComplexArray:

@@ -27,6 +27,7 @@ class PowerFlow:
     voltage_error_pu: FloatArray
     mismatch_mva: ComplexArray  # Per node at the published voltages, with exact currents in stiff terminals.
     terminal_current_pu: ComplexArray  # In the order of PassiveNetwork.terminal_node.
+    rated_current_amps: ComplexArray  # In the order of circuit.elements.rated.
     draw_mva: complex  # At the ideal source.
     # The least and greatest P and Q of the draw. They differ only for a load on an edge at a stiff source's own bus.
     draw_range_mva: tuple[complex, complex]
@@ -132,6 +133,7 @@ def solve_power_flow(
         voltage_error_pu=np.maximum(np.abs(correction) - np.abs(undetermined), 0.0),
         mismatch_mva=voltage * np.conj(residual),
         terminal_current_pu=current,
+        rated_current_amps=network.compute_rated_amps(voltage) + network.compute_rated_amps(correction),
         draw_mva=draw,
         draw_range_mva=(draw + draw_changes[0], draw + draw_changes[1]),
     )

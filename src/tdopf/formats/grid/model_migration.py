@@ -6,12 +6,42 @@ A field whose dataclass default means what version 1 meant needs no entry here.
 from collections.abc import Callable, Mapping
 from typing import Any
 
+import numpy as np
+
+from tdopf.model.arrays import expand_counts
+from tdopf.model.circuit import RatedCurrents
+
 Fields = dict[str, Any]  # A decoded dataclass, with dictionaries for the dataclasses in it.
-# By the dotted path of each field that version 2 added: a function from the version 1 fields of the dataclass that
-# holds it to its value.
+# By the dotted path of each field that version 2 added or changed: a function from the version 1 fields of the
+# dataclass that holds it to its value.
 AddedFields = Mapping[str, Callable[[Fields], object]]
 
-ADDED_FEEDER_FIELDS: AddedFields = {}
+
+def _add_rated_currents(circuit: Fields) -> Fields:
+    """Version 1 limited the current into each node of the lines among the admittance elements, and nothing else."""
+    elements = circuit["elements"]
+    sizes, current_max_pu = np.diff(elements["offset"]), elements["current_max_pu"]
+    owner, _ = expand_counts(sizes)
+    base_amps, is_rated = 1e3 / circuit["nodes"]["base_kv"][elements["node"]], np.isfinite(current_max_pu)
+    rated = RatedCurrents(
+        element_index=owner[is_rated].astype(np.int32),
+        admittance=(elements["admittance"] * base_amps.repeat(sizes[owner]))[is_rated.repeat(sizes[owner])],
+        max_amps=(current_max_pu * base_amps)[is_rated],
+        winding=np.zeros(is_rated.sum(), np.int32),
+        is_default=np.zeros(is_rated.sum(), np.bool_),
+    )
+    return elements | {"rated": rated}
+
+
+def _add_rated_terms(circuit: Fields) -> list[Fields]:
+    return [regulator | {"rated_terms": regulator["admittance_terms"][:, :0]} for regulator in circuit["regulators"]]
+
+
+ADDED_FEEDER_FIELDS: AddedFields = {
+    "circuit.lines.is_default_rating": lambda lines: np.zeros(len(lines["name"]), np.bool_),
+    "circuit.elements": _add_rated_currents,
+    "circuit.regulators": _add_rated_terms,
+}
 ADDED_HEADER_FIELDS: AddedFields = {}
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from tdopf.formats.opendss.primitives import Primitives
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, compute_offsets, expand_counts
-from tdopf.model.circuit import GROUND, AdmittanceElements, Lines, Nodes
+from tdopf.model.circuit import GROUND, AdmittanceElements, Lines, Nodes, RatedCurrents
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +46,7 @@ def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolA
         is_entry = entry_order == order
         impedance[is_entry] = np.linalg.inv(series[is_entry].reshape(-1, order, order)).ravel()
     offset = compute_offsets(count)
+    first_conductor = np.flatnonzero(is_from)[offset[:-1]]
     lines = Lines(
         name=primitives.name[is_selected],
         offset=offset,
@@ -53,7 +54,8 @@ def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolA
         to_node=node[is_to],
         impedance=impedance,
         end_admittance=admittance[is_from[primitives.row] & is_from[primitives.column]] - series,
-        current_max_pu=primitives.current_max_amps[is_selected] * base_kv[is_from][offset[:-1]] / 1000,
+        current_max_pu=primitives.ratings.max_amps[first_conductor] * base_kv[first_conductor] / 1000,
+        is_default_rating=primitives.ratings.is_default[first_conductor],
     )
     return lines, is_selected
 
@@ -76,10 +78,26 @@ def build_elements(primitives: Primitives, node_map: NodeMap, is_selected: BoolA
     admittance = np.zeros(matrix_offset[-1], np.complex128)
     target = matrix_offset[owner[row]] + position[row] * count[owner[row]] + position[column]
     np.add.at(admittance, target, _convert_admittances(primitives, node_map.nodes.base_kv[node])[is_entry])
+
+    ratings = primitives.ratings
+    is_rated = np.isfinite(ratings.max_amps) & np.isin(element, kept_elements)
+    rated_element = np.searchsorted(kept_elements, element[is_rated]).astype(np.int32)
+    row_offset = compute_offsets(count[rated_element])
+    is_entry = is_rated[primitives.row] & is_kept[primitives.column]
+    row, column = primitives.row[is_entry], primitives.column[is_entry]
+    rated_admittance = np.zeros(row_offset[-1], np.complex128)
+    target = row_offset[np.cumsum(is_rated)[row] - 1] + position[conductor_to_merged[column]]
+    np.add.at(rated_admittance, target, 1000 * node_map.nodes.base_kv[node[column]] * primitives.siemens[is_entry])
     return AdmittanceElements(
         name=primitives.name[kept_elements],
         offset=compute_offsets(count),
         node=merged_node.astype(np.int32),
         admittance=admittance,
-        current_max_pu=primitives.current_max_amps[merged_element] * node_map.nodes.base_kv[merged_node] / 1000,
+        rated=RatedCurrents(
+            rated_element,
+            rated_admittance,
+            ratings.max_amps[is_rated],
+            ratings.winding[is_rated],
+            ratings.is_default[is_rated],
+        ),
     )

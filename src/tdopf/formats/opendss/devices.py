@@ -23,11 +23,12 @@ def select_controlled(engine: Engine, class_name: str) -> Batch:
 
 
 def _read_admittance(device: Batch, node_map: NodeMap) -> ComplexArray:
+    """Return the rows of the device's nodes, then those of its rated currents."""
     primitives = read_primitives(
         [device], frozenset(device.get_names()) if device.class_name == "capacitor" else frozenset()
     )
     element = build_elements(primitives, node_map, np.ones(1, np.bool_))
-    return element.admittance.reshape(len(element.node), -1)
+    return np.append(element.admittance, element.rated.admittance).reshape(-1, len(element.node))
 
 
 def _list_sample_commands(name: str, device: Batch) -> list[list[str]]:
@@ -100,5 +101,6 @@ def read_devices(
         if device.handles[0] not in adjustable:
             tap_min = tap_max = setting
         ports = _read_winding_ports(device, node_map)
-        regulators.append(Regulator(element_index[name], setting, tap_min, tap_max, tap_step, ports, terms))
+        matrices = np.split(terms, [terms.shape[2]], axis=1)
+        regulators.append(Regulator(element_index[name], setting, tap_min, tap_max, tap_step, ports, *matrices))
     return tuple(regulators), tuple(capacitors)

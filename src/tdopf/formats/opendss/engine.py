@@ -115,6 +115,11 @@ class Batch:
         index = self._get_property_index(name)
         return [lib.Obj_GetObject(handle, index) for handle in self.handles]
 
+    def get_edit_order(self, name: str) -> IndexArray:
+        """Return the position of property ``name`` among each object's edits, from 1; 0 if it was never set."""
+        index = self._get_property_index(name)
+        return np.array([lib.Obj_GetPropSeqPtr(handle)[index] for handle in self.handles], np.int32)
+
     def get_conductor_counts(self) -> IndexArray:
         """Return each element's count of conductors over all of its terminals."""
         counts = [lib.Alt_CE_Get_NumConductors(item) * lib.Alt_CE_Get_NumTerminals(item) for item in self.handles]

@@ -6,6 +6,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND
+from tdopf.model.ratings import describe_rating, get_rated_element
 from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.model.formulation import Formulation
@@ -51,11 +52,10 @@ def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> st
         )
         return f"node {nodes} is at {voltages[worst]:.6g} pu, {excess[worst]:.3g} pu {limit}"
     counts = subproblem.network.clusters["limit_count"]
-    elements = np.split(formulation.compiled.limit_element, np.cumsum(counts))
-    element = np.concatenate([elements[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
-    name = [*circuit.lines.name, b"vsource.source", *circuit.elements.name][element].decode()
-    limit = f"normamps x ampacity_scale {problem.ampacity_scale:g}"
-    return f"{name} carries a current {100 * excess[worst]:.5g}% above {limit}"
+    ratings = np.split(formulation.compiled.limit_rating, np.cumsum(counts))
+    rating = np.concatenate([ratings[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
+    limit = f"its rating x ampacity_scale {problem.ampacity_scale:g} ({describe_rating(circuit, rating)})"
+    return f"{get_rated_element(circuit, rating)} carries a current {100 * excess[worst]:.5g}% above {limit}"
 
 
 def compute_admitting_limits(subproblem: Subproblem) -> tuple[float, float, float]:

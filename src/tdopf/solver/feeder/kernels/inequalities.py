@@ -162,10 +162,13 @@ def mark_loaded_clusters(arrays: PackedArrays, loading: float, range_fraction: f
             keep_loop_rolled()
             current = get_complex(point, CURRENT * point.shape[1] + cluster.slot + 2 * conductor)
             largest = max(largest, compute_dot(current, current))
-        margin = max(loading - cluster.loading_offset - range_fraction * cluster.loading_range, 0.0)
-        if largest * cluster.loading_gain**2 >= margin**2 and cluster.limit_count > 0 and not is_monitored[index]:
-            is_monitored[index] = True
-            count += 1
+        threshold = max(loading - range_fraction * cluster.loading_range, 0.0)
+        if largest * cluster.loading_gain**2 < max(threshold - cluster.loading_offset, 0.0) ** 2 or is_monitored[index]:
+            continue
+        for limit in range(cluster.limit_count):  # The bound is loose for an unbalanced transformer.
+            current = compute_limited_current(cluster, limit, network.limit_matrices, point)
+            is_monitored[index] |= compute_dot(current, current) >= threshold**2
+        count += is_monitored[index]
     return count
 
 

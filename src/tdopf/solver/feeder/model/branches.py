@@ -9,14 +9,14 @@ An impedance on the tree is never left inverted, so a stiff switch costs no accu
 in each loop is left off the tree and becomes part of ``shunt``.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 from scipy import sparse
 from scipy.sparse import csgraph
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, compute_offsets, expand_counts
 from tdopf.solver.feeder.model.wiring import Wiring
 
 SparseMatrix = Any
@@ -24,6 +24,9 @@ SparseMatrix = Any
 # A branch whose diagonally scaled admittance has a smaller singular value does not determine that voltage component.
 _FLOATING_SINGULAR_VALUE = 1e-5
 _ROUNDING_ERROR = 1e-10
+# The largest change of a current, over its rating, per pu of a voltage component that a limit may omit. A tenth of
+# the release check's tolerance; the engine's default ppm_antifloat gives a winding half of it.
+_NEGLIGIBLE_LOADING = 1e-6
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,7 +40,7 @@ class BranchForm:
     limit_by_voltage: SparseMatrix
     limit_by_current: SparseMatrix
     limit_bus: IndexArray
-    limit_element: IndexArray  # Lines first, then admittance elements.
+    limit_rating: IndexArray  # The rating index of model.ratings.
 
 
 def list_block_entries(sizes: IndexArray) -> tuple[IndexArray, IndexArray]:
@@ -84,6 +87,12 @@ def _compute_grounding(sizes: IndexArray, values: ComplexArray, selected: BoolAr
     return grounding
 
 
+def _list_ideal_branches(wiring: Wiring) -> list[tuple[IndexArray, IndexArray]]:
+    """Return the nodes at both ends of each branch without impedance."""
+    stages = [(stage.primary_nodes, stage.secondary_nodes) for stage in wiring.stages]
+    return stages + [(meter.bus_nodes, meter.stage_nodes) for meter in wiring.meters]
+
+
 def _merge_buses(wiring: Wiring) -> IndexArray:
     """Return each node's bus after merging buses until no element joins more than two."""
     bus = wiring.node_bus[wiring.element_node]
@@ -104,9 +113,8 @@ def _find_spanning_tree(wiring: Wiring, nodal: SparseMatrix) -> tuple[IndexArray
     pairs = (node_bus[by_node.row], by_node.col)
     conductor_weight = (by_node.data > _ROUNDING_ERROR) * 1e3 + np.log1p(by_node.data) + 1
     preference = sparse.csr_array((conductor_weight, pairs), shape=shape)
-    for stage in wiring.stages:
-        pair = (node_bus[stage.primary_nodes[:1]], node_bus[stage.secondary_nodes[:1]])
-        preference += sparse.csr_array(([1e9], pair), shape=shape)
+    for first, second in _list_ideal_branches(wiring):
+        preference += sparse.csr_array(([1e9], (node_bus[first[:1]], node_bus[second[:1]])), shape=shape)
     preference.data = 1 / preference.data
     tree = csgraph.minimum_spanning_tree(preference)
     order, parent = csgraph.depth_first_order(tree, node_bus[wiring.source_nodes[0]], directed=False)
@@ -120,6 +128,66 @@ def _select_nodes(nodes: IndexArray, selected: BoolArray, node_count: int) -> Sp
     """Return the terminal-by-node incidence matrix of the selected terminals."""
     pointers = np.append(0, np.cumsum(selected))
     return sparse.csr_array((np.ones(pointers[-1]), nodes[selected], pointers), shape=(len(nodes), node_count))
+
+
+def _build_rated_rows(wiring: Wiring) -> SparseMatrix:
+    """Return the matrix from the voltages of all terminals to the rated currents over their ratings."""
+    sizes, first_terminal = np.diff(wiring.element_offset)[wiring.rated_element], 2 * len(wiring.from_node)
+    row, position = expand_counts(sizes)
+    columns = first_terminal + wiring.element_offset[wiring.rated_element][row] + position
+    shape = (len(sizes), first_terminal + len(wiring.element_node))
+    return sparse.csr_array((wiring.rated_admittance, columns, compute_offsets(sizes)), shape)
+
+
+def _build_meter_rows(wiring: Wiring, node_bus: IndexArray) -> tuple[SparseMatrix, SparseMatrix, IndexArray]:
+    """Return the rated currents' terms in the meters' voltages and currents, and each one's meter bus or -1."""
+    shape = (len(wiring.rated_element), len(node_bus))
+    by_voltage, by_current, meter_bus = (
+        sparse.csr_array(shape),
+        sparse.csr_array(shape),
+        np.full(shape[0], -1, np.int32),
+    )
+    for meter in wiring.meters:
+        is_reversed = node_bus[meter.stage_nodes[0]] > node_bus[meter.bus_nodes[0]]
+        nodes, sign = (meter.stage_nodes, 1) if is_reversed else (meter.bus_nodes, -1)
+        entries = (meter.rated_index.repeat(len(nodes)), np.tile(nodes, len(meter.rated_index)))
+        by_voltage += sparse.csr_array((meter.by_voltage.ravel(), entries), shape)
+        by_current += sparse.csr_array((sign * meter.by_current.ravel(), entries), shape)
+        meter_bus[meter.rated_index] = node_bus[nodes[0]]
+    return by_voltage, by_current, meter_bus
+
+
+def _localize_limits(form: BranchForm, has_impedance: BoolArray) -> BranchForm:
+    """Rewrite the limits' terms in a parent's voltages by ``transfer @ v = v + impedance @ i``, where that is possible.
+
+    A magnetizing current is such a term. The zero-sequence current of a grounded wye winding opposite a delta is not,
+    so that limit's cluster has to carry the parent's voltages.
+    """
+    node_bus, limits, transfer = form.node_bus, form.limit_by_voltage, form.transfer
+    bus = form.limit_bus[limits.row]
+    is_upstream = (node_bus[limits.col] == form.bus_parent[bus]) & has_impedance[bus]
+    if not is_upstream.any():
+        return form
+    # Each bus gets its own columns for its parent's nodes, which makes the normal equations block diagonal.
+    bus_sizes, bus_order = np.bincount(node_bus).astype(np.int32), np.argsort(node_bus, kind="stable")
+    rank = np.argsort(bus_order)
+    position, width = rank - compute_offsets(bus_sizes)[node_bus], bus_sizes.max()
+    column_count = width * len(bus_sizes)
+    columns = (width * bus + position[limits.col])[is_upstream]
+    upstream = sparse.csr_array(
+        (limits.data[is_upstream], (limits.row[is_upstream], columns)), (limits.shape[0], column_count)
+    )
+    columns = width * node_bus[transfer.row] + position[transfer.col]
+    by_parent = sparse.csr_array((transfer.data, (rank[transfer.row], columns)), (len(node_bus), column_count))
+    adjoint, (rows, columns) = by_parent.conj().T.tocsr(), list_block_entries(bus_sizes)
+    gram = (by_parent @ adjoint)[rows, columns] + _ROUNDING_ERROR * (rows == columns)
+    is_needed = np.bincount(bus[is_upstream], minlength=len(bus_sizes)) > 0
+    weights = upstream @ adjoint @ _invert_blocks(bus_sizes, gram, is_needed)
+    is_local = abs(upstream - weights @ by_parent).sum(axis=1) <= _NEGLIGIBLE_LOADING
+    weights = (weights * is_local[:, None]).tocsr()[:, rank]
+    kept = sparse.csr_array((limits.data * ~(is_upstream & is_local[limits.row]), limits.coords), limits.shape)
+    by_current = form.limit_by_current.tocsr() + weights @ form.impedance.tocsr()
+    return replace(form, limit_by_voltage=(kept + weights).tocoo(), limit_by_current=by_current.tocoo())
 
 
 def build_branch_form(wiring: Wiring) -> BranchForm:
@@ -154,8 +222,8 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
     is_plain[last_bus[element[on_tree & (element >= line_count)]]] = False
     has_impedance = np.arange(len(bus_sizes)) > 0
     ideal_transfer = sparse.csr_array((node_count, node_count))
-    for stage in wiring.stages:
-        child, parent = sorted((stage.primary_nodes, stage.secondary_nodes), key=lambda nodes: -node_bus[nodes[0]])
+    for ends in _list_ideal_branches(wiring):
+        child, parent = sorted(ends, key=lambda nodes: -node_bus[nodes[0]])
         ideal_transfer += sparse.csr_array((np.ones(len(child)), (child, parent)), shape=ideal_transfer.shape)
         has_impedance[node_bus[child[0]]] = False
 
@@ -185,19 +253,32 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
     drop = end_admittance @ _build_block_diagonal(line_sizes, wiring.impedance)
     with_drop = sparse.eye_array(len(node)) + sparse.block_diag([drop, drop, padding], "csr") * at_parent[:, None]
     child_end = np.where(at_parent, np.concatenate([wiring.to_node, wiring.from_node, wiring.element_node]), node)
-    rating: FloatArray = np.r_[np.tile(wiring.line_current_max[conductor_line], 2), wiring.element_current_max]
+    rating: FloatArray = np.tile(wiring.line_current_max[conductor_line], 2)
     rating[: len(conductor_line)][abs(end_admittance).sum(axis=1) == 0] = np.inf  # Both ends carry the same current.
     limited = np.flatnonzero(np.isfinite(rating))
     normalize = sparse.csr_array((1 / rating[limited], limited, np.arange(len(limited) + 1)), (len(limited), len(node)))
     charging_by_voltage = charging @ _select_nodes(child_end, element < line_count, node_count)
-    return BranchForm(
+    rated = _build_rated_rows(wiring)
+    meter_by_voltage, meter_by_current, meter_bus = _build_meter_rows(wiring, node_bus)
+    form = BranchForm(
         node_bus=node_bus,
         bus_parent=bus_parent,
         transfer=transfer.tocoo(),
         impedance=impedance.tocoo(),
         shunt=shunt.tocoo(),
-        limit_by_voltage=(normalize @ (with_drop @ by_voltage + charging_by_voltage)).tocoo(),
-        limit_by_current=(normalize @ with_drop @ by_current).tocoo(),
-        limit_bus=last_bus[element[limited]],
-        limit_element=element[limited].astype(np.int32),
+        limit_by_voltage=sparse.vstack(
+            [
+                normalize @ (with_drop @ by_voltage + charging_by_voltage),
+                rated @ (parent_side + child_side @ transfer + off_tree) + meter_by_voltage,
+            ],
+            "csr",
+        ).tocoo(),
+        limit_by_current=sparse.vstack(
+            [normalize @ with_drop @ by_current, meter_by_current - rated @ child_side @ impedance], "csr"
+        ).tocoo(),
+        limit_bus=np.r_[
+            last_bus[element[limited]], np.where(meter_bus < 0, last_bus[line_count + wiring.rated_element], meter_bus)
+        ],
+        limit_rating=np.r_[element[limited], line_count - 1 + np.arange(len(meter_bus))].astype(np.int32),
     )
+    return _localize_limits(form, has_impedance)

@@ -27,7 +27,7 @@ from tdopf.solver.feeder.model.schedule import schedule_clusters
 from tdopf.solver.feeder.model.wiring import Wiring
 from tdopf.solver.linalg.compilation import compile_kernel
 
-# No feeder voltage exceeds this, so it bounds the charging current of a line.
+# No feeder voltage exceeds this, so it bounds charging and magnetizing currents.
 _VOLTAGE_BOUND_PU = 2.0
 
 
@@ -44,7 +44,7 @@ class Device:
 class CompiledNetwork(NamedTuple):
     network: Network
     node_slot: IndexArray
-    limit_element: IndexArray  # Per current limit, in cluster order.
+    limit_rating: IndexArray  # The rating index of each current limit, in cluster order.
     voltage_order: IndexArray  # The circuit's voltage limit of each voltage port.
     port_load: IndexArray  # The load of each load port.
     devices: tuple[Device, ...]
@@ -239,7 +239,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     return CompiledNetwork(
         network,
         node_slot[: len(circuit.nodes.name)],
-        form.limit_element[limit_order],
+        form.limit_rating[limit_order],
         voltage_order,
         port_load[by_model],
         tuple(devices),

@@ -10,9 +10,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import Circuit, Regulator, SwitchedCapacitor
+from tdopf.model.circuit import GROUND, Circuit, Regulator, SwitchedCapacitor
 
 _EQUIVALENCE_TOLERANCE = 1e-10
+_RANK_TOLERANCE = 1e-9
+_REGULATED_WINDING = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +27,21 @@ class RatioStage:
     projector: FloatArray
     settings: FloatArray  # The whole settings, ascending.
     ratios: FloatArray  # The ratio at each whole setting.
+
+
+@dataclass(frozen=True, slots=True)
+class Meter:
+    """A branch of zero impedance between a regulated bus and its stages.
+
+    The current of a regulated winding is its transformer's divided by the ratio, but linear in the meter's current.
+    """
+
+    bus_nodes: IndexArray
+    stage_nodes: IndexArray
+    rated_index: IndexArray
+    # Each of those rated currents, over its rating, is by_voltage @ v + by_current @ (current toward the stages).
+    by_voltage: ComplexArray
+    by_current: ComplexArray
 
 
 @dataclass(slots=True)
@@ -41,8 +58,10 @@ class Wiring:
     element_offset: IndexArray
     element_node: IndexArray
     admittance: ComplexArray
-    element_current_max: FloatArray
+    rated_element: IndexArray
+    rated_admittance: ComplexArray  # As in RatedCurrents, but over the rating. A metered current's row is zero.
     stages: list[RatioStage] = field(default_factory=list)
+    meters: list[Meter] = field(default_factory=list)
 
     @property
     def source_nodes(self) -> IndexArray:
@@ -55,11 +74,17 @@ class Wiring:
         nodes = self.element_node[self.element_offset[index] :][:size]
         return nodes, self.admittance[start : start + size**2].reshape(size, size)
 
+    def get_rated_rows(self, index: int) -> tuple[IndexArray, ComplexArray]:
+        """Return the indices of an element's rated currents, and a writable view of their rows."""
+        sizes = np.diff(self.element_offset)
+        first, end = np.searchsorted(self.rated_element, [index, index + 1])
+        rows = self.rated_admittance[sizes[self.rated_element[:first]].sum() :][: (end - first) * sizes[index]]
+        return np.arange(first, end, dtype=np.int32), rows.reshape(-1, sizes[index])
+
     def add_element(self, nodes: IndexArray, admittance: ComplexArray) -> None:
         self.element_offset = np.append(self.element_offset, self.element_offset[-1] + len(nodes))
         self.element_node = np.append(self.element_node, nodes)
         self.admittance = np.append(self.admittance, admittance)
-        self.element_current_max = np.append(self.element_current_max, np.full(len(nodes), np.inf))
 
     def add_bus(self, node_count: int) -> IndexArray:
         """Add a bus and return its nodes."""
@@ -69,7 +94,7 @@ class Wiring:
 
 def build_wiring(circuit: Circuit, device_setting: FloatArray, is_optimized: BoolArray) -> Wiring:
     """Build the wiring. A device that no ideal ratio reproduces exactly gets no stage and stays at its setting."""
-    lines, elements, source = circuit.lines, circuit.elements, circuit.source
+    lines, elements, source, rated = circuit.lines, circuit.elements, circuit.source, circuit.elements.rated
     wiring = Wiring(
         node_bus=circuit.nodes.bus_index,
         line_offset=np.append(lines.offset, lines.offset[-1] + len(source.node)),
@@ -81,19 +106,25 @@ def build_wiring(circuit: Circuit, device_setting: FloatArray, is_optimized: Boo
         element_offset=elements.offset,
         element_node=elements.node.copy(),
         admittance=elements.admittance.copy(),
-        element_current_max=elements.current_max_pu,
+        rated_element=rated.element_index,
+        rated_admittance=rated.admittance / rated.max_amps.repeat(np.diff(elements.offset)[rated.element_index]),
     )
     wiring.from_node = np.append(wiring.from_node, wiring.add_bus(len(source.node)))
     banks: dict[tuple[int, int], dict[int, Regulator]] = defaultdict(dict)
     for index, regulator in enumerate(circuit.regulators):
         nodes, admittance = wiring.get_element(regulator.element_index)
-        admittance += _compute_admittance_change(regulator, regulator.tap, device_setting[index])
+        admittance += _compute_tap_change(regulator.admittance_terms, regulator.tap, device_setting[index])
+        rated_index, rows = wiring.get_rated_rows(regulator.element_index)
+        rows += (
+            _compute_tap_change(regulator.rated_terms, regulator.tap, device_setting[index])
+            / rated.max_amps[rated_index, None]
+        )
         winding_bus = int(wiring.node_bus[regulator.winding_port[0, 0]])
         other_buses = set(wiring.node_bus[nodes].tolist()) - {winding_bus}
         if is_optimized[index] and other_buses:
             banks[winding_bus, min(other_buses)][index] = regulator
     for buses, bank in banks.items():
-        _add_regulator_stages(wiring, buses, bank, device_setting)
+        _add_regulator_stages(wiring, circuit, buses, bank, device_setting)
     for index, capacitor in enumerate(circuit.capacitors, len(circuit.regulators)):
         step_count = round(device_setting[index])
         wiring.get_element(capacitor.element_index)[1][:] = capacitor.admittance_by_setting[step_count]
@@ -102,9 +133,9 @@ def build_wiring(circuit: Circuit, device_setting: FloatArray, is_optimized: Boo
     return wiring
 
 
-def _compute_admittance_change(regulator: Regulator, old_tap: float, new_tap: float) -> ComplexArray:
+def _compute_tap_change(terms: ComplexArray, old_tap: float, new_tap: float) -> ComplexArray:
     powers = -np.arange(3.0)
-    return np.tensordot(new_tap**powers - old_tap**powers, regulator.admittance_terms, 1)
+    return np.tensordot(new_tap**powers - old_tap**powers, terms, 1)
 
 
 def _find_terminals(wiring: Wiring, bus: int, other_bus: int) -> list[tuple[IndexArray, BoolArray]]:
@@ -119,18 +150,35 @@ def _find_terminals(wiring: Wiring, bus: int, other_bus: int) -> list[tuple[Inde
     ]
 
 
+def _list_bank_ports(
+    wiring: Wiring, circuit: Circuit, bus: int, terminals: list[tuple[IndexArray, BoolArray]]
+) -> IndexArray:
+    """Return [port, 3]: the regulator's index or -1, and the two nodes, of each port through which a bank conducts.
+
+    A stage scales its own winding's ports and preserves the others: held regulators, jumpers and parallel elements.
+    """
+    is_other = terminals[2][1].copy()
+    ports = []
+    for index, regulator in enumerate(circuit.regulators):
+        own = slice(*wiring.element_offset[regulator.element_index : regulator.element_index + 2])
+        if is_other[own].any() and wiring.node_bus[regulator.winding_port[0, 0]] == bus:
+            ports += [(index, *port) for port in regulator.winding_port]
+            is_other[own] &= ~np.isin(wiring.element_node[own], regulator.winding_port)
+    ports += [
+        (-1, node, GROUND) for nodes, mask in (*terminals[:2], (wiring.element_node, is_other)) for node in nodes[mask]
+    ]
+    return np.array(ports)
+
+
 def _add_regulator_stages(
-    wiring: Wiring, buses: tuple[int, int], bank: dict[int, Regulator], device_setting: FloatArray
+    wiring: Wiring, circuit: Circuit, buses: tuple[int, int], bank: dict[int, Regulator], device_setting: FloatArray
 ) -> None:
     """Put one stage per regulator between the bus of winding 2 and every element that joins ``buses``."""
     bus_nodes = np.flatnonzero(wiring.node_bus == buses[0]).astype(np.int32)
     terminals = _find_terminals(wiring, *buses)
-    # A stage scales its own winding's ports, and preserves the other windings' ports and the ends of jumpers.
-    ports = [(index, *port) for index, regulator in bank.items() for port in regulator.winding_port]
-    ports += [(-1, node, -1) for nodes, mask in terminals[:2] for node in nodes[mask]]
-    owner, first, second = np.array(ports).T
+    owner, first, second = _list_bank_ports(wiring, circuit, buses[0], terminals).T
     incidence = (first[:, None] == bus_nodes) * 1.0 - (second[:, None] == bus_nodes)
-    outer_nodes, shunts = bus_nodes, []
+    outer_nodes, shunts, metered = bus_nodes, [], []
     for index, regulator in bank.items():
         own_ports = incidence * (owner == index)[:, None]
         projector = np.linalg.pinv(incidence) @ own_ports
@@ -141,18 +189,32 @@ def _add_regulator_stages(
         shunt = regulator.admittance_terms[0] * np.outer(at_bus, at_bus)
         tap, doubling = device_setting[index], np.eye(len(nodes)) + selection @ projector @ selection.T
         scaled = admittance - shunt
-        error = doubling.T @ scaled @ doubling - scaled - _compute_admittance_change(regulator, tap, tap / 2)
+        error = doubling.T @ scaled @ doubling - scaled - _compute_tap_change(regulator.admittance_terms, tap, tap / 2)
         if abs(error).max() > _EQUIVALENCE_TOLERANCE * abs(scaled).max():
             continue
         if not np.allclose(incidence @ projector, own_ports):
             continue
         admittance -= shunt
         shunts.append((nodes[at_bus], shunt[np.ix_(at_bus, at_bus)]))
+        rated_index, rows = wiring.get_rated_rows(regulator.element_index)
+        is_metered = circuit.elements.rated.winding[rated_index] == _REGULATED_WINDING
+        by_voltage = (regulator.rated_terms[0] * at_bus / circuit.elements.rated.max_amps[rated_index, None])[
+            is_metered
+        ]
+        # The transposed projector selects this winding's share of the bank's currents.
+        share = projector.T @ selection.T @ scaled
+        by_current = (rows[is_metered] - by_voltage) @ np.linalg.pinv(share, _RANK_TOLERANCE) @ projector.T
+        metered.append((rated_index[is_metered], by_voltage @ selection, by_current))
+        rows[is_metered] = 0
+        if outer_nodes is bus_nodes:
+            outer_nodes = stage_nodes = wiring.add_bus(len(bus_nodes))
         position_count = round((regulator.tap_max - regulator.tap_min) / regulator.tap_step) + 1
         settings = regulator.tap_min + regulator.tap_step * np.arange(position_count)
         inner_nodes = wiring.add_bus(len(bus_nodes))
         wiring.stages.append(RatioStage(index, inner_nodes, outer_nodes, projector, settings, settings / tap))
         outer_nodes = inner_nodes
+    if metered:
+        wiring.meters.append(Meter(bus_nodes, stage_nodes, *map(np.concatenate, zip(*metered, strict=True))))
     for nodes, mask in terminals:
         nodes[mask] = outer_nodes[np.searchsorted(bus_nodes, nodes[mask])]
     for nodes, shunt in shunts:

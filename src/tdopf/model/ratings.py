@@ -1,0 +1,30 @@
+"""The description of a feeder's current ratings in messages."""
+
+from tdopf.model.circuit import Circuit
+
+# A rating index counts the lines, then the rated currents of the admittance elements.
+
+
+def get_rated_element(circuit: Circuit, rating_index: int) -> str:
+    lines, elements = circuit.lines, circuit.elements
+    if rating_index < len(lines.name):
+        return lines.name[rating_index].decode()
+    return elements.name[elements.rated.element_index[rating_index - len(lines.name)]].decode()
+
+
+def describe_rating(circuit: Circuit, rating_index: int) -> str:
+    """Return the rating before any scale, with the property that sets it."""
+    lines, rated = circuit.lines, circuit.elements.rated
+    if (index := rating_index - len(lines.name)) < 0:
+        amps = (
+            1e3
+            * lines.current_max_pu[rating_index]
+            / circuit.nodes.base_kv[lines.from_node[lines.offset[rating_index]]]
+        )
+        winding, is_default = 0, lines.is_default_rating[rating_index]
+    else:
+        amps, winding, is_default = rated.max_amps[index], rated.winding[index], rated.is_default[index]
+    if winding:
+        default = "; the model states no NormHkVA, so it is the engine's default of 110% of kVA"
+        return f"NormHkVA rates winding {winding} at {amps:.5g} A" + default * bool(is_default)
+    return f"normamps is {amps:.5g} A" + ", which is the engine's default, not a rating in the model" * bool(is_default)
