@@ -1,5 +1,6 @@
 """HTTP requests that fail over between gateways. Every request that the client sends is idempotent."""
 
+import ipaddress
 import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -41,7 +42,9 @@ class GatewayPool:
         # Loading the system's certificates takes 40 ms, which plain HTTP on loopback does not need.
         uses_https = any(url.startswith("https:") for url in self._urls)
         tls = ssl.create_default_context(cafile=ca_file) if uses_https else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._session = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=tls)
+        # A mount of None overrides the environment's proxies, which would receive a plain HTTP request's token.
+        direct_mounts = {f"all://{url.netloc.decode()}": None for url in map(httpx.URL, self._urls) if _is_direct(url)}
+        self._session = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=tls, mounts=direct_mounts)
 
     def close(self) -> None:
         self._session.close()
@@ -94,6 +97,15 @@ class GatewayPool:
                     failures[url] = str(error) or type(error).__name__
         details = "; ".join(f"{url}: {failure}" for url, failure in failures.items())
         raise UnavailableError(f"no gateway completed the request ({details})", status_code)
+
+
+def _is_direct(url: httpx.URL) -> bool:
+    """Return whether to bypass any proxy. Only HTTPS to another host is tunnelled through one."""
+    try:
+        is_loopback = ipaddress.ip_address(url.host).is_loopback
+    except ValueError:
+        is_loopback = url.host == "localhost"
+    return is_loopback or url.scheme == "http"
 
 
 def _normalize_url(text: str) -> str:

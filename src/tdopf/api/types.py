@@ -2,11 +2,10 @@
 
 import zlib
 from datetime import datetime
+from enum import StrEnum
 from typing import Annotated, Any
 
 from msgspec import UNSET, Meta, Struct, UnsetType
-
-from tdopf.cluster.catalog.records import CaseKind, CaseStatus, GridHealth, GridPolicy, IterationRecord
 
 CSV_MEDIA_TYPE = "text/csv"
 PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
@@ -47,6 +46,15 @@ class ModelInfo(Struct, frozen=True):
     created_at: datetime
 
 
+class GridPolicy(Struct, frozen=True):
+    """A retention period of null keeps files for ever."""
+
+    is_priority: bool = True
+    interval_seconds: float = 300.0
+    result_retention_seconds: float | None = None
+    nodes_retention_seconds: float | None = None
+
+
 class GridInfo(Struct, frozen=True):
     name: str
     model: ModelInfo
@@ -83,6 +91,25 @@ class GridImport(Struct, frozen=True, tag="grid"):
 
 
 ImportEvent = ImportProgress | GridImport | ErrorReply
+
+
+class CaseKind(StrEnum):
+    FORECAST = "forecast"
+    STUDY = "study"
+    REPLAY = "replay"
+
+
+class CaseStatus(StrEnum):
+    QUEUED = "queued"
+    SOLVING = "solving"
+    PUBLISHED = "published"
+    FAILED = "failed"
+    MISSED_DEADLINE = "missed_deadline"
+    SUPERSEDED = "superseded"
+
+    @property
+    def is_final(self) -> bool:
+        return self not in (CaseStatus.QUEUED, CaseStatus.SOLVING)
 
 
 class Case(Struct, frozen=True):
@@ -135,6 +162,27 @@ class LatestSummary(Summary, frozen=True):
 def format_latest_etag(digest: str, stale_reason: str | None) -> str:
     """Return the unquoted entity tag of ``latest``, which changes with the result and with its staleness."""
     return f"{digest}-{zlib.crc32((stale_reason or '').encode()):08x}"
+
+
+class IterationRecord(Struct, frozen=True):
+    """One master iteration, with the time since the case started. Null stands for a non-finite value."""
+
+    iteration: int
+    barrier: float
+    objective: float | None
+    primal_residual: float | None
+    dual_residual: float | None
+    boundary_mismatch_pu: float | None
+    step_length: float | None
+    elapsed_seconds: float
+
+
+class Progress(Struct, frozen=True):
+    """The convergence of a grid's running case, or of its last one."""
+
+    case_id: str
+    phase: str
+    iterations: tuple[IterationRecord, ...]
 
 
 class ResultInfo(Struct, frozen=True):
@@ -215,6 +263,23 @@ class NodeHealth(Struct, frozen=True):
     failure_domain: str
     is_up: bool
     details: dict[str, Any]
+
+
+class GridHealth(Struct, frozen=True):
+    """The last report of a grid's leader."""
+
+    leader: str
+    loaded_model_number: Annotated[int | None, Meta(description="The version that every primary has loaded.")]
+    worker_count: int
+    unreachable_workers: tuple[str, ...]
+    demoted_workers: tuple[str, ...]
+    draining_workers: tuple[str, ...]
+    feeder_count: int
+    feeders_without_standby: int
+    warm_feeder_count: Annotated[int, Meta(description="Feeders whose primary holds the newest warm start.")]
+    replicated_feeder_count: Annotated[int, Meta(description="Feeders whose standby holds it too.")]
+    published_id: Annotated[int, Meta(description="The solve that produced that warm start.")] = 0
+    is_settled: Annotated[bool, Meta(description="No model or warm start is being moved.")] = True
 
 
 class ClusterHealth(Struct, frozen=True):

@@ -5,13 +5,14 @@ from collections.abc import Iterator
 
 from async_lru import alru_cache
 
-from tdopf.api.types import ClusterHealth, NodeHealth
+from tdopf.api.types import ClusterHealth, GridHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import GridHealth, GridRecord
+from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service.errors import UNAVAILABLE_ERRORS
+from tdopf.service.views import convert_record
 
 
 class HealthProbe:
@@ -51,9 +52,11 @@ class HealthProbe:
         """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""
         try:
             records = await self._catalog.list_grids()
-            grids = {grid.name: await monitoring.get_health(self._context.etcd, grid.name) for grid in records}
+            names = [grid.name for grid in records]
+            reports = await asyncio.gather(*(monitoring.get_health(self._context.etcd, name) for name in names))
         except UNAVAILABLE_ERRORS as error:
             return {}, [f"the catalog is unavailable: {error}"], []
+        grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
         return grids, list(_find_grid_problems(grids)), list(_find_outdated_models(records))
 
 

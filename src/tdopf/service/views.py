@@ -1,9 +1,19 @@
 """Converts the catalog's stored records to the public types of the API."""
 
 from datetime import UTC, datetime
+from typing import TypeVar
 
-from tdopf.api.types import Case, GridInfo, ModelInfo
+import msgspec
+
+from tdopf.api.types import Case, CaseKind, CaseStatus, GridInfo, GridPolicy, ModelInfo
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
+
+T = TypeVar("T")
+
+
+def convert_record(record: object, public_type: type[T]) -> T:
+    """Copy the fields that ``public_type`` declares from ``record``. Its other fields stay private."""
+    return msgspec.convert(record, public_type, from_attributes=True)
 
 
 def describe_model(model: ModelVersion) -> ModelInfo:
@@ -21,7 +31,7 @@ def describe_grid(grid: GridRecord) -> GridInfo:
     return GridInfo(
         name=grid.name,
         model=describe_model(grid.model),
-        policy=grid.policy,
+        policy=convert_record(grid.policy, GridPolicy),
         latest_forecast_time=grid.latest.case.forecast_time if grid.latest else None,
         pending_case_count=len(grid.pending),
     )
@@ -31,8 +41,8 @@ def describe_case(case: CaseRecord) -> Case:
     return Case(
         grid=case.grid,
         case_id=case.case_id,
-        kind=case.kind,
-        status=case.status,
+        kind=CaseKind(case.kind),
+        status=CaseStatus(case.status),
         reason=case.reason,
         forecast_time=case.forecast_time,
         model_number=case.model.number,

@@ -5,16 +5,17 @@ import time
 
 from aiohttp import web
 
-from tdopf.api.types import ClusterHealth, ProbeReply
+from tdopf.api.types import ClusterHealth, ProbeReply, Progress
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.cluster.catalog.records import GridRecord, Progress
+from tdopf.cluster.catalog.records import GridRecord
 from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 from tdopf.service.handlers.parameters import GridName
 from tdopf.service.metrics import encode_cluster_metrics
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
+from tdopf.service.views import convert_record
 
 ROUTES = RouteTable("Monitoring")
 
@@ -24,7 +25,7 @@ async def get_progress(gateway: Gateway, grid: GridName) -> Progress:
     """Get the iterations so far of the running case, or those of the last one."""
     await gateway.catalog.get_grid(grid)
     if progress := await monitoring.get_progress(gateway.context.etcd, grid):
-        return progress
+        return convert_record(progress, Progress)
     raise NotFoundError(f"grid {grid!r} has not started any case")
 
 

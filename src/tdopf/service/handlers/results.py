@@ -10,6 +10,7 @@ from tdopf.api.types import (
     PARQUET_MEDIA_TYPE,
     BindingLimit,
     BindingLimits,
+    IterationRecord,
     LatestSummary,
     ResultInfo,
     Summary,
@@ -30,7 +31,7 @@ from tdopf.service.long_poll import poll_until
 from tdopf.service.responses import create_json_response, send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
-from tdopf.service.views import describe_case
+from tdopf.service.views import convert_record, describe_case
 
 ROUTES = RouteTable("Results")
 
@@ -76,7 +77,7 @@ async def get_result(gateway: Gateway, grid: GridName, time: CaseName) -> Result
         summary=msgspec.convert(manifest.summary, Summary),
         file_sizes={name: stored.size for name, stored in manifest.files.items() if name not in expired_files},
         expired_files=expired_files,
-        iterations=manifest.iterations,
+        iterations=convert_record(manifest.iterations, tuple[IterationRecord, ...]),
         phase_seconds=manifest.phase_seconds,
         counters=manifest.counters,
     )
