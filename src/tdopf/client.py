@@ -18,7 +18,6 @@ from tdopf.api import types
 from tdopf.api.errors import InvalidRequestError, NotFoundError, UnavailableError, create_error
 from tdopf.api.gateways import GatewayPool, format_path
 from tdopf.api.result import Result
-from tdopf.cluster.catalog.records import Progress
 
 if TYPE_CHECKING:
     import pandas
@@ -195,9 +194,9 @@ class Client:
         path = format_path("grids", grid, "results", _format_case_id(case_id))
         return Result(self._gateways, self._gateways.request_json("GET", path, types.ResultInfo))
 
-    def get_progress(self, grid: str) -> Progress:
+    def get_progress(self, grid: str) -> types.Progress:
         """Return the iterations of the running case, or of the last one."""
-        return self._gateways.request_json("GET", format_path("grids", grid, "progress"), Progress)
+        return self._gateways.request_json("GET", format_path("grids", grid, "progress"), types.Progress)
 
     def get_health(self) -> types.ClusterHealth:
         return self._gateways.request_json("GET", format_path("health"), types.ClusterHealth)

@@ -16,12 +16,12 @@ import numpy as np
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
-from tdopf.cluster.coordinator.cases.inputs import LoadedModel
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
+from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus

@@ -27,12 +27,14 @@ from tdopf.formats.grid.bundle import unpack_grid_bundle
 from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.grid.directory import FeederBlob, stream_feeder_blobs
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION, compute_model_digest, decode_feeder, encode_header
+from tdopf.memory_limit import limit_memory_growth
 from tdopf.model.element_index import FeederIndex, build_feeder_index
 from tdopf.model.errors import InputError
 from tdopf.service.errors import describe_error
 
 _CONCURRENT_WRITES = 32
 _MAX_WARNING_COUNT = 100
+_DEFINITION_MEMORY_BYTES = 8 << 30
 # An import uses every core of the gateway's machine, and must not delay a solve that runs there.
 _NICENESS = 19  # A lower priority than the workers', so that an import does not delay a solve.
 
@@ -52,7 +54,14 @@ Event = ImportProgress | StoredModel | ErrorReply
 
 async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> StoredModel:
     root = bundle_path.with_name("files")
-    definition = read_grid_definition(unpack_grid_bundle(bundle_path, root), root=root)
+    grid_directory = unpack_grid_bundle(bundle_path, root)
+    try:
+        with limit_memory_growth(_DEFINITION_MEMORY_BYTES):
+            definition = read_grid_definition(grid_directory, root=root)
+    except MemoryError as error:
+        raise InputError(
+            f"the grid's tables need more than the limit of {_DEFINITION_MEMORY_BYTES >> 20} MiB"
+        ) from error
     header = definition.header
     if header.name != grid:
         raise InputError(f"grid.toml: name is {header.name!r}, but the bundle was uploaded as grid {grid!r}")

@@ -4,8 +4,9 @@ from collections import defaultdict
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
-from tdopf.cluster.coordinator.cases.inputs import CaseInputs, LoadedModel
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
+from tdopf.cluster.inputs.loader import InputLoader, LoadedModel
+from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.forecast import Forecast, apply_overrides
@@ -13,13 +14,16 @@ from tdopf.model.grid import Feeder, FeederConditions
 
 
 class InputCache:
-    def __init__(self, catalog: Catalog, blobs: BlobClient) -> None:
+    def __init__(self, catalog: Catalog, blobs: BlobClient, parsers: ParserPool) -> None:
         self._catalog = catalog
         self._blobs = blobs
-        self._inputs_by_grid: dict[str, CaseInputs] = defaultdict(lambda: CaseInputs(catalog, blobs))
+        self._inputs_by_grid: dict[str, InputLoader] = defaultdict(lambda: InputLoader(catalog, blobs, parsers))
 
     async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
         return await self._inputs_by_grid[grid].load_model(model)
+
+    async def validate_table(self, grid: GridRecord, table: bytes, source: str, *, is_priority: bool) -> None:
+        await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source, is_priority=is_priority)
 
     async def load_forecast(self, case: CaseRecord) -> Forecast:
         return (await self._inputs_by_grid[case.grid].load_forecast(case.model, case.forecast)).forecast

@@ -10,13 +10,13 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
 from tdopf.service.metrics import RequestMetrics
-from tdopf.service.read_batcher import ReadBatcher
 from tdopf.service.result_reader import ResultReader
 
 T = TypeVar("T")
@@ -30,8 +30,8 @@ class Gateway:
         self.context = context
         self.settings = context.config.get_settings("gateway", GatewaySettings)
         self.catalog = Catalog(context.etcd, context.blobs)
-        self.inputs = InputCache(self.catalog, context.blobs)
-        self.latest_reads = ReadBatcher(self.catalog.get_latest)
+        self.parsers = ParserPool()
+        self.inputs = InputCache(self.catalog, context.blobs, self.parsers)
         self.metrics = RequestMetrics()
         self.health = HealthProbe(context, self.catalog)
         self.upload_directory = context.data_directory / "uploads"
@@ -50,7 +50,7 @@ class Gateway:
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""
         if case_name == LATEST:
-            return (await self.latest_reads.read(grid)).case
+            return (await self.catalog.get_latest(grid)).case
         return await self.catalog.get_case(grid, parse_case_id(case_name))
 
 

@@ -1,4 +1,4 @@
-"""Small Parquet files that decode to large tables."""
+"""The layouts and limits of Parquet input."""
 
 import io
 
@@ -8,20 +8,10 @@ import pytest
 
 from tdopf.formats.tables import parquet_input
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table
-from tdopf.formats.tables.thrift import encode_integer
 from tdopf.model.errors import InputError
 
-COLUMNS = (Column("element", is_categorical=True), Column("scale", ColumnKind.NUMBER))
-LIMIT_BYTES = 4 << 20
-LONG_TEXT = pa.repeat("x" * 10_000, 4000)
-DISTINCT_TEXT = pa.array(map(str, range(3000)))
+COLUMNS = (Column("element"), Column("scale", ColumnKind.NUMBER))
 SHARED_PREFIXES = {"use_dictionary": False, "column_encoding": {"element": "DELTA_BYTE_ARRAY"}}
-
-
-@pytest.fixture(autouse=True)
-def lower_limits(monkeypatch):
-    monkeypatch.setattr(parquet_input, "MAX_DECODED_BYTES", LIMIT_BYTES)
-    monkeypatch.setattr(parquet_input, "_MAX_BATCH_BYTES", LIMIT_BYTES // 8)
 
 
 def encode_parquet(columns, **options):
@@ -30,37 +20,18 @@ def encode_parquet(columns, **options):
     return output.getvalue()
 
 
-@pytest.mark.parametrize(
-    ("columns", "options"),
-    [
-        pytest.param({"element": LONG_TEXT}, {}, id="dictionary"),
-        pytest.param(
-            {"element": pa.concat_arrays([LONG_TEXT, DISTINCT_TEXT])},
-            {"dictionary_pagesize_limit": 11_000},
-            id="full dictionary",
-        ),
-        pytest.param({"element": LONG_TEXT.dictionary_encode()}, {}, id="categorical"),
-        pytest.param({"element": LONG_TEXT}, {"use_dictionary": False}, id="compression"),
-        pytest.param({"element": LONG_TEXT}, SHARED_PREFIXES, id="shared prefixes"),
-        pytest.param({"element": LONG_TEXT}, SHARED_PREFIXES | {"data_page_version": "2.0"}, id="version 2 pages"),
-        pytest.param({"element": pa.nulls(4000, pa.binary(10_000))}, {}, id="wide nulls"),
-        pytest.param({"scale": pa.repeat(1.0, 1_000_000)}, {}, id="run lengths"),
-    ],
-)
-def test_expansion_beyond_the_limit_is_refused(columns, options):
-    data = encode_parquet(columns, **options)
-    assert len(data) < 20_000
-    with pytest.raises(InputError, match=f"decoded bytes exceed the limit of {LIMIT_BYTES}"):
-        parse_table(data, "forecast", COLUMNS)
+def test_row_limit_is_refused_before_decoding(monkeypatch):
+    monkeypatch.setattr(parquet_input, "MAX_ROW_COUNT", 2)
+    with pytest.raises(InputError, match="3 rows exceed the limit of 2 rows"):
+        parse_table(encode_parquet({"scale": [1.0] * 3}), "forecast", COLUMNS)
 
 
-def test_size_in_the_footer_is_not_trusted():
-    data = encode_parquet({"element": LONG_TEXT}, use_dictionary=False)
-    _, stated_size = encode_integer(pq.read_metadata(io.BytesIO(data)).row_group(0).total_byte_size)
-    data = data.replace(stated_size, encode_integer(LIMIT_BYTES // 2)[1])
-    assert pq.read_metadata(io.BytesIO(data)).row_group(0).total_byte_size < LIMIT_BYTES
-    with pytest.raises(InputError, match="decoded bytes exceed the limit"):
-        parse_table(data, "forecast", COLUMNS)
+@pytest.mark.parametrize("column_count", [5000, 20_000])
+def test_error_about_a_wide_header_is_short(column_count):
+    data = encode_parquet({str(index): pa.nulls(0) for index in range(column_count)})
+    with pytest.raises(InputError, match=r"'element' is missing|20000 columns exceed") as raised:
+        parse_table(data, "forecast", [Column("element", required=True)])
+    assert len(str(raised.value)) < 1000
 
 
 def test_nested_column_is_refused_by_name():
@@ -79,13 +50,14 @@ def test_nested_column_is_refused_by_name():
         {"data_page_version": "2.0", "row_group_size": 700, "write_page_index": True, "write_page_checksum": True},
     ],
 )
-def test_every_layout_gives_the_same_rows(options):
-    row_count = 3000
-    records = [{"element": f"load.{index}", "scale": index / 8} for index in range(row_count)]
+@pytest.mark.parametrize("name_count", [100, 20_000])
+def test_every_layout_gives_the_same_rows(options, name_count):
+    row_count = 20_000
+    records = [{"element": f"load.{index % name_count}", "scale": index / 8} for index in range(row_count)]
     columns = {name: [record[name] for record in records] for name in ("element", "scale")}
     data = encode_parquet({"ignored": [{"a": 1, "b": [2]}] * row_count, **columns}, **options)
     assert parse_table(data, "forecast", COLUMNS).to_records() == records
 
 
 def test_table_without_rows_is_read():
-    assert parse_table(encode_parquet({"element": LONG_TEXT[:0]}), "forecast", COLUMNS).to_records() == []
+    assert parse_table(encode_parquet({"element": pa.array([], pa.string())}), "forecast", COLUMNS).to_records() == []

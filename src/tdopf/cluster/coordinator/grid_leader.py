@@ -13,6 +13,7 @@ from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.records import CaseRecord, CaseStatus, GridRecord
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.priority import is_priority_case
 from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
@@ -96,7 +97,8 @@ class _GridLeader:
     async def _finish_case(self, grid: GridRecord, case: CaseRecord) -> None:
         """Publish or fail ``case``. An exception leaves it pending."""
         try:
-            await self._create_runner(grid, case).publish_case()
+            async with self._services.case_slots[is_priority_case(grid, case)]:
+                await self._create_runner(grid, case).publish_case()
             return
         except CaseEndedError:
             return

@@ -1,9 +1,11 @@
 """What the grids led by one coordinator process share."""
 
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.coordinator.cases.slots import create_case_slots
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds.audit import AuditLog
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
+from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.transport.tasks import BackgroundTasks
 
@@ -15,6 +17,8 @@ class Services:
         self.etcd = context.etcd
         self.blobs = context.blobs
         self.catalog = Catalog(context.etcd, context.blobs)
+        self.parsers = ParserPool()
+        self.case_slots = create_case_slots()
         self.membership = Membership(context)
         self.audit_log = AuditLog(context.data_directory)
         self.background = BackgroundTasks()

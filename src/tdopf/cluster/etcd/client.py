@@ -13,11 +13,13 @@ from contextlib import aclosing
 from functools import partial
 
 from tdopf.cluster.config.schema import Address
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.endpoints import EtcdEndpoints
 from tdopf.cluster.etcd.messages import (
     Compare,
     Delete,
     EtcdError,
+    EtcdOverloadedError,
     EtcdUnavailableError,
     Get,
     Json,
@@ -32,6 +34,7 @@ from tdopf.cluster.etcd.messages import (
     encode_transaction,
     get_prefix_end,
 )
+from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.transport.tasks import AttemptsFailedError, cancel_tasks, run_hedged
 
 logger = logging.getLogger(__name__)
@@ -56,16 +59,22 @@ class EtcdClient:
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
         self.endpoints = EtcdEndpoints(get_addresses, tls_context)
         self._read_index_retry_time = 0.0
+        self._key_reads = ReadBatcher(self._read_keys)
 
-    async def get(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> KeyValue | None:
-        result = await self.get_range(Get(key), timeout=timeout)
-        return result.items[0] if result.items else None
+    async def get(self, key: str, *, timeout: float | None = None) -> KeyValue | None:
+        """Read ``key``. Concurrent calls without a ``timeout`` of their own share one transaction."""
+        if timeout is None:
+            key.encode()  # An invalid key fails here, instead of failing its whole batch.
+            items = await self._key_reads.read(key)
+        else:
+            items = (await self.get_range(Get(key), timeout=timeout)).items
+        return items[0] if items else None
 
     async def get_prefix(self, prefix: str, *, timeout: float = DEFAULT_TIMEOUT) -> RangeResult:
         return await self.get_range(Get(prefix, get_prefix_end(prefix)), timeout=timeout)
 
     async def get_range(self, request: Get, *, timeout: float = DEFAULT_TIMEOUT) -> RangeResult:
-        result = await self.transact([], [request], timeout=timeout)
+        result = await self.transact([], [request], timeout=timeout, traffic_class=TrafficClass.RANGE_READ)
         return RangeResult(result.reads[0], result.revision)
 
     async def put(self, key: str, value: bytes, *, lease: int = 0, timeout: float = DEFAULT_TIMEOUT) -> int:
@@ -79,6 +88,7 @@ class EtcdClient:
         failure: Sequence[Operation] = (),
         *,
         timeout: float = DEFAULT_TIMEOUT,
+        traffic_class: TrafficClass = TrafficClass.ORDINARY,
     ) -> TransactionResult:
         """Atomically run ``success`` if all ``comparisons`` hold, and ``failure`` otherwise."""
         operations = [*success, *failure]
@@ -87,20 +97,24 @@ class EtcdClient:
             read_timeout = min(timeout / 2, _READ_INDEX_TIMEOUT_SECONDS)
             try:
                 return await self._post_transaction(
-                    encode_transaction(comparisons, success, failure), _READ_HEDGE_SECONDS, read_timeout
+                    encode_transaction(comparisons, success, failure), _READ_HEDGE_SECONDS, read_timeout, traffic_class
                 )
+            except EtcdOverloadedError:
+                raise
             except EtcdUnavailableError:
                 self._read_index_retry_time = time.monotonic() + _READ_INDEX_STALL_SECONDS
                 timeout -= read_timeout
         body = encode_transaction(comparisons, success, [*failure, _NO_OP_WRITE])
-        return await self._post_transaction(body, _WRITE_HEDGE_SECONDS, timeout)
+        return await self._post_transaction(body, _WRITE_HEDGE_SECONDS, timeout, traffic_class)
 
     async def grant_lease(self, ttl_seconds: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
-        return int((await self._post("lease/grant", {"TTL": ttl_seconds}, _WRITE_HEDGE_SECONDS, timeout))["ID"])
+        return int(
+            (await self._post_lease_request("lease/grant", {"TTL": ttl_seconds}, _WRITE_HEDGE_SECONDS, timeout))["ID"]
+        )
 
     async def renew_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> bool:
         """Restart the time to live of ``lease``; return False if it has expired."""
-        response = await self._post("lease/keepalive", {"ID": str(lease)}, _READ_HEDGE_SECONDS, timeout)
+        response = await self._post_lease_request("lease/keepalive", {"ID": str(lease)}, _READ_HEDGE_SECONDS, timeout)
         return int(response.get("TTL", 0)) > 0
 
     async def hold_lease(self, lease: int, ttl_seconds: float) -> None:
@@ -118,7 +132,7 @@ class EtcdClient:
     async def revoke_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Delete ``lease`` and its keys, unless it has already expired."""
         try:
-            await self._post("lease/revoke", {"ID": str(lease)}, _WRITE_HEDGE_SECONDS, timeout)
+            await self._post_lease_request("lease/revoke", {"ID": str(lease)}, _WRITE_HEDGE_SECONDS, timeout)
         except EtcdError as error:
             if "lease not found" not in str(error):
                 raise
@@ -154,14 +168,24 @@ class EtcdClient:
             await cancel_tasks([task])
 
     async def close(self) -> None:
+        await self._key_reads.close()
         await self.endpoints.close()
 
-    async def _post(self, path: str, body: Json, hedge_delay: float, timeout: float) -> Json:
-        response, _ = await self.endpoints.post(path, body, hedge_delay=hedge_delay, timeout=timeout)
+    async def _read_keys(self, keys: list[str]) -> list[list[KeyValue]]:
+        return (await self.transact([], list(map(Get, keys)), traffic_class=TrafficClass.READ_BATCH)).reads
+
+    async def _post_lease_request(self, path: str, body: Json, hedge_delay: float, timeout: float) -> Json:
+        response, _ = await self.endpoints.post(
+            path, body, hedge_delay=hedge_delay, timeout=timeout, traffic_class=TrafficClass.LEASE
+        )
         return response
 
-    async def _post_transaction(self, body: Json, hedge_delay: float, timeout: float) -> TransactionResult:
-        response, attempt_count = await self.endpoints.post("kv/txn", body, hedge_delay=hedge_delay, timeout=timeout)
+    async def _post_transaction(
+        self, body: Json, hedge_delay: float, timeout: float, traffic_class: TrafficClass
+    ) -> TransactionResult:
+        response, attempt_count = await self.endpoints.post(
+            "kv/txn", body, hedge_delay=hedge_delay, timeout=timeout, traffic_class=traffic_class
+        )
         results = response.get("responses", ())
         reads = [decode_items(result["response_range"]) for result in results if "response_range" in result]
         return TransactionResult(response.get("succeeded", False), decode_revision(response), reads, attempt_count > 1)

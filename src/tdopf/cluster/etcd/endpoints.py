@@ -3,16 +3,18 @@
 import asyncio
 import ssl
 import time
+from collections import Counter
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import cached_property, partial
+from functools import cached_property
 
 import aiohttp
 import msgspec
 
 from tdopf.cluster.config.schema import Address
+from tdopf.cluster.etcd.admission import CONCURRENCY, RequestQueue, TrafficClass
 from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, Json
-from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
+from tdopf.cluster.transport.tasks import BackgroundTasks
 
 # gRPC status codes: cancelled, unknown, deadline exceeded, internal, unavailable.
 _RETRYABLE_CODES = {1, 2, 4, 13, 14}
@@ -20,8 +22,11 @@ _RETRYABLE_CODES = {1, 2, 4, 13, 14}
 _RETRYABLE_MESSAGES = {"etcdserver: too many requests", "etcdserver: rpc not supported for learner"}
 _RETRY_DELAY_SECONDS = 0.05
 # A member forwards a request to its leader only once, so one sent just after the leader stopped gets no answer.
-# The first round of attempts is abandoned after about one election; later rounds last longer, for slow disks.
-_FIRST_ROUND_TIMEOUT_SECONDS = 1.0
+# It is sent to that member again after about one election; the delay then doubles, for slow disks.
+_FIRST_RESEND_SECONDS = 1.0
+# Cancelling an HTTP/1.1 request closes its connection, and a TLS handshake costs etcd far more than a request. An
+# attempt whose answer is no longer needed therefore gets this long to finish.
+_ABANDONED_ATTEMPT_SECONDS = 2.0
 # A member without a leader then refuses a request at once instead of holding it.
 _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
 
@@ -31,11 +36,13 @@ class EtcdEndpoints:
         self._get_addresses = get_addresses
         self._tls_context = tls_context
         self._last_responder: Address | None = None
+        self._queues = {name: RequestQueue(concurrency) for name, concurrency in CONCURRENCY.items()}
+        self._attempts = BackgroundTasks()
         self.response_times: dict[Address, float] = {}
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
-        connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, limit_per_host=64, keepalive_timeout=600)
+        connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, keepalive_timeout=600)
         return aiohttp.ClientSession(connector=connector, headers=_HEADERS, timeout=aiohttp.ClientTimeout())
 
     def get_addresses(self) -> list[Address]:
@@ -43,38 +50,31 @@ class EtcdEndpoints:
         return sorted(self._get_addresses(), key=lambda address: address != self._last_responder)
 
     async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
-        """Send one request to one member. The caller sets the timeout."""
-        with _translate_connection_errors(address):
-            async with self._session.post(f"https://{address}/v3/{path}", data=msgspec.json.encode(body)) as response:
-                result = _decode_response(address, await response.read())
-        self.response_times[address] = time.monotonic()
-        return result
+        """Send one request to one member, outside any queue. The caller sets the timeout."""
+        attempt = self._start_attempt(address, path, msgspec.json.encode(body))
+        try:
+            return await asyncio.shield(attempt)
+        finally:
+            _abandon_attempt(attempt)
 
-    async def post(self, path: str, body: Json, *, hedge_delay: float, timeout: float) -> tuple[Json, int]:
-        """Return the first response of any member, and the number of attempts that were started."""
-        attempt_count = 0
-        reason = "no member answered"
-
-        async def attempt_request(address: Address) -> Json:
-            nonlocal attempt_count
-            attempt_count += 1
-            response = await self.post_to_member(address, path, body)
-            self._last_responder = address
-            return response
-
-        loop = asyncio.get_running_loop()
-        deadline, round_timeout = loop.time() + timeout, _FIRST_ROUND_TIMEOUT_SECONDS
-        while loop.time() < deadline:
-            attempts = [partial(attempt_request, address) for address in self.get_addresses()]
-            try:
-                async with asyncio.timeout_at(min(deadline, loop.time() + round_timeout)):
-                    return await run_hedged(attempts, hedge_delay, (EtcdUnavailableError,)), attempt_count
-            except TimeoutError:
-                round_timeout *= 2
-            except AttemptsFailedError as error:
-                reason = str(error)
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
-        raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s: {reason}")
+    async def post(
+        self,
+        path: str,
+        body: Json,
+        *,
+        hedge_delay: float,
+        timeout: float,
+        traffic_class: TrafficClass = TrafficClass.ORDINARY,
+    ) -> tuple[Json, int]:
+        """Return the first response of any member, and the number of attempts. ``timeout`` includes the queueing."""
+        queue = self._queues[traffic_class]
+        failures: dict[Address, str] = {}
+        try:
+            async with asyncio.timeout(timeout), queue.admit_request():
+                return await self._post_until_answered(path, msgspec.json.encode(body), hedge_delay, queue, failures)
+        except TimeoutError:
+            reason = "; ".join(failures.values()) or "no member answered"
+            raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s: {reason}") from None
 
     async def stream_from_member(self, address: Address, path: str, body: Json) -> AsyncGenerator[Json, None]:
         """Yield the messages of a streaming call, one per line of the response."""
@@ -93,7 +93,66 @@ class EtcdEndpoints:
                 return msgspec.json.decode(await response.read(), type=list[Json] | None) or []
 
     async def close(self) -> None:
+        await self._attempts.cancel_all()
         await self._session.close()
+
+    async def _post_until_answered(
+        self, path: str, data: bytes, hedge_delay: float, queue: RequestQueue, failures: dict[Address, str]
+    ) -> tuple[Json, int]:
+        """Try another member when an attempt fails or, if the hedge budget permits, after ``hedge_delay`` seconds."""
+        running: dict[asyncio.Future[Json], Address] = {}
+        send_counts: Counter[Address] = Counter()
+        resend_times: dict[Address, float] = {}
+        try:
+            while True:
+                now, wait_seconds = time.monotonic(), _RETRY_DELAY_SECONDS
+                members = sorted(self.get_addresses(), key=lambda member: send_counts[member])
+                ready = [item for item in members if resend_times.get(item, now) <= now and queue.has_capacity(item)]
+                if ready and (not running or queue.take_hedge_token(now)):
+                    address, wait_seconds = ready[0], hedge_delay
+                    resend_times[address] = now + _FIRST_RESEND_SECONDS * 2 ** list(running.values()).count(address)
+                    send_counts[address] += 1
+                    running[self._start_counted_attempt(address, path, data, queue)] = address
+                if not running:
+                    await asyncio.sleep(wait_seconds)
+                    continue
+                finished, _ = await asyncio.wait(running, timeout=wait_seconds, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in finished:
+                    address = running.pop(attempt)
+                    try:
+                        response = attempt.result()
+                    except EtcdUnavailableError as error:
+                        failures[address] = str(error)
+                        resend_times[address] = time.monotonic() + _RETRY_DELAY_SECONDS * min(send_counts[address], 4)
+                    else:
+                        self._last_responder = address
+                        return response, send_counts.total()
+        finally:
+            for attempt in running:
+                _abandon_attempt(attempt)
+
+    def _start_counted_attempt(
+        self, address: Address, path: str, data: bytes, queue: RequestQueue
+    ) -> asyncio.Future[Json]:
+        attempt = self._start_attempt(address, path, data)
+        queue.attempt_counts[address] += 1
+        attempt.add_done_callback(lambda _: queue.attempt_counts.subtract([address]))
+        return attempt
+
+    def _start_attempt(self, address: Address, path: str, data: bytes) -> asyncio.Future[Json]:
+        async def send_request() -> Json:
+            with _translate_connection_errors(address):
+                async with self._session.post(f"https://{address}/v3/{path}", data=data) as response:
+                    result = _decode_response(address, await response.read())
+            self.response_times[address] = time.monotonic()
+            return result
+
+        return self._attempts.start(send_request(), log_failure=False)
+
+
+def _abandon_attempt(attempt: asyncio.Future[Json]) -> None:
+    if not attempt.done():
+        asyncio.get_running_loop().call_later(_ABANDONED_ATTEMPT_SECONDS, attempt.cancel)
 
 
 @contextmanager

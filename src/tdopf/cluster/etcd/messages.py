@@ -20,6 +20,10 @@ class EtcdUnavailableError(EtcdError):
     """No member answered within the timeout. A write may still be applied."""
 
 
+class EtcdOverloadedError(EtcdUnavailableError):
+    """The client's own queue is full, so the request was not sent."""
+
+
 def encode_bytes(value: str | bytes) -> str:
     return b64encode(value.encode() if isinstance(value, str) else value).decode()
 

@@ -8,6 +8,7 @@ import csv
 import difflib
 import io
 import re
+import textwrap
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum
@@ -34,6 +35,8 @@ from tdopf.model.errors import InputError
 _PARQUET_MAGIC = b"PAR1"
 _DELIMITERS = ",;\t|"
 _CSV_BLOCK_BYTES = 4 << 20
+_MAX_QUOTED_LENGTH = 500
+_MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
 _HEADER_SEARCH_BYTES = 1 << 16
 
 
@@ -52,7 +55,7 @@ class Column:
     name: str
     kind: ColumnKind = ColumnKind.TEXT
     required: bool = False  # The header must have it; its cells may still be empty.
-    is_categorical: bool = False  # Few distinct values: Parquet text stays dictionary-encoded.
+    is_categorical: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,6 +93,8 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
         numeric_names = {column.name for column in columns if column.kind in _NUMERIC_KINDS}
         decimal_mark = find_decimal_mark(map(cells.column, numeric_names.intersection(cells.column_names)), delimiter)
         converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
+    except MemoryError:
+        raise
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
     problems.raise_if_any()
@@ -100,8 +105,7 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Tab
     file = ParquetInput(data, source)
     header = file.schema.names
     matched = _match_header(header, source, columns)
-    categorical_names = [header[position] for position, column in matched.items() if column.is_categorical]
-    cells = file.read_columns([header[position] for position in matched], categorical_names)
+    cells = file.read_columns([header[position] for position in matched])
     return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()])
 
 
@@ -161,13 +165,15 @@ def _normalize_name(name: str) -> str:
 
 def _match_header(header: Sequence[str], source: str, columns: Sequence[Column]) -> dict[int, Column]:
     """Map header positions to columns. Other columns are ignored, unless one resembles an absent declared column."""
+    if len(header) > _MAX_COLUMN_COUNT:
+        raise InputError(f"{source}: {len(header)} columns exceed the limit of {_MAX_COLUMN_COUNT} columns")
     names = [_normalize_name(name) for name in header]
     declared = {column.name: column for column in columns}
     absent = [name for name in declared if name not in names]
     problems = ProblemList(source)
     for name, column in declared.items():
         if column.required and name in absent:
-            problems.add(f"the required column {name!r} is missing; the header has {list(header)}")
+            problems.add(f"the required column {name!r} is missing; the header has {_abbreviate_cells(header)}")
         if names.count(name) > 1:
             problems.add(f"the column {name!r} appears {names.count(name)} times")
     for original, name in zip(header, names, strict=True):
@@ -175,6 +181,10 @@ def _match_header(header: Sequence[str], source: str, columns: Sequence[Column])
             problems.add(f"unknown column {original!r}; did you mean {similar[0]!r}?")
     problems.raise_if_any()
     return {position: declared[name] for position, name in enumerate(names) if name in declared}
+
+
+def _abbreviate_cells(cells: Sequence[str]) -> str:
+    return textwrap.shorten(str(list(cells[:_MAX_QUOTED_LENGTH])), _MAX_QUOTED_LENGTH)
 
 
 def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Buffer:
@@ -185,7 +195,9 @@ def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Bu
     try:
         for row in csv.reader(lines, delimiter=delimiter, skipinitialspace=True):
             if "".join(row[width:]).strip():
-                raise InputError(f"{source}: the row {row} has {len(row)} cells, but the header has {width}")
+                raise InputError(
+                    f"{source}: the row {_abbreviate_cells(row)} has {len(row)} cells, but the header has {width}"
+                )
             writer.writerow(row[:width] + [""] * (width - len(row)))
     except csv.Error as error:
         raise InputError(f"{source}: {error}") from error

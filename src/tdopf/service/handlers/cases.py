@@ -15,7 +15,6 @@ from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundEr
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.formats.forecast.reader import validate_forecast
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
 from tdopf.service.access import Access
@@ -219,8 +218,9 @@ async def _validate_and_store(
 
     storing = asyncio.create_task(store_table())
     try:
-        model = await gateway.inputs.load_model(grid.name, grid.model)
-        await asyncio.to_thread(validate_forecast, table, model.index, file_name)
+        await gateway.inputs.validate_table(
+            grid, table, file_name, is_priority=is_announced and grid.policy.is_priority
+        )
         return await storing
     finally:
         await cancel_tasks([storing])

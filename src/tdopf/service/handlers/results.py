@@ -48,7 +48,7 @@ async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wai
 
     async def read_latest() -> Latest | NotFoundError:
         try:
-            return await gateway.latest_reads.read(grid)
+            return await gateway.catalog.get_latest(grid)
         except NotFoundError as error:
             if wait:
                 await gateway.catalog.get_grid(grid)  # An unknown grid is refused at once.

@@ -13,7 +13,7 @@ from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridRecord, Publication
-from tdopf.cluster.coordinator.cases.inputs import CaseInputs, LoadedModel, WarmState
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
 from tdopf.cluster.coordinator.cases.priority import is_priority_case, pause_for_priority_cases
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
 from tdopf.cluster.coordinator.cases.result_storage import store_files
@@ -22,6 +22,7 @@ from tdopf.cluster.coordinator.replication.replicator import Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.storage.digest import BlobRef

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import GridHealth
-from tdopf.cluster.coordinator.cases.inputs import LoadedModel
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory, WorkerPlan
+from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, GET_INVENTORY, Assignment, GridVersion, Inventory
 from tdopf.cluster.protocol.work import WORK_TIMEOUT_SECONDS
 from tdopf.cluster.transport.tasks import wait_for_event

@@ -12,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from tdopf.cluster.coordinator.cases.inputs import LoadedModel
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.rounds.audit import RoundAudit
@@ -33,6 +32,7 @@ from tdopf.cluster.coordinator.rounds.round import (
     TimerFired,
 )
 from tdopf.cluster.coordinator.settings import CoordinatorSettings, StandbyMode
+from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     END_ATTEMPT,

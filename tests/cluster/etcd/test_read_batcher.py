@@ -2,7 +2,9 @@ import asyncio
 
 import pytest
 
-from tdopf.service.read_batcher import ReadBatcher
+from tdopf.cluster.etcd.admission import MAX_QUEUE_LENGTH
+from tdopf.cluster.etcd.messages import EtcdOverloadedError
+from tdopf.cluster.etcd.read_batcher import ReadBatcher
 
 
 class Register:
@@ -13,13 +15,13 @@ class Register:
         self.read_count = 0
         self.released = asyncio.Event()
 
-    async def read_value(self, key):
+    async def read_values(self, keys):
         value = self.value
         self.read_count += 1
         await self.released.wait()
         if isinstance(value, Exception):
             raise value
-        return value
+        return [value] * len(keys)
 
 
 async def start_readers(batcher, count):
@@ -36,7 +38,7 @@ def register():
 
 @pytest.fixture
 def batcher(register):
-    return ReadBatcher(register.read_value, max_delay_seconds=60)
+    return ReadBatcher(register.read_values, max_delay_seconds=60)
 
 
 def test_readers_share_only_a_read_that_starts_after_they_arrive(register, batcher):
@@ -76,10 +78,27 @@ def test_failure_reaches_only_its_own_batch(register, batcher):
 
 def test_stalled_read_does_not_block_later_readers(register):
     async def run_scenario():
-        batcher = ReadBatcher(register.read_value, max_delay_seconds=0.01)
+        batcher = ReadBatcher(register.read_values, max_delay_seconds=0.01)
         (stalled,) = await start_readers(batcher, 1)
         register.value, register.released = 2, asyncio.Event()
         register.released.set()
         return await batcher.read("grid"), stalled.done()
 
     assert asyncio.run(run_scenario()) == (2, False)
+
+
+def test_distinct_keys_share_one_read_up_to_a_bound():
+    batches = []
+
+    async def read_values(keys):
+        batches.append(keys)
+        return [-key for key in keys]
+
+    async def run_scenario():
+        batcher = ReadBatcher(read_values)
+        keys = [*range(MAX_QUEUE_LENGTH + 1), 7]
+        return await asyncio.gather(*map(batcher.read, keys), return_exceptions=True)
+
+    *values, refusal, repeated = asyncio.run(run_scenario())
+    assert values == [-key for key in range(MAX_QUEUE_LENGTH)]
+    assert (type(refusal), repeated, len(batches)) == (EtcdOverloadedError, -7, 1)

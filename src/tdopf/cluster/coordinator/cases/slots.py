@@ -1,0 +1,12 @@
+"""Bounds the cases that one coordinator solves at the same time."""
+
+import asyncio
+
+# Solves share the process's GIL, so more of them at once only delay each other, and the lease renewal. Cases that pause
+# for a priority forecast have slots of their own, so that they never hold the one that it needs.
+SLOTS_PER_PRIORITY_LEVEL = 8
+
+
+def create_case_slots() -> dict[bool, asyncio.Semaphore]:
+    """Return the slots by whether a case has priority."""
+    return {is_priority: asyncio.Semaphore(SLOTS_PER_PRIORITY_LEVEL) for is_priority in (False, True)}

@@ -1,0 +1,148 @@
+"""The child processes that parse forecast tables, each under a memory limit and a timeout.
+
+Compression, run lengths and dictionaries let a few bytes of Parquet stand for gigabytes, and a corrupt file can crash
+its decoder. A node forks one *launcher* before it starts any thread, and the launcher forks a parser for each socket
+that it is sent, so that a parser starts in milliseconds with its kernels loaded. See journal/overload.md.
+"""
+
+import logging
+import os
+import signal
+import socket
+import struct
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.memory_limit import limit_memory_growth
+from tdopf.model.element_index import GridIndex
+from tdopf.model.errors import InputError
+from tdopf.model.forecast import Forecast
+from tdopf.prctl import exit_with_parent, set_process_name
+
+logger = logging.getLogger(__name__)
+
+PARSE_TIMEOUT_SECONDS = 60
+
+_BASE_MEMORY_BYTES = 512 << 20  # Half of it is for the threads' stacks.
+_MEMORY_PER_TABLE_BYTE = 24
+_MEMORY_PER_TARGET_BYTES = 1024
+_MAX_MEMORY_BYTES = 8 << 30
+_LENGTH = struct.Struct("<Q")
+
+
+class ParseRequest(Struct, frozen=True):
+    """Followed by the encoded index if ``has_index``, and then by the table."""
+
+    index_key: str
+    has_index: bool
+    evicted_key: str | None  # An index that the parser no longer needs to keep.
+    source: str
+    returns_forecast: bool
+    niceness: int
+
+
+class ParseReply(Struct, frozen=True):
+    forecast: Forecast | None = None
+    problems: tuple[str, ...] = ()
+    is_last: bool = False  # The parser ran out of memory, and exits.
+
+
+def compute_memory_limit(table_bytes: int, index: GridIndex) -> int:
+    """Return the bytes that a parse may allocate. A valid table has at most a few rows for each target."""
+    limit = (
+        _BASE_MEMORY_BYTES + _MEMORY_PER_TABLE_BYTE * table_bytes + _MEMORY_PER_TARGET_BYTES * len(index.target_kind)
+    )
+    return min(limit, _MAX_MEMORY_BYTES)
+
+
+def send_frame(connection: socket.socket, data: bytes) -> None:
+    connection.sendall(_LENGTH.pack(len(data)))
+    if data:
+        connection.sendall(data)
+
+
+def receive_frame(connection: socket.socket) -> bytes:
+    (length,) = _LENGTH.unpack(_receive_exactly(connection, _LENGTH.size))
+    return _receive_exactly(connection, length)
+
+
+def fork_launcher() -> socket.socket:
+    """Return the socket on which to send the launcher one end of each new parser's connection."""
+    node_end, launcher_end = socket.socketpair()
+    with launcher_end:
+        _fork_child(_serve_launches, launcher_end, node_end, "parser-launcher")
+    return node_end
+
+
+def _receive_exactly(connection: socket.socket, length: int) -> bytes:
+    parts = []
+    while length:
+        parts.append(connection.recv(length, socket.MSG_WAITALL))
+        if not parts[-1]:
+            raise ConnectionResetError("the other process closed the connection")
+        length -= len(parts[-1])
+    return b"".join(parts)
+
+
+def _fork_child(
+    serve: Callable[[socket.socket], None], connection: socket.socket, parent_socket: socket.socket, name: str
+) -> None:
+    parent_pid = os.getpid()
+    if os.fork():
+        return
+    try:
+        exit_with_parent(parent_pid)
+        set_process_name(name)
+        signal.set_wakeup_fd(-1)
+        for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGALRM):
+            signal.signal(signal_number, signal.SIG_DFL)
+        parent_socket.close()
+        serve(connection)
+    except ConnectionError:
+        pass
+    except BaseException:
+        logger.exception("parser process failed")
+    finally:
+        os._exit(0)
+
+
+def _serve_launches(control: socket.socket) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the parsers.
+    while descriptors := socket.recv_fds(control, 1, 1)[1]:
+        with socket.socket(fileno=descriptors[0]) as connection:
+            _fork_child(_serve_parses, connection, control, "parser")
+
+
+def _serve_parses(connection: socket.socket) -> None:
+    indexes: dict[str, GridIndex] = {}
+    while True:
+        request = decode_value(receive_frame(connection), ParseRequest)
+        os.setpriority(os.PRIO_PROCESS, 0, max(request.niceness, os.getpriority(os.PRIO_PROCESS, 0)))
+        if request.evicted_key:
+            del indexes[request.evicted_key]
+        if request.has_index:
+            indexes[request.index_key] = decode_value(receive_frame(connection), GridIndex)
+        if not _answer_request(connection, request, indexes[request.index_key]):
+            return
+
+
+def _answer_request(connection: socket.socket, request: ParseRequest, index: GridIndex) -> bool:
+    """Return whether this process can parse another table."""
+    table = receive_frame(connection)
+    memory_limit = compute_memory_limit(len(table), index)
+    signal.alarm(PARSE_TIMEOUT_SECONDS)
+    try:
+        with limit_memory_growth(memory_limit):
+            forecast = parse_forecast(table, index, request.source)
+        reply = ParseReply(forecast if request.returns_forecast else None)
+    except InputError as error:
+        reply = ParseReply(problems=error.problems)
+    except MemoryError:
+        problem = f"{request.source}: decoding needs more than the limit of {memory_limit >> 20} MiB for this grid"
+        reply = ParseReply(problems=(problem,), is_last=True)
+    signal.alarm(0)
+    send_frame(connection, encode_value(reply))
+    return not reply.is_last
