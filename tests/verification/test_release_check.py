@@ -78,7 +78,7 @@ def test_error_of_two_tolerances_or_nan_in_any_column_is_rejected(solved, name, 
     assert find_violations(solved, add_to_cell(files, name, column, 0)) == set()
     assert expected in find_violations(solved, add_to_cell(files, name, column, change))
     limits = {limit for *_, limit in find_violations(solved, add_to_cell(files, name, column, np.nan))}
-    assert ("bus_number" if column == "bus" else "non_finite_value") in limits
+    assert {"bus": "bus_number", "price_per_mwh": "digest"}.get(column, "non_finite_value") in limits
 
 
 @pytest.mark.parametrize(

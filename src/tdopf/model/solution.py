@@ -19,7 +19,7 @@ class TransmissionSolution:
 
     voltage_pu: FloatArray
     angle_deg: FloatArray
-    price_per_mwh: FloatArray
+    price_per_mwh: FloatArray  # NaN where the optimum does not determine it.
     generator_p_mw: FloatArray
     generator_q_mvar: FloatArray
     boundary_p_mw: FloatArray  # The master's value of each feeder's draw.

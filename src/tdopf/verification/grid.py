@@ -68,6 +68,9 @@ def verify_grid(
         "generators": Elements(np.arange(1, len(network.generators.bus_index) + 1), "gen."),
         "boundaries": Elements(encode_names(header.feeder_names), "boundary."),
     }
+    # No check uses a price, which is null where the optimum does not determine it.
+    price = tables["buses"]["price_per_mwh"]
+    tables = tables | {"buses": tables["buses"] | {"price_per_mwh": np.where(np.isnan(price), 0.0, price)}}
     tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
     if findings.violations or len(totals) < len(feeder_checks):
         return VerificationReport((*findings.violations, *feeder_violations)), findings.get_binding_limits()

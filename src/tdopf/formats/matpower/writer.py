@@ -114,4 +114,4 @@ def _format_matrix(field: str, column_names: Sequence[str], matrix: FloatArray) 
 
 
 def _format_number(value: float) -> str:
-    return repr(float(value)).removesuffix(".0").replace("inf", "Inf")
+    return repr(float(value)).removesuffix(".0").replace("inf", "Inf").replace("nan", "NaN")

@@ -60,7 +60,11 @@ def encode_table(table: pa.Table) -> bytes:
 
 
 def encode_columns(columns: Columns, schema: Schema) -> bytes:
+    """Encode ``columns`` as Parquet, with null for NaN."""
     arrays = [convert_to_arrow(columns[name], column_type) for name, column_type in schema.items()]
+    for position, (name, column_type) in enumerate(schema.items()):
+        if column_type is float and (is_null := np.isnan(columns[name])).any():
+            arrays[position] = _mask_array(arrays[position], ~is_null)
     return encode_table(pa.Table.from_arrays(arrays, list(schema)))
 
 
@@ -73,10 +77,7 @@ def encode_feeder_rows(feeder_names: Sequence[str], rows: Sequence[PackedColumns
     row_counts = [len(columns[number_column]) // _NUMBER_BYTES for columns in rows]
     owner = np.repeat(np.arange(len(rows)), row_counts)
     names = encode_names(feeder_names)
-    validity = pa.py_buffer(np.packbits(names != b"", bitorder="little"))
-    nullable_names = pa.Array.from_buffers(
-        pa.string(), len(names), [validity, *convert_to_arrow(names, bytes).buffers()[1:]]
-    )
+    nullable_names = _mask_array(convert_to_arrow(names, bytes), names != b"")
     arrays = [nullable_names.take(convert_to_arrow(owner, int))]
     for position, column_type in enumerate(schema.values()):
         arrays.append(_unpack_column(b"".join([columns[position] for columns in rows]), column_type))
@@ -85,6 +86,11 @@ def encode_feeder_rows(feeder_names: Sequence[str], rows: Sequence[PackedColumns
     if not decode_table(data).equals(table):
         raise RuntimeError(f"the encoded table with columns {table.column_names} differs from the verified rows")
     return data
+
+
+def _mask_array(array: pa.Array, is_valid: np.ndarray) -> pa.Array:
+    validity = pa.py_buffer(np.packbits(is_valid, bitorder="little"))
+    return pa.Array.from_buffers(array.type, len(array), [validity, *array.buffers()[1:]])
 
 
 def _unpack_column(data: bytes, column_type: type) -> pa.Array:

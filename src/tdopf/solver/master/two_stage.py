@@ -19,6 +19,7 @@ from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.diagnosis import describe_infeasibility, minimize_violations
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
+from tdopf.solver.master.prices import find_undetermined_prices
 from tdopf.solver.master.strategy import list_strategies
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.transmission.iterate import MasterIterate
@@ -56,7 +57,9 @@ def solve_two_stage(
         warm_started=is_warm,
     )
     stored = np.append([_WARM_START_VERSION, problem.cost_scale], export_iterate(problem, iterate.master))
-    return MasterResult(build_solution(problem, iterate.master, *iterate.power.T.copy()), statistics, stored.tobytes())
+    solution = build_solution(problem, iterate.master, *iterate.power.T.copy())
+    solution.price_per_mwh[find_undetermined_prices(iterate)] = np.nan
+    return MasterResult(solution, statistics, stored.tobytes())
 
 
 def _decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterate | None:
