@@ -15,6 +15,7 @@ from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.grid_files import write_grid_files
 from testbed.dispatch import solve_dispatch
 from testbed.oracle.feeder import compute_edge_distance_pu
+from testbed.secondary_costs import set_secondary_cost_scale
 
 FORECAST_FILE = "forecast.parquet"
 FEATURES = (
@@ -48,6 +49,7 @@ def create_random_grid(directory, seed, has_many_feeders=False):
 
     Seeds that end in 4 or 9 are medium (about 7,000 nodes), those that end in 7 have 30 feeders on one bus, and the
     rest are small (about 600 nodes). With ``has_many_feeders``, any seed has 410 to 500 feeders of about 40 nodes.
+    The Grid has no secondary costs.
     """
     rng = np.random.default_rng(seed)
     if has_many_feeders:
@@ -66,7 +68,7 @@ def create_random_grid(directory, seed, has_many_feeders=False):
     load_step_index, generator_loss_index = (index if draw < 0.15 else None for draw in rng.random(2))
     schedule = ForecastSchedule(load_step_index=load_step_index, generator_loss_index=generator_loss_index)
     (directory / FORECAST_FILE).write_bytes(ForecastSeries(directory, schedule).encode_forecast(index))
-    grid = read_grid_directory(directory, process_count=1)
+    grid = set_secondary_cost_scale(read_grid_directory(directory, process_count=1), 0)
     return grid, read_forecast(directory / FORECAST_FILE, grid)
 
 

@@ -8,10 +8,12 @@ from scipy import sparse
 
 from tdopf.model.forecast import apply_overrides
 from tdopf.model.solution import FeederSolution, TransmissionSolution
+from tdopf.verification.secondary_costs import compute_control_cost
 from testbed.oracle.feeder import FeederModel, compute_edge_distance_pu
 from testbed.oracle.program import (
     WARM_START_OPTIONS,
     create_ipopt_solver,
+    define_function,
     differentiate_program,
     get_warm_start,
     merge_programs,
@@ -19,6 +21,7 @@ from testbed.oracle.program import (
 from testbed.oracle.transmission import build_transmission_program
 
 INITIAL_EDGE_WIDTH_PU = 2**-9
+_SQUARED_DISTANCE = define_function("squared_distance", 1, 1, lambda value, center: [(value - center) ** 2])
 
 
 class IpoptError(Exception):
@@ -27,7 +30,8 @@ class IpoptError(Exception):
 
 @dataclass(frozen=True)
 class MonolithicResult:
-    objective: float  # $/h
+    objective: float  # $/h, without the secondary costs.
+    secondary_cost: float
     transmission: TransmissionSolution
     feeders: list[FeederSolution]
     iteration_count: int
@@ -54,12 +58,16 @@ def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=F
     a narrower one, down to ``edge_width_pu``; a reduction after which Ipopt fails is repeated more gently.
     """
     master = build_transmission_program(network, [feeder.bus_number for feeder in feeders], use_flow_variables)
+    generation_mva = network.base_mva * (master.variables["p"] + 1j * master.variables["q"])
+    _add_secondary_costs(master, generation_mva, network.secondary_costs)
     start, iteration_count, solve_seconds = {}, 0, 0.0
     reduction = 6.0
     solved_width_pu = reduction * INITIAL_EDGE_WIDTH_PU
     while solved_width_pu > edge_width_pu:
         width_pu = max(edge_width_pu, solved_width_pu / reduction)
         models = [FeederModel(*pair, width_pu) for pair in zip(feeders, conditions, strict=True)]
+        for model, each in zip(models, conditions, strict=True):
+            _add_secondary_costs(model.program, model.der_power_mva, each.der_secondary_costs)
         program = _couple_programs(master, [model.program for model in models])
         solver = create_ipopt_solver(differentiate_program(program), options)
         start_time = time.perf_counter()
@@ -81,7 +89,23 @@ def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=F
         solved_width_pu, start = width_pu, get_warm_start(result)
         options |= WARM_START_OPTIONS | {"mu_init": 1e-7, "max_iter": 40}
     transmission = _extract_transmission_solution(network, master, master_x, result["lam_g"].full().ravel())
-    return MonolithicResult(float(result["f"]), transmission, solutions, iteration_count, len(x), solve_seconds)
+    secondary_cost = compute_control_cost(
+        network.secondary_costs, transmission.generator_p_mw, transmission.generator_q_mvar
+    ) + sum(
+        compute_control_cost(each.der_secondary_costs, solution.der_p_kw / 1e3, solution.der_q_kvar / 1e3)
+        for each, solution in zip(conditions, solutions, strict=True)
+    )
+    objective = float(result["f"]) - secondary_cost
+    return MonolithicResult(objective, secondary_cost, transmission, solutions, iteration_count, len(x), solve_seconds)
+
+
+def _add_secondary_costs(program, power_mva, costs):
+    if costs is None:
+        return
+    for weight, center in ((costs.reference_weight, costs.reference), (costs.movement_weight, costs.origin)):
+        for column, power in enumerate((power_mva.real, power_mva.imag)):
+            (squared_distance,) = program.apply_function(_SQUARED_DISTANCE, [power], [center[:, column]])
+            program.add_cost(weight[:, column], squared_distance)
 
 
 def _couple_programs(master, feeder_programs):

@@ -1,4 +1,4 @@
-"""The small fixture grid at Ipopt's optimum, for tests of result files and of the release check."""
+"""The small fixture grid at Ipopt's optimum without secondary costs, for tests of results and the release check."""
 
 from copy import deepcopy
 from dataclasses import dataclass
@@ -11,6 +11,7 @@ from tdopf.model.transmission import find_bus_indices
 from tdopf.results.pipeline import FeederFinalizer, assemble_result
 from testbed.grids import SMALL_GRID_DIRECTORY
 from testbed.oracle.monolithic import solve_monolithic_grid
+from testbed.secondary_costs import set_secondary_cost_scale
 
 
 @dataclass
@@ -46,7 +47,7 @@ class SolvedGrid:
 
 @cache
 def _read_grid():
-    return read_grid_directory(SMALL_GRID_DIRECTORY, process_count=1)
+    return set_secondary_cost_scale(read_grid_directory(SMALL_GRID_DIRECTORY, process_count=1), 0)
 
 
 @cache

@@ -150,9 +150,10 @@ class Summary(Struct, frozen=True):
     max_voltage_error_pu: float
     warm_started: bool
     format_version: int
+    secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
 
 
-class LatestSummary(Summary, frozen=True):
+class LatestSummary(Summary, frozen=True, kw_only=True):
     """The summary of the newest published forecast."""
 
     stale: bool

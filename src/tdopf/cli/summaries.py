@@ -14,6 +14,7 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
         "Grid": summary.grid,
         "Forecast time": summary.forecast_time and format_time(summary.forecast_time),
         "Objective": f"{summary.objective:,.2f} $/h",
+        "Secondary cost": f"{summary.secondary_cost:,.2f} $/h",
         "Iterations": f"{summary.master_iterations} ({summary.gather_rounds} gather rounds)",
         "Solve time": f"{summary.solve_seconds:.2f} s",
         "Boundary mismatch": f"{summary.max_boundary_mismatch_pu:.1e} pu",

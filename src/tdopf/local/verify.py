@@ -62,7 +62,13 @@ def verify_result(
         feeder_digests.append(feeder_digest)
         del tables_by_feeder[check.feeder]
     report, expected_limits[""] = verify_grid(
-        header, network, transmission, checks, objective=summary["objective"], kkt_residual=summary["kkt_residual"]
+        header,
+        network,
+        transmission,
+        checks,
+        objective=summary["objective"],
+        kkt_residual=summary["kkt_residual"],
+        secondary_cost=summary.get("secondary_cost"),
     )
 
     violations = [

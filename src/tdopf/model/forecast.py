@@ -7,6 +7,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.conditions import compute_der_bounds, compute_device_bounds
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
+from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, TransmissionNetwork
 
 
@@ -15,7 +16,8 @@ class FeederOverrides:
     """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
 
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
-    DERs; ``setting`` and ``hold`` the devices. Each limit has one value.
+    DERs; ``setting`` and ``hold`` the devices. Each limit has one value. ``previous_mva`` comes from the initial
+    state, and is [DER, (P, Q)].
     """
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
@@ -29,7 +31,8 @@ class Forecast:
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
-    return Forecast(header.transmission, (FeederOverrides(),) * len(header.feeder_names))
+    network = add_generator_costs(header.transmission, header.settings.secondary_cost_scale)
+    return Forecast(network, (FeederOverrides(),) * len(header.feeder_names))
 
 
 def override_values(own: np.ndarray | float, values: FloatArray | None, factor: float = 1.0) -> FloatArray:
@@ -48,7 +51,14 @@ def _override_power(own: FloatArray, columns: dict[str, FloatArray], name: str, 
 
 def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> FeederConditions:
     """Return the feeder's conditions under a forecast."""
-    own, circuit, columns = feeder.conditions, feeder.circuit, overrides.columns
+    columns = overrides.columns.copy()
+    previous_mva = columns.pop("previous_mva", None)
+    conditions = _override_conditions(feeder, columns, settings)
+    return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
+
+
+def _override_conditions(feeder: Feeder, columns: dict[str, FloatArray], settings: GridSettings) -> FeederConditions:
+    own, circuit = feeder.conditions, feeder.circuit
     if not columns:
         return own
     ders, load_count = circuit.ders, len(own.load_kw)

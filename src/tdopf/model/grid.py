@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import Circuit
+from tdopf.model.control_costs import ControlCosts
 from tdopf.model.transmission import TransmissionNetwork
 
 
@@ -24,6 +25,9 @@ class FeederConditions:
     # The whole settings that bound this interval's move. Both equal device_setting for a device that is not optimized.
     device_setting_min: FloatArray
     device_setting_max: FloatArray
+    # The secondary costs, which only a case's conditions have.
+    der_secondary_costs: ControlCosts | None = None
+    device_operation_cost: float = 0.0  # $/h per tap or capacitor step.
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +46,7 @@ class GridSettings:
     max_capacitor_moves: int = 1  # Steps per interval.
     # Per generator row, in MW per interval, infinite if unlimited. None disables ramp limits.
     generator_ramp_mw: FloatArray | None = None
+    secondary_cost_scale: float = 0.0  # A model of format version 1 has none. The default of grid.toml is 1.
 
 
 @dataclass(frozen=True, slots=True)

@@ -28,7 +28,7 @@ class TransmissionSolution:
 
 @dataclass(frozen=True, slots=True)
 class SolveStatistics:
-    objective: float  # $/h, generators and DERs.
+    objective: float  # $/h, of generators and DERs, with their secondary costs.
     master_iterations: int
     gather_rounds: int
     final_barrier: float

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
+from tdopf.model.control_costs import ControlCosts
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,6 +82,7 @@ class TransmissionNetwork:
     buses: Buses
     generators: Generators
     branches: Branches
+    secondary_costs: ControlCosts | None = None  # Of the generators. Only a forecast's network has them.
 
 
 def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:

@@ -24,7 +24,7 @@ from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
 # The files of the last published result that ``derive_initial_state`` reads.
-INITIAL_STATE_SOURCES = ("generators.parquet", "devices.parquet")
+INITIAL_STATE_SOURCES = ("generators.parquet", "ders.parquet", "devices.parquet")
 
 
 class LoadedFeeder:

@@ -47,7 +47,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import SolveError
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
-from tdopf.verification.grid import verify_grid
+from tdopf.verification.grid import sum_secondary_costs, verify_grid
 from tdopf.verification.power_flow import analyze_jacobian
 from tdopf.verification.sparse import SparsePattern
 
@@ -149,7 +149,9 @@ def assemble_result(
         }
         tables = decode_transmission_tables(files)
         checks = [result.check for result in feeder_results]
-        objective, kkt_residual = float(statistics.objective), float(statistics.kkt_residual)
+        # The solver's cost includes control_cost, so the check of the objective also checks the solver's value of that.
+        control_cost, operation_cost = sum_secondary_costs(network, solution, checks)
+        objective, kkt_residual = float(statistics.objective) - control_cost, float(statistics.kkt_residual)
         report, binding_limits = verify_grid(
             header, network, tables, checks, objective=objective, kkt_residual=kkt_residual
         )
@@ -170,6 +172,7 @@ def assemble_result(
         "forecast_time": forecast_time,
         "status": "published",
         "objective": objective,
+        "secondary_cost": control_cost + operation_cost,
         "master_iterations": int(statistics.master_iterations),
         "gather_rounds": int(statistics.gather_rounds),
         "warm_started": bool(statistics.warm_started),

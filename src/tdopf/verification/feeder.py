@@ -21,6 +21,7 @@ from tdopf.verification.findings import (
 )
 from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
+from tdopf.verification.secondary_costs import compute_control_cost, compute_operation_cost
 from tdopf.verification.sparse import SparsePattern
 
 _MIN_CHECKED_LOADING = 0.99  # A current below this fraction of its limit neither violates it nor binds.
@@ -35,6 +36,8 @@ class FeederTotals:
     draw_range_mw: tuple[float, float]  # See PowerFlow.draw_range_mva.
     draw_range_mvar: tuple[float, float]
     der_cost: float  # $/h
+    der_secondary_cost: float
+    device_operation_cost: float
     max_voltage_error_pu: float
     max_limit_violation_pu: float
 
@@ -84,6 +87,8 @@ def verify_feeder(
             draw_range_mw=(low.real, high.real),
             draw_range_mvar=(low.imag, high.imag),
             der_cost=float(der_mw @ (conditions.der_cost_per_mwh + conditions.der_cost_per_mw2h * der_mw)),
+            der_secondary_cost=compute_control_cost(conditions.der_secondary_costs, der_mw, solution.der_q_kvar / 1e3),
+            device_operation_cost=compute_operation_cost(circuit, conditions, solution.device_setting),
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),
             max_limit_violation_pu=findings.max_limit_violation_pu,
         )

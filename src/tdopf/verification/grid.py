@@ -21,6 +21,7 @@ from tdopf.verification.findings import (
     Findings,
     Violation,
 )
+from tdopf.verification.secondary_costs import compute_control_cost
 from tdopf.verification.transmission import check_transmission, compute_transmission_cost
 
 
@@ -34,6 +35,7 @@ class VerificationReport:
     max_limit_violation_pu: float | None = None
     max_voltage_error_pu: float | None = None  # Of feeder nodes, against the exact power flow.
     warnings: tuple[str, ...] = ()
+    secondary_cost: float | None = None  # Recomputed too.
 
     @property
     def passed(self) -> bool:
@@ -53,10 +55,12 @@ def verify_grid(
     *,
     objective: float,
     kkt_residual: float,
+    secondary_cost: float | None = None,
 ) -> tuple[VerificationReport, Columns]:
     """Check the published transmission ``tables``; return the report and the binding transmission limits.
 
-    ``network`` has the forecast applied. ``objective`` and ``kkt_residual`` are the solver's values.
+    ``network`` has the forecast applied. The keyword arguments are the summary's values; a result that predates
+    ``secondary_cost`` has none.
     """
     if tuple(check.feeder for check in feeder_checks) != tuple(header.feeder_names):
         raise ValueError("feeder_checks must have one entry per feeder, in the order of header.feeder_names")
@@ -85,20 +89,33 @@ def verify_grid(
     check_transmission(findings, network, solution, feeder_bus)
 
     cost = compute_transmission_cost(network, solution) + sum(total.der_cost for total in totals)
-    if not abs(objective - cost) <= OBJECTIVE_TOLERANCE * max(1.0, abs(cost)):
-        detail = f"stated {objective:.12g}, recomputed {cost:.12g}"
-        findings.add_violation("summary", "objective", abs(objective - cost), "$/h", detail)
+    secondary = sum(sum_secondary_costs(network, solution, feeder_checks))
+    for name, stated, recomputed in (("objective", objective, cost), ("secondary_cost", secondary_cost, secondary)):
+        if stated is not None and not abs(stated - recomputed) <= OBJECTIVE_TOLERANCE * max(1.0, abs(recomputed)):
+            detail = f"stated {stated:.12g}, recomputed {recomputed:.12g}"
+            findings.add_violation("summary", name, abs(stated - recomputed), "$/h", detail)
     if not 0 <= kkt_residual <= KKT_TOLERANCE:
         detail = f"value {kkt_residual:.3g}, limit {KKT_TOLERANCE:g}"
         findings.add_violation("summary", "kkt_residual", kkt_residual - KKT_TOLERANCE, detail=detail)
     report = VerificationReport(
         violations=(*feeder_violations, *findings.violations),
         objective=cost,
+        secondary_cost=secondary,
         max_boundary_mismatch_pu=max_mismatch_pu,
         max_limit_violation_pu=max([findings.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
         max_voltage_error_pu=max((total.max_voltage_error_pu for total in totals), default=0.0),
     )
     return report, findings.get_binding_limits()
+
+
+def sum_secondary_costs(
+    network: TransmissionNetwork, solution: TransmissionSolution, feeder_checks: Sequence[FeederCheck]
+) -> tuple[float, float]:
+    """Return the secondary costs of the generators and DERs, and those of the device operations, in $/h."""
+    totals = [check.totals for check in feeder_checks if check.totals is not None]
+    generator_cost = compute_control_cost(network.secondary_costs, solution.generator_p_mw, solution.generator_q_mvar)
+    der_cost = sum(total.der_secondary_cost for total in totals)
+    return generator_cost + der_cost, float(sum(total.device_operation_cost for total in totals))
 
 
 def _check_boundaries(

@@ -186,7 +186,7 @@ def test_bus_without_demand_leaves_and_returns_to_service():
 
 
 def apply_previous_result(forecast, generator_bus=1):
-    generators = pd.DataFrame({"gen": [1, 2, 3], "bus": [generator_bus, 3, 3], "p_mw": [100.0, 50, 7]})
+    generators = pd.DataFrame({"gen": [1, 2, 3], "bus": [generator_bus, 3, 3], "p_mw": [100.0, 50, 7], "q_mvar": 0.0})
     rows = [("transformer.reg1", 1.1), ("transformer.reg2", 0.95), ("transformer.reg3", 1.0), ("capacitor.removed", 1)]
     devices = pd.DataFrame([("regulators", *row) for row in rows], columns=["feeder", "element", "setting"])
     files = {"generators.parquet": generators.to_parquet(), "devices.parquet": devices.to_parquet(store_schema=False)}

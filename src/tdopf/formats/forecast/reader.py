@@ -31,6 +31,7 @@ from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_o
 from tdopf.model.grid import Grid
 from tdopf.model.islands import resolve_islands
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
+from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
 
 _THREAD_COUNT = 8
@@ -62,6 +63,7 @@ def compute_forecast_digest(data: bytes) -> str:
 def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem."""
     network, values = validate_forecast(data, index, source)
+    network = add_generator_costs(network, index.header.settings.secondary_cost_scale)
     return Forecast(network, _split_by_feeder(values, index))
 
 

@@ -36,6 +36,7 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     optimize_discrete_controls: bool = False
     max_tap_moves: _MoveCount | None = None
     max_capacitor_moves: _MoveCount | None = None
+    secondary_cost_scale: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 1.0
 
 
 def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:

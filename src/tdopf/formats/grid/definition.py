@@ -186,7 +186,7 @@ class _DefinitionReader:
         return {name: ElementRules(source, rows.get(name, {}), shared) for name in feeder_names}
 
     def _read_settings(self, network: TransmissionNetwork | None) -> GridSettings:
-        keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves")
+        keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves", "secondary_cost_scale")
         values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
         with self._collect_problems():
             if network and self._configuration.generator_ramps is not None:

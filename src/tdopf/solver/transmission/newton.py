@@ -59,6 +59,7 @@ class NewtonSystem:
         self._curvature[2 * bus_count :: 3] += problem.cost_scale * point.cost_curvature
         self._curvature[2 * bus_count + 1 :: 3] += problem.cost_scale * point.reactive_cost_curvature
 
+        self._curvature += problem.cost_scale * problem.secondary_costs.curvature
         self._curvature += proximal_weight
         self.regularization = 0.0
         # Negative curvature can only add negative eigenvalues; a deficit is rounding, which regularization cannot fix.

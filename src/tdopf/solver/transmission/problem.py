@@ -20,6 +20,7 @@ from tdopf.solver.transmission import equations
 from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.formulation import Formulation, build_formulation
 from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.secondary_costs import SecondaryCosts
 from tdopf.solver.units import PRICE_SCALE
 
 NOMINAL_POWER_RADIUS = 50.0  # Per unit.
@@ -42,6 +43,7 @@ class MasterProblem:
     def __init__(self, network: TransmissionNetwork, options: SolverOptions = DEFAULT_OPTIONS) -> None:
         self.network, self.options = network, options
         self.formulation = build_formulation(network)
+        self.secondary_costs = SecondaryCosts(network)
         self.bus_count = len(network.buses.number)
         self.cost_scale = _compute_cost_scale(self.formulation)
         self.linear_solver = BlockLDL(self.bus_count, self.formulation.terminal_bus.reshape(-1, 2))
@@ -88,6 +90,8 @@ class MasterPoint:
             model.reactive_cost_polynomial, iterate.generation, 1
         )
         self.cost = float((costs + reactive_costs + model.epigraph_cost * iterate.generation[:, 2]).sum())  # $/h
+        secondary_cost, self._secondary_gradient = problem.secondary_costs.evaluate_cost(iterate.x)
+        self.cost += secondary_cost
 
         self.mutual = np.empty_like(model.mutual_admittance)
         self.balance = np.empty((problem.bus_count, 2))
@@ -110,6 +114,7 @@ class MasterPoint:
         gradient[generator_start::3] = self.problem.cost_scale * self.marginal_cost
         gradient[generator_start + 1 :: 3] = self.problem.cost_scale * self.reactive_marginal_cost
         gradient[generator_start + 2 :: 3] = self.problem.cost_scale * model.epigraph_cost
+        gradient += self.problem.cost_scale * self._secondary_gradient
         equations.add_balance_gradient(model, iterate.x, self.mutual, iterate.y, gradient)
         equations.subtract_inequality_gradient(model, self.flow_gradient, iterate.z, gradient)
         gradient *= model.is_free

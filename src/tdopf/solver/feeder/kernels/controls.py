@@ -15,6 +15,7 @@ from tdopf.solver.feeder.kernels.layout import (
     RESIDUAL,
     TERM_COUNT,
     VOLTAGE,
+    Record,
     RecordArray,
     Workspace,
     compute_dot,
@@ -59,6 +60,11 @@ def get_control_curvature(controls: RecordArray, terms: FloatArray, index: int, 
     control, lower = controls[index], TERM_COUNT * INEQUALITIES_PER_CONTROL * index + CURVATURE
     barrier_curvature = terms.flat[lower] + terms.flat[lower + TERM_COUNT] + regularization * control.weight
     return 2 * control.quadratic_cost + barrier_curvature / control.scale**2
+
+
+@compile_inline
+def compute_control_cost(control: Record, value: float) -> float:
+    return control.constant_cost + (control.linear_cost + control.quadratic_cost * value) * value
 
 
 @compile_inline
@@ -132,7 +138,7 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
             for term in range(RESIDUAL + 1):
                 by_circle = terms[circle, term] * circle_scale * control[index]
                 pivots[index, term] = get_bound_gradient(controls, terms, term, index) - by_circle
-            cost += (controls[index].linear_cost + controls[index].quadratic_cost * control[index]) * control[index]
+            cost += compute_control_cost(controls[index], control[index])
             pivots[index, RESIDUAL] += controls[index].linear_cost + 2 * controls[index].quadratic_cost * control[index]
         for port_index in range(offset[der], offset[der + 1]):
             keep_loop_rolled()

@@ -22,7 +22,8 @@ def factor_system(
 ) -> tuple[bool, float, float, float]:
     """Sweep up, after ``condense_inequalities`` and ``evaluate_loads``.
 
-    Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, and the DERs' cost.
+    Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, and the controls'
+    cost.
     """
     network, _, _, _, work = unpack_arrays(arrays)
     assemble_current_limits(arrays)
@@ -38,8 +39,8 @@ def factor_system(
         negative_count, balance_error = negative_count + count, balance_error + balance
         dual_error, der_cost = dual_error + der_error + network_error, der_cost + cost
         if first.device >= 0:
-            count, ratio_error = condense_ratio(arrays, first, regularization)
-            negative_count, dual_error = negative_count + count, dual_error + ratio_error
+            count, ratio_error, cost = condense_ratio(arrays, first, regularization)
+            negative_count, dual_error, der_cost = negative_count + count, dual_error + ratio_error, der_cost + cost
     return negative_count <= 0, balance_error, dual_error, der_cost
 
 

@@ -64,6 +64,7 @@ CONTROL = np.dtype(
         ("upper", np.float64),
         ("scale", np.float64),  # The unit of the bounds' slacks.
         ("weight", np.float64),  # Of the barrier terms.
+        ("constant_cost", np.float64),  # A device has these three costs only while it is free.
         ("linear_cost", np.float64),
         ("quadratic_cost", np.float64),
         ("inverse_rating_squared", np.float64),  # Zero if the apparent-power limit is absent or redundant.

@@ -5,6 +5,7 @@ A branch sees the voltages ``T v`` and multipliers ``conj(T) lambda`` of its par
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.controls import (
+    compute_control_cost,
     condense_control,
     get_bound_gradient,
     get_control_curvature,
@@ -150,8 +151,11 @@ def transfer_from_parent(arrays: PackedArrays, cluster: Record, size: int, paren
 
 
 @compile_subroutine
-def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float) -> tuple[int, float]:
-    """Eliminate the ratio of a just eliminated stage; return its negative pivot count and stationarity residual."""
+def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float) -> tuple[int, float, float]:
+    """Eliminate the ratio of a just eliminated stage.
+
+    Return its negative pivot count, its stationarity residual and its cost.
+    """
     network, problem, iterate, _, work = unpack_arrays(arrays)
     transfers, controls, point = network.transfers, problem.controls, iterate.point
     blocks, couplings, pivots, rows = work.blocks, work.couplings, work.pivots, work.rows
@@ -192,11 +196,12 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
             add_complex(couplings, (2 * index + side) * couplings.shape[2] + transfer.upstream, value)
     control = controls[index]
     is_free = control.lower < control.upper
+    pivots[index, RESIDUAL] += control.linear_cost + 2 * control.quadratic_cost * iterate.control[index]
     residual = is_free * abs(pivots[index, RESIDUAL]) * control.scale
     pivots[index, NEWTON] += pivots[index, RESIDUAL]
     pivots[index, INVERSE_PIVOT] = 1 / pivot if is_free else 0.0
     condense_control(work, index, parent.block + 0, 2 * parent.conductor_count)
-    return int(is_free and pivot <= 0), residual
+    return int(is_free and pivot <= 0), residual, is_free * compute_control_cost(control, iterate.control[index])
 
 
 @compile_subroutine

@@ -6,6 +6,7 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.secondary_costs import compute_der_sizes
 from tdopf.solver.feeder.kernels.layout import CONTROL, KERNEL_OPTIONS, LOAD_PORT, Problem, Record, RecordArray
 from tdopf.solver.feeder.kernels.loads import build_load_shapes
 from tdopf.solver.feeder.model.network import Device, compile_network
@@ -68,6 +69,16 @@ def _fill_der_controls(limits: FloatArray, costs: FloatArray, size_mva: FloatArr
                 control.upper = np.inf if control.upper >= reach else control.upper
 
 
+@compile_in_place
+def _add_squared_distances(weight: FloatArray, center: FloatArray, price_scale: float, controls: RecordArray) -> None:
+    """Add ``weight * (control - center)**2`` in $/h to the cost of each of the first ``weight.size`` controls."""
+    for index in range(weight.size):
+        control, scaled_weight, value = controls[index], price_scale * weight.flat[index], center.flat[index]
+        control.constant_cost += scaled_weight * value**2
+        control.linear_cost -= 2 * scaled_weight * value
+        control.quadratic_cost += scaled_weight
+
+
 class Formulation:
     """The parts of a feeder's problem that outlast a case."""
 
@@ -80,9 +91,7 @@ class Formulation:
         )
         self.circuit = circuit = feeder.circuit
         self.phasor = circuit.source.phasor * feeder.source_ratio
-        ders = circuit.ders
-        largest_q = np.nan_to_num(np.maximum(-ders.q_min_kvar, ders.q_max_kvar), posinf=0.0)
-        self._der_size_mva = np.maximum(np.minimum(ders.rating_kva, np.hypot(ders.nominal_kw, largest_q)), 0.1) / 1e3
+        self._der_size_mva = compute_der_sizes(circuit.ders)
         load_mva = np.hypot(feeder.conditions.load_kw, feeder.conditions.load_kvar).sum() / 1e3
         self.size_mva = float(max(load_mva, self._der_size_mva.sum(), 1e-2))
         self._load_shapes, self._load_shape_index = build_load_shapes(circuit.loads)
@@ -122,6 +131,9 @@ class Formulation:
         )
         costs = np.array([conditions.der_cost_per_mwh, conditions.der_cost_per_mw2h])
         _fill_der_controls(limits / 1e3, price_scale * costs, self._der_size_mva, controls)
+        if secondary := conditions.der_secondary_costs:
+            _add_squared_distances(secondary.reference_weight, secondary.reference, price_scale, controls)
+            _add_squared_distances(secondary.movement_weight, secondary.origin, price_scale, controls)
         for control, device in zip(controls[len(controls) - len(devices) :], devices, strict=True):
             bounds = (conditions.device_setting_min, conditions.device_setting_max)
             control["lower"], control["upper"] = sorted(

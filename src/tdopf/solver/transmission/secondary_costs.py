@@ -1,0 +1,30 @@
+"""The generators' secondary costs as a quadratic function of the master's variables."""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.transmission import TransmissionNetwork
+
+
+class SecondaryCosts:
+    """The cost in $/h is ``constant + curvature @ (x - center)**2 / 2``, for the whole vector ``x`` in per unit."""
+
+    def __init__(self, network: TransmissionNetwork) -> None:
+        generator_start, costs = 2 * len(network.buses.number), network.secondary_costs
+        self.curvature, self._center = np.zeros((2, generator_start + 3 * len(network.generators.bus_index)))
+        self._constant = 0.0
+        if costs is None:
+            return
+        weight = costs.reference_weight + costs.movement_weight
+        movement_share = np.divide(costs.movement_weight, weight, out=np.zeros_like(weight), where=weight > 0)
+        distance = costs.origin - costs.reference
+        center = costs.reference + movement_share * distance
+        self.curvature[generator_start:].reshape(-1, 3)[:, :2] = 2 * weight * network.base_mva**2
+        self._center[generator_start:].reshape(-1, 3)[:, :2] = center / network.base_mva
+        self._constant = float((costs.reference_weight * movement_share * distance**2).sum())
+
+    def evaluate_cost(self, x: FloatArray) -> tuple[float, FloatArray]:
+        """Return the cost and its gradient."""
+        offset = x - self._center
+        gradient = self.curvature * offset
+        return self._constant + float((gradient * offset).sum()) / 2, gradient
