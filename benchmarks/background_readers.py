@@ -2,7 +2,9 @@
 
 import asyncio
 import multiprocessing
+import os
 import random
+import ssl
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -32,12 +34,14 @@ def summarize_reads(reads: list[Read]) -> dict[str, float]:
 def run_readers(job: GridJob, reader_count: int, reads_per_second: float = 1.0) -> Iterator[list[Read]]:
     """Yield a list that holds every read after the block. Each reader has its own connection to one gateway."""
     context = multiprocessing.get_context("spawn")
-    gateway_urls = [f"{url}/v1/grids/{job.name}/latest" for url in job.cluster.urls]
+    base_urls = job.cluster.urls if job.cluster else os.environ["TDOPF_URL"].split(",")
+    token = job.cluster.tokens.read if job.cluster else os.environ["TDOPF_TOKEN"]
+    gateway_urls = [f"{url}/v1/grids/{job.name}/latest" for url in base_urls]
     urls = [gateway_urls[index % len(gateway_urls)] for index in range(reader_count)]
     reads: list[Read] = []
     with context.Manager() as manager, ProcessPoolExecutor(1, context) as executor:
         started, stop = manager.Event(), manager.Event()
-        reading = executor.submit(_read_until_stopped, urls, job.cluster.tokens.read, reads_per_second, started, stop)
+        reading = executor.submit(_read_until_stopped, urls, token, reads_per_second, started, stop)
         try:
             assert started.wait(_START_TIMEOUT_SECONDS)
             yield reads
@@ -51,6 +55,7 @@ def _read_until_stopped(
 ) -> list[Read]:
     reads, newest_time = [], ""
     headers, timeout = {"Authorization": f"Bearer {token}"}, aiohttp.ClientTimeout(_READ_TIMEOUT_SECONDS)
+    tls_context = ssl.create_default_context(cafile=os.environ.get("TDOPF_CA_FILE"))
 
     async def read_repeatedly(url: str, stopped: asyncio.Future) -> None:
         nonlocal newest_time
@@ -59,7 +64,7 @@ def _read_until_stopped(
                 await asyncio.sleep(random.uniform(0, 2 / reads_per_second))
                 start_time, seen_time = time.monotonic(), newest_time
                 try:
-                    async with session.get(url) as response:
+                    async with session.get(url, ssl=tls_context) as response:
                         forecast_time = (await response.json())["forecast_time"]
                 except (aiohttp.ClientError, TimeoutError):
                     reads.append(Read(start_time, None))

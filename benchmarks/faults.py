@@ -1,7 +1,7 @@
 """The latency that each fault adds to a forecast, with readers running.
 
     python -m benchmarks.faults
-    python -m benchmarks.faults --compare standby_mode=replay,mirror,checkpoint --faults straggler machine-lost
+    python -m benchmarks.faults --compare standbys=replay,mirror,checkpoint --faults straggler machine-lost
     python -m benchmarks.faults --workers 1000 --failure-domains 16 --compare use_relays=false,true
 
 Two new clusters solve the same forecasts in turn, and so do the same work. Each forecast has its fault on one of them,
@@ -15,17 +15,21 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 import numpy as np
 import psutil
 
 from benchmarks import cluster_job
+from benchmarks.alternatives.checkpoint_standbys import CHECKPOINT_SWITCH, install_checkpoints
 from benchmarks.background_readers import run_readers, summarize_reads
 from benchmarks.cluster_job import GridJob, Sample, summarize_values
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
+from testbed.patching import activate_switch, patch_nodes
 from testbed.solving_cluster import (
     find_processes,
     get_leader,
@@ -33,6 +37,7 @@ from testbed.solving_cluster import (
     update_settings,
     wait_until_replicated,
 )
+from testbed.straggler import STRAGGLER_SWITCH, install_straggler
 
 NO_FAULT = "none"
 OBJECTIVE_TOLERANCE = 1e-6
@@ -104,15 +109,29 @@ def time_with_process_fault(
     return sample
 
 
-def measure_sequence(job: GridJob, setting: str, steps: list[tuple[str, str]], seed: int) -> list[Sample]:
+@contextmanager
+def select_variant(job: GridJob, switch_directory: Path, setting: str, variant: str) -> Iterator[None]:
+    """Apply a coordinator setting or, for "standbys", a ``standby_mode`` or the checkpoint alternative."""
+    if (setting, variant) == ("standbys", "checkpoint"):
+        selection = activate_switch(switch_directory, CHECKPOINT_SWITCH)
+    else:
+        selection = update_settings(job.cluster, **{"standby_mode" if setting == "standbys" else setting: variant})
+    with selection:
+        yield
+
+
+def measure_sequence(
+    job: GridJob, switch_directory: Path, setting: str, steps: list[tuple[str, str]], seed: int
+) -> list[Sample]:
     """Solve one forecast for each (value of ``setting``, fault) of ``steps``."""
     generator, fault_free, samples = random.Random(seed), [job.measure_forecast()], []
     for variant, fault in steps:
         # A fault must start before the result is read, so it starts within the shortest solve so far.
         solve_seconds = min(sample.phase_seconds["feeders"] + sample.phase_seconds["master"] for sample in fault_free)
-        forecast, delay_seconds = job.take_forecast(), 2.0 if fault == "straggler" else 0.0
+        forecast = job.take_forecast()
+        straggler = activate_switch(switch_directory, STRAGGLER_SWITCH) if fault == "straggler" else nullcontext()
         print(f"{fault}: ", end="", file=sys.stderr)
-        with update_settings(job.cluster, injected_reply_delay_seconds=delay_seconds, **{setting: variant}):
+        with select_variant(job, switch_directory, setting, variant), straggler:
             if fault in FAULTS:
                 samples.append(time_with_process_fault(job, forecast, fault, solve_seconds, generator))
             else:
@@ -135,7 +154,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="*", choices=["straggler", *FAULTS])
     parser.add_argument("--repeats", type=int, default=5, help="samples per fault and variant")
     parser.add_argument("--readers", type=int, default=200, help="each reads `latest` once a second")
-    parser.add_argument("--compare", default="standby_mode=replay", metavar="SETTING=A,B", help="variants to compare")
+    parser.add_argument("--compare", default="standbys=replay", metavar="SETTING=A,B", help="variants to compare")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     faults = ["straggler", *FAULTS] if options.faults is None else options.faults
@@ -149,7 +168,11 @@ def main() -> None:
     ]
 
     sequences, reads = [], []
-    with cluster_job.open_work_directory(options) as work_directory:
+    with (
+        cluster_job.open_work_directory(options) as work_directory,
+        TemporaryDirectory() as switches,
+        patch_nodes(Path(switches), install_straggler, install_checkpoints),
+    ):
         directory = cluster_job.prepare_grid(options, work_directory, options.seed)
         for cluster_index in range(2):
             steps = [(variant, fault if index == cluster_index else NO_FAULT) for variant, fault, index in schedule]
@@ -159,7 +182,9 @@ def main() -> None:
                 wait_until_replicated(cluster, job.name)
                 job.measure_forecast()
                 with run_readers(job, options.readers) as cluster_reads:
-                    sequences.append(measure_sequence(job, setting, steps, options.seed + cluster_index))
+                    sequences.append(
+                        measure_sequence(job, Path(switches), setting, steps, options.seed + cluster_index)
+                    )
                 reads += cluster_reads
 
     samples: dict[str, dict[str, list[Pair]]] = defaultdict(lambda: defaultdict(list))

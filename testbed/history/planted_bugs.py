@@ -1,10 +1,6 @@
-"""Bugs planted in a real cluster's processes, to test the checker. Each is active while a file of its name exists."""
+"""Bugs planted in a real cluster's nodes, to test the checker. Each has a switch; see ``testbed.patching``."""
 
 import asyncio
-import os
-from contextlib import contextmanager
-from pathlib import Path
-from unittest import mock
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.coordinator.membership import Membership
@@ -13,30 +9,10 @@ from tdopf.cluster.protocol.work import EXECUTE_WORK, Exchange
 from tdopf.cluster.storage import client as storage_client
 
 
-@contextmanager
-def patch_child_processes(switch_directory):
-    """Make every Python process that starts within the block call ``plant_bugs(switch_directory)``."""
-    (switch_directory / "sitecustomize.py").write_text(
-        f"from {__name__} import plant_bugs\nplant_bugs({str(switch_directory)!r})\n"
-    )
-    search_path = os.pathsep.join([str(switch_directory), str(Path(__file__).parents[2])])
-    with mock.patch.dict(os.environ, PYTHONPATH=search_path):
-        yield
-
-
-@contextmanager
-def activate_bug(switch_directory, name):
-    (switch_directory / name).touch()
-    try:
-        yield
-    finally:
-        (switch_directory / name).unlink(missing_ok=True)
-
-
 def plant_bugs(switch_directory):
-    _plant_stale_reply(Path(switch_directory, "stale_reply"))
-    _plant_minority_acknowledgement(Path(switch_directory, "minority_acknowledgement"))
-    _plant_cached_latest(Path(switch_directory, "cached_latest"))
+    _plant_stale_reply(switch_directory / "stale_reply")
+    _plant_minority_acknowledgement(switch_directory / "minority_acknowledgement")
+    _plant_cached_latest(switch_directory / "cached_latest")
 
 
 def _plant_stale_reply(switch):

@@ -69,7 +69,7 @@ def hash_state(state, row):
 class HashingSolver:
     """Replies with its warm start (0 if cold) and the hash of its rows since the last START."""
 
-    def __init__(self, feeder):
+    def __init__(self, feeder, options):
         self.end_case()
 
     def begin_case(self, conditions, warm_start):

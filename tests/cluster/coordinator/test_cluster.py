@@ -23,6 +23,7 @@ from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import start_cluster, wait_until
+from testbed.patching import activate_switch, patch_nodes
 from testbed.solving_cluster import (
     copy_grid,
     get_leader,
@@ -30,14 +31,23 @@ from testbed.solving_cluster import (
     update_settings,
     wait_until_replicated,
 )
+from testbed.straggler import STRAGGLER_SWITCH, install_straggler
 
 FEEDER_COUNT = 8
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def switch_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("switches")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, switch_directory):
     options = {"worker_count": 4, "use_relays": True, "settings": {"coordinator": {"use_relays": False}}}
-    with start_cluster(tmp_path_factory.mktemp("coordinator"), **options) as running:
+    with (
+        patch_nodes(switch_directory, install_straggler),
+        start_cluster(tmp_path_factory.mktemp("coordinator"), **options) as running,
+    ):
         yield running
 
 
@@ -133,13 +143,11 @@ def test_cold_then_warm_results_pass_the_verifier_as_downloaded(create_grid):
     wait_until(lambda: grid.client.get_progress(grid.name).iterations == warm.info.iterations)
 
 
-@pytest.mark.parametrize(
-    "settings", [{}, {"standby_mode": "mirror"}, {"standby_mode": "checkpoint"}, {"use_relays": True}], ids=str
-)
-def test_straggler_in_every_iteration_changes_no_bit_of_the_result(grid, settings):
+@pytest.mark.parametrize("settings", [{}, {"standby_mode": "mirror"}, {"use_relays": True}], ids=str)
+def test_straggler_in_every_iteration_changes_no_bit_of_the_result(grid, switch_directory, settings):
     grid.publish_and_replicate(0)
     expected = grid.wait_for_result(grid.submit_study(1))
-    with update_settings(grid.cluster, injected_reply_delay_seconds=2, checkpoint_interval=2, **settings):
+    with update_settings(grid.cluster, **settings), activate_switch(switch_directory, STRAGGLER_SWITCH):
         result = grid.publish_and_replicate(1)
     assert result.info.counters["hedged_requests"] > 0
     assert result.info.summary.digest == expected.info.summary.digest

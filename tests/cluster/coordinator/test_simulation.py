@@ -3,11 +3,13 @@
 import asyncio
 from contextlib import suppress
 from functools import wraps
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.alternatives.checkpoint_standbys import CHECKPOINT_SWITCH, install_checkpoints
 from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
 from tdopf.cluster.coordinator.settings import StandbyMode
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
@@ -89,7 +91,7 @@ async def test_feeders_of_a_lost_worker_move_after_a_short_solve_or_during_a_lon
 @pytest.mark.parametrize("fault", ["kill", "pause", "hold", "pause domain"])
 @simulate
 async def test_standby_continues_without_a_cold_start(fault, round_index, standby_mode):
-    cluster, leader, first = await start_warm_cluster(standby_mode=standby_mode, checkpoint_interval=2)
+    cluster, leader, first = await start_warm_cluster(standby_mode=standby_mode)
     actions = {
         "kill": [lambda: cluster.kill_worker("worker-0")],
         "pause": [lambda: cluster.pause_worker("worker-0", 60)],
@@ -102,6 +104,16 @@ async def test_standby_continues_without_a_cold_start(fault, round_index, standb
     assert max(audit.seconds for audit in second.audits) < 0.5  # Virtual time.
     third = await leader.solve_case()
     assert (third.origins == second.states).all()
+
+
+@simulate
+async def test_checkpoint_alternative_continues_from_a_copied_state(monkeypatch, tmp_path):
+    install_checkpoints(tmp_path, step_interval=2, set_attribute=monkeypatch.setattr)
+    (tmp_path / CHECKPOINT_SWITCH).touch()
+    cluster, leader, first = await start_warm_cluster()
+    with mock.patch.object(HashingSolver, "import_state", autospec=True, side_effect=HashingSolver.import_state) as spy:
+        second = await leader.solve_case(before_round=run_at_round(6, lambda: cluster.kill_worker("worker-0")))
+    assert spy.call_count == 4 and (second.origins == first.states).all()
 
 
 @simulate
@@ -255,8 +267,8 @@ async def inject_random_faults(cluster):
 
 
 async def run_fault_campaign(seed):
-    mode = list(StandbyMode)[seed % 3]
-    cluster, leader, _ = await start_warm_cluster(seed=seed, standby_mode=mode, checkpoint_interval=3)
+    mode = StandbyMode.MIRROR if seed % 3 == 1 else StandbyMode.REPLAY
+    cluster, leader, _ = await start_warm_cluster(seed=seed, standby_mode=mode)
     published_states = [np.zeros(24), (await leader.solve_case()).states]
     await leader.wait_until_settled()
     faults = asyncio.create_task(inject_random_faults(cluster))

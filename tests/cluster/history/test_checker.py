@@ -11,8 +11,9 @@ from testbed.cluster import start_cluster
 from testbed.history.checker import find_violations
 from testbed.history.events import History, Operation
 from testbed.history.local_audit import LocalAudit
-from testbed.history.planted_bugs import activate_bug, patch_child_processes
+from testbed.history.planted_bugs import plant_bugs
 from testbed.history.recorder import INFEASIBLE_TABLE
+from testbed.patching import activate_switch, patch_nodes
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +23,7 @@ def switch_directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, switch_directory):
-    with patch_child_processes(switch_directory), start_cluster(tmp_path_factory.mktemp("planted")) as running:
+    with patch_nodes(switch_directory, plant_bugs), start_cluster(tmp_path_factory.mktemp("planted")) as running:
         yield running
 
 
@@ -32,7 +33,7 @@ def audit(cluster, tmp_path):
 
 
 def test_planted_stale_reply_is_reported(audit, switch_directory):
-    with activate_bug(switch_directory, "stale_reply"):
+    with activate_switch(switch_directory, "stale_reply"):
         audit.solve_table(audit.tables[0])
     audit.record_read_back()
     assert "tags" in audit.find_violations()
@@ -40,7 +41,7 @@ def test_planted_stale_reply_is_reported(audit, switch_directory):
 
 def test_planted_latest_cache_is_reported(audit, switch_directory):
     first_url, second_url = audit.urls
-    with activate_bug(switch_directory, "cached_latest"):
+    with activate_switch(switch_directory, "cached_latest"):
         audit.retry_request(Operation.READ_LATEST, urls=[first_url])
         audit.solve_table(audit.tables[0])
         for url in (second_url, first_url):
@@ -55,7 +56,7 @@ def test_planted_acknowledgement_before_majority_fsync_is_reported(audit, cluste
         cluster.stop_node(name)
     outage_start = time.time()
     refusal = audit.send_request(audit.urls[0], Operation.SUBMIT, audit.allocate_case_id(), table=INFEASIBLE_TABLE)
-    with activate_bug(switch_directory, "minority_acknowledgement"):
+    with activate_switch(switch_directory, "minority_acknowledgement"):
         case_id = audit.solve_table(audit.tables[0]).case_id
     outage = (outage_start, time.time())
     for name in stopped_names:

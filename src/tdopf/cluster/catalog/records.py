@@ -3,7 +3,7 @@
 from datetime import datetime
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tdopf.cluster.storage.digest import BlobRef
 
@@ -53,7 +53,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     # The generator outputs and device settings that this case moves from; fixed when it starts.
     initial_state: BlobRef | None = None
     replay_of: str | None = None
-    attempt_count: int = 0
+    start_count: int = field(default=0, name="attempt_count")  # How often a leader has started the case.
     finished_at: float | None = None
     # Set on publication.
     result: BlobRef | None = None  # A ResultManifest.

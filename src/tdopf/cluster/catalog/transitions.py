@@ -76,9 +76,9 @@ def select_next_case(grid: GridRecord) -> CaseRecord | None:
 
 
 def start_case(grid: GridRecord, case_id: str, initial_state: BlobRef | None) -> Change:
-    """Begin an attempt, and record the ``initial_state`` that its ramp and device limits apply from."""
+    """Start the case, and record the ``initial_state`` that its ramp and device limits apply from."""
     case = replace(get_pending_case(grid, case_id), initial_state=initial_state)
-    return _write_cases(grid, [replace(case, status=CaseStatus.SOLVING, attempt_count=case.attempt_count + 1)])
+    return _write_cases(grid, [replace(case, status=CaseStatus.SOLVING, start_count=case.start_count + 1)])
 
 
 def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | None) -> Change:

@@ -5,6 +5,7 @@ import secrets
 import ssl
 import time
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -131,8 +132,19 @@ class ClusterDirectory:
                 f"{self.config_path}: format_version is {version!r}; expected {DIRECTORY_FORMAT_VERSION}: "
                 "open this directory with the tdopf release that wrote it, or a later one"
             )
-        return msgspec.convert(fields, ClusterConfig)
+        config = msgspec.convert(fields, ClusterConfig)
+        if version == 1:
+            _drop_removed_settings(config.settings.get("coordinator", {}))
+        return config
 
     def _validate_config(self, config: ClusterConfig) -> None:
         if problems := config.find_problems():
             raise InputError(*(f"{self.config_path}: {problem}" for problem in problems))
+
+
+def _drop_removed_settings(coordinator_settings: dict[str, Any]) -> None:
+    """Migrate from version 1, which had checkpoint standbys and an injected delay."""
+    coordinator_settings.pop("checkpoint_interval", None)
+    coordinator_settings.pop("injected_reply_delay_seconds", None)
+    if coordinator_settings.get("standby_mode") == "checkpoint":
+        del coordinator_settings["standby_mode"]

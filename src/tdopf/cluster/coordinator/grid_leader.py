@@ -91,7 +91,7 @@ class _GridLeader:
         if case is None:
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return
-        await run_until_first_completes(self._finish_case(grid, case), self._wait_until_displaced(case, change_count))
+        await run_until_first_completes(self._finish_case(grid, case), self._wait_until_preempted(case, change_count))
         self._services.background.start(self._advance_mark())
 
     async def _finish_case(self, grid: GridRecord, case: CaseRecord) -> None:
@@ -114,8 +114,8 @@ class _GridLeader:
         with suppress(CaseEndedError):
             await self._catalog.store.update_grid(grid.name, fail_case, self._leadership)
 
-    async def _wait_until_displaced(self, case: CaseRecord, change_count: int) -> None:
-        """Return when ``case`` has missed its deadline or, being a study, must make way for a forecast."""
+    async def _wait_until_preempted(self, case: CaseRecord, change_count: int) -> None:
+        """Return when ``case`` has missed its deadline or, being a study, is preempted by a forecast."""
         while True:
             await self._catalog.wait_for_change(case.grid, change_count, _BUSY_POLL_SECONDS)
             change_count = self._catalog.get_change_count(case.grid)

@@ -29,7 +29,7 @@ class _Member:
     def __init__(self, node: NodeConfig) -> None:
         self.node = node
         self.incarnation: str | None = None
-        self.calls: dict[asyncio.Future[Any], None] = {}  # An ordered set.
+        self.calls: dict[asyncio.Future[Any], None] = {}  # Used as an ordered set.
         self._checked_calls: set[asyncio.Future[Any]] = set()
         self.is_suspected = asyncio.Event()
 
@@ -54,9 +54,9 @@ class Membership:
         self._members: dict[str, _Member] = {}
         self._slow_solve_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
-        self.workers: dict[str, NodeConfig] = {}  # As configured.
+        self.workers: dict[str, NodeConfig] = {}  # Every configured worker, reachable or not.
         self.reachable_workers: set[str] = set()
-        self.reachable_relays: dict[str, str] = {}  # By failure domain.
+        self.reachable_relays: dict[str, str] = {}  # The relay of each failure domain.
         self.changed_at = self._loop.time()
         self.change_events: WeakSet[asyncio.Event] = WeakSet()  # Each is set whenever changed_at is.
 
@@ -115,8 +115,8 @@ class Membership:
         """Record the workers that fell behind in one solve, and demote those that have done so repeatedly."""
         self._slow_solve_counts = Counter({name: self._slow_solve_counts[name] + 1 for name in slow_workers})
         for name, count in self._slow_solve_counts.items():
-            has_room = len(self.get_demoted_workers()) + 1 <= _MAX_DEMOTED_FRACTION * len(self.workers)
-            if count >= _SLOW_SOLVES_BEFORE_DEMOTION and has_room:
+            is_below_limit = len(self.get_demoted_workers()) + 1 <= _MAX_DEMOTED_FRACTION * len(self.workers)
+            if count >= _SLOW_SOLVES_BEFORE_DEMOTION and is_below_limit:
                 logger.warning("demoting a slow worker", extra={"worker": name, "seconds": demotion_seconds})
                 self._demoted_until[name] = self._loop.time() + demotion_seconds
 

@@ -7,26 +7,19 @@ from msgspec import Meta, Struct
 
 
 class StandbyMode(StrEnum):
-    """How a standby reaches the present iterate. In every mode, warm starts are replicated between solves."""
+    """How a standby reaches the present iterate. In both modes, warm starts are replicated between solves."""
 
     # Replay the case's request log when the primary is late. Costs nothing while no worker is.
     REPLAY = "replay"
     # The standby executes every request too, so a late primary adds no delay. Off because it doubles the feeders' CPU
     # time; turn it on where workers are late in most rounds and cores are idle. See journal/standbys.md.
     MIRROR = "mirror"
-    # The primary copies its iterate to the standby every checkpoint_interval steps, which bounds the replay. Off
-    # because the copies cost more than the replays they save; turn it on for solves of hundreds of iterations on a fast
-    # network. See journal/standbys.md.
-    CHECKPOINT = "checkpoint"
 
 
 class CoordinatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     standby_mode: StandbyMode = StandbyMode.REPLAY
-    checkpoint_interval: Annotated[int, Meta(ge=1)] = 8
     # Send each round through the relays, which a cluster has by default only above 64 workers. See journal/fan-out.md.
     use_relays: bool = True
     demotion_seconds: Annotated[float, Meta(ge=0)] = 900.0
     garbage_collection_interval_seconds: Annotated[float, Meta(gt=0)] = 6 * 3600.0
     garbage_grace_seconds: Annotated[float, Meta(gt=0)] = 3600.0  # Must exceed the longest `grid add` and solve.
-    # Fault injection for benchmarks/faults.py: hold one random worker's reply this long in every master iteration.
-    injected_reply_delay_seconds: Annotated[float, Meta(ge=0)] = 0.0

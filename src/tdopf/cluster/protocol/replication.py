@@ -22,7 +22,7 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     warm_id: int  # The solve that produced the warm start, or COLD_START.
 
 
-Inventory = dict[str, Replica]  # By feeder key.
+Inventory = dict[str, Replica]  # Indexed by feeder key.
 
 
 class GridVersion(Struct, frozen=True):

@@ -20,7 +20,7 @@ class CaseTag(Struct, frozen=True, array_like=True):
 
 class RoundTag(Struct, frozen=True, array_like=True):
     case: CaseTag
-    round_number: int  # From 1 in each attempt.
+    round_number: int  # Each attempt numbers its rounds from 1.
     barrier: float
     penalty: float
     boundary_digest: str  # Covers the command and the rows of all feeders.

@@ -82,7 +82,7 @@ class History(Struct, frozen=True):
 
     settings: GridSettings
     setups: list[FeederSetup]
-    steps: list[Step]  # From the last START on.
+    steps: list[Step]  # The last START, and every step after it.
 
 
 class WorkRequest(Struct, frozen=True, array_like=True):
@@ -94,13 +94,12 @@ class WorkRequest(Struct, frozen=True, array_like=True):
     is_priority: bool
     is_hedge: bool
     history: History | None = None  # None if this worker has been sent every earlier step of these feeders.
-    checkpoint_targets: list[Address | None] | None = None  # Per feeder: where to copy its state after this step.
 
 
 class FinalizedFeeders(Struct, frozen=True):
     node_parts: BlobRef  # The feeders' node parts, concatenated.
     results: list[FeederResult]
-    cpu_seconds: list[float]  # Of the whole solve.
+    cpu_seconds: list[float]  # The CPU time that each feeder took in the whole solve.
 
 
 class WorkReply(Struct, frozen=True, array_like=True):
@@ -112,19 +111,13 @@ class WorkReply(Struct, frozen=True, array_like=True):
     finalized: FinalizedFeeders | None = None
 
 
-class Checkpoint(Struct, frozen=True):
-    tag: RoundTag
-    states: dict[int, FloatArray]  # By feeder index.
-
-
 class RelayedReply(Struct, frozen=True, array_like=True):
     reply: Raw  # An encoded WorkReply, unless there is an error.
     error: tuple[str, str] | None = None  # The type and the message.
 
 
 EXECUTE_WORK = Method("worker.execute_work", WorkRequest, WorkReply)
-# The CPU time of the worker since it received its own request of that round; zero unless that is its newest.
+# The worker's CPU time since it received its request as primary in that round; zero if it has received a later one.
 GET_ROUND_CPU_SECONDS = Method("worker.get_round_cpu_seconds", RoundTag, float)
-STORE_CHECKPOINT = Method("worker.store_checkpoint", Checkpoint, NoneType)
 END_ATTEMPT = Method("worker.end_attempt", CaseTag, NoneType)
 RELAY_WORK = Method("relay.relay_work", list[tuple[Address, bytes]], list[RelayedReply])

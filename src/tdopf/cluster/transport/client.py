@@ -57,7 +57,7 @@ class _Channel:
         call_id = next(self._call_ids)
         timer = self._loop.call_later(timeout, self._expire_call, call_id, timeout)
         self._calls[call_id] = _PendingCall(future, method, timer, self._loop.time())
-        future.add_done_callback(partial(self._release_call, call_id))
+        future.add_done_callback(partial(self._remove_call, call_id))
         try:
             self.connection.send_frame(FrameKind.REQUEST, call_id, method.name.encode(), request.head, request.tail)
         except FrameLimitError as error:
@@ -100,7 +100,7 @@ class _Channel:
         for call_id in self._calls:
             self._fail_call(call_id, reason)
 
-    def _release_call(self, call_id: int, future: asyncio.Future[Any]) -> None:
+    def _remove_call(self, call_id: int, future: asyncio.Future[Any]) -> None:
         call = self._calls.pop(call_id)
         call.timer.cancel()
         # Reading the exception also marks it as retrieved, so a caller may ignore a call that it no longer needs.

@@ -20,7 +20,7 @@ from tdopf.cluster.protocol.replication import (
     WarmStartRequest,
 )
 from tdopf.cluster.protocol.tags import CaseTag
-from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, GET_ROUND_CPU_SECONDS, STORE_CHECKPOINT, FencedError
+from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, GET_ROUND_CPU_SECONDS, FencedError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.client import RpcClient
@@ -34,7 +34,7 @@ from tdopf.results.warm_starts import WarmStart
 from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10
-_WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # In the Linux scheduler.
+_WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # The Linux scheduler's ratio between adjacent nice levels.
 
 
 class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -47,8 +47,8 @@ class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class _GridState:
     def __init__(self, replicas: ReplicaStore) -> None:
         self.replicas = replicas
-        self.epoch = 0  # The highest that any request has carried.
-        self.session: Session | None = None  # Of the newest attempt, also after it has ended.
+        self.epoch = 0  # The highest epoch that any request has carried.
+        self.session: Session | None = None  # The newest attempt's session, kept after it has ended.
         self.assignment_order = (0, 0)  # The epoch and sequence number of the newest assignment.
         self.assignment_task: asyncio.Task[None] | None = None
 
@@ -68,7 +68,6 @@ class Worker:
             FETCH_WARM_STARTS: self._export_warm_starts,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
             GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
-            STORE_CHECKPOINT: lambda checkpoint: self._enter_session(checkpoint.tag.case).store_checkpoint(checkpoint),
             END_ATTEMPT: lambda tag: self._enter_session(tag).close(),
         }
 
@@ -97,7 +96,7 @@ class Worker:
         if grid.session is None or tag.solve_id > grid.session.tag.solve_id:
             if grid.session:
                 grid.session.close()
-            grid.session = Session(tag, grid.replicas, self._scheduler, self._rpc, self._blobs)
+            grid.session = Session(tag, grid.replicas, self._scheduler, self._blobs)
         if tag != grid.session.tag:
             raise FencedError(f"attempt {tag} has been replaced by {grid.session.tag}")
         return grid.session

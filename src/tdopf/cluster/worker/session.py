@@ -10,11 +10,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import (
-    STORE_CHECKPOINT,
-    Checkpoint,
     DescribeViolations,
     Exchange,
     FeederComputationError,
@@ -29,8 +26,6 @@ from tdopf.cluster.protocol.work import (
     changes_state,
 )
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.messages import BULK_CHANNEL
-from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.model.arrays import FloatArray
@@ -42,14 +37,13 @@ from tdopf.solver.interface import FeederCommand
 T = TypeVar("T")
 
 _NO_ROWS = np.empty((0, 0))
-_CHECKPOINT_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(slots=True)
 class _FeederState:
     key: str
     feeder: LoadedFeeder
-    reply: FloatArray  # Of state_round.
+    reply: FloatArray  # The reply that the solver gave in state_round.
     state_round: int = 0  # The last round that changed the solver's state.
     cpu_seconds: float = 0.0
 
@@ -63,19 +57,16 @@ class _FeederState:
 
 
 class Session:
-    def __init__(
-        self, tag: CaseTag, replicas: ReplicaStore, scheduler: Scheduler, rpc: RpcClient, blobs: BlobClient
-    ) -> None:
+    def __init__(self, tag: CaseTag, replicas: ReplicaStore, scheduler: Scheduler, blobs: BlobClient) -> None:
         self.tag = tag
         self._replicas = replicas
         self._scheduler = scheduler
-        self._rpc = rpc
         self._blobs = blobs
         self._is_closed = False
         self._newest_round = self._newest_hedged_round = 0
-        self._own_round_start = (0, 0.0)  # Of the newest request that is not a hedge: its round and the CPU clock.
+        # The round of the newest request that is not a hedge, and the CPU clock at its arrival.
+        self._own_round_start = (0, 0.0)
         self._feeders: dict[int, _FeederState] = {}
-        self._checkpoints: dict[int, tuple[int, FloatArray]] = {}  # By feeder index: the round and its state.
         # Each request builds on the one before it, which may still be waiting for a model. Hedged requests concern
         # other feeders than this worker's own, so they queue separately.
         self._queues: dict[Priority, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -96,8 +87,6 @@ class Session:
                 case Exchange(command):
                     execute = partial(_execute_exchange, request.tag.round_number, command)
                     rows = await self._map_feeders(request, priority, execute)
-                    if request.checkpoint_targets:
-                        self._send_checkpoints(request, request.checkpoint_targets)
                     return WorkReply(request.tag, np.array(rows))
                 case DescribeViolations():
                     texts = await self._map_feeders(request, priority, _describe_violation)
@@ -114,17 +103,12 @@ class Session:
         own_round, started = self._own_round_start
         return time.thread_time() - started if round_number == own_round else 0.0
 
-    def store_checkpoint(self, checkpoint: Checkpoint) -> None:
-        if not self._is_closed:
-            self._checkpoints |= {index: (checkpoint.tag.round_number, x) for index, x in checkpoint.states.items()}
-
     def close(self) -> None:
         """Free the solvers for the next session. Queued and later requests fail with ``FencedError``."""
         self._is_closed = True
         for state in self._feeders.values():
             state.feeder.solver.end_case()
         self._feeders.clear()
-        self._checkpoints.clear()
         self._replicas.drop_unassigned_models()
 
     def _check_open(self) -> None:
@@ -175,18 +159,12 @@ class Session:
             raise FeederComputationError(f"feeder {state.feeder.name}: {error!r}") from error
 
     async def _replay_steps(self, request: WorkRequest, steps: list[Step], priority: Priority) -> None:
-        """Execute the steps that each feeder has not. Each is scheduled alone, so that it delays no urgent request."""
+        """Execute the steps that each feeder lacks, as separate items so that urgent requests can run in between."""
         indices = request.feeder_indices.tolist()
-        # The last step is always executed here, because finalization compares its reply.
-        checkpoint_rounds = {step.round_number for step in steps[:-1]}
 
         def replay_step(state: _FeederState, row_index: int, step: Step) -> None:
             if request.is_hedge and self._newest_hedged_round < self._newest_round:
                 raise MissingStateError(f"round {request.tag.round_number} ended without this replay")
-            checkpoint_round, checkpoint = self._checkpoints.pop(indices[row_index], (0, _NO_ROWS))
-            if checkpoint_round > state.state_round and checkpoint_round in checkpoint_rounds:
-                state.feeder.solver.import_state(checkpoint)
-                state.state_round = checkpoint_round
             if step.round_number > state.state_round:
                 state.execute_command(step.round_number, step.command, step.rows[row_index])
 
@@ -203,17 +181,6 @@ class Session:
             warm_start = WarmStart(self.tag.solve_id, state.feeder.solver.get_warm_start())
             self._replicas.warm_starts.propose_warm_start(state.key, warm_start)
         return result, node_part, state.cpu_seconds
-
-    def _send_checkpoints(self, request: WorkRequest, targets: list[Address | None]) -> None:
-        states: dict[Address, dict[int, FloatArray]] = defaultdict(dict)
-        for index, target in zip(request.feeder_indices.tolist(), targets, strict=True):
-            if target and index in self._feeders:
-                states[target][index] = self._feeders[index].feeder.solver.export_state()
-        for target, batch in states.items():
-            checkpoint = Checkpoint(request.tag, batch)
-            self._rpc.call(
-                target, STORE_CHECKPOINT, checkpoint, timeout=_CHECKPOINT_TIMEOUT_SECONDS, channel=BULK_CHANNEL
-            )
 
 
 def _can_answer(state_round: int, request: WorkRequest) -> bool:

@@ -149,7 +149,7 @@ class CaseRunner:
         return await solving
 
     def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
-        """Record ``report`` on the solver thread, and yield to priority forecasts while the deadline allows it."""
+        """Record ``report`` on the solver thread, and pause for priority forecasts while the deadline allows it."""
         self._progress.record_iteration(report)
         pool.check_open()
         if not self._is_priority:

@@ -32,7 +32,8 @@ _INVENTORY_STRAGGLER_SECONDS = 0.3
 _RETRY_SECONDS = 0.5
 # A thousand workers that fetch their models at once queue on the storage nodes until their reads time out.
 _MAX_CONCURRENT_ASSIGNMENTS = 64
-_MAX_UNLOADED_FEEDERS = 512  # That a case may make its workers fetch while assignments are waiting for their turn.
+# While assignments are queued, a case waits until it has to make its workers fetch at most this many models.
+_MAX_UNLOADED_FEEDERS = 512
 
 
 class ReplicationTarget(NamedTuple):
@@ -43,7 +44,7 @@ class ReplicationTarget(NamedTuple):
 
 class _Call(NamedTuple):
     future: asyncio.Future[Inventory]
-    plan: WorkerPlan | None  # None for a query.
+    plan: WorkerPlan | None  # None if the call only queries the inventory.
 
 
 class Replicator:
@@ -57,12 +58,12 @@ class Replicator:
         # The incarnation and the published solve as of which each worker's inventory is known.
         self._inventory_stamps: dict[str, tuple[str | None, int]] = {}
         self._finished_call_count = 0
-        self._has_deferred_assignments = False
+        self._has_queued_assignments = False
         self._sequence_numbers = itertools.count()
         self._last_inventory_at = 0.0
-        self._placement_inputs: tuple[Hashable, Hashable] = (None, None)  # The target and the workers.
+        self._placement_inputs: tuple[Hashable, Hashable] = (None, None)  # The last placement's target and workers.
         self._held_until = 0.0
-        self._has_deferred_placement = False
+        self._has_postponed_placement = False
         self._plan_inputs: Hashable = None
         self._last_settled_at = self._loop.time()
         self._has_new_inputs = asyncio.Event()
@@ -71,7 +72,7 @@ class Replicator:
 
     @property
     def is_settled(self) -> bool:
-        return not (self._calls or self._has_deferred_placement) and self._plan_inputs == self._get_plan_inputs()
+        return not (self._calls or self._has_postponed_placement) and self._plan_inputs == self._get_plan_inputs()
 
     def set_target(self, target: ReplicationTarget) -> None:
         self._model, published_id, self._costs = target
@@ -113,14 +114,12 @@ class Replicator:
 
     async def wait_for_bulk_load(self) -> None:
         """Return when a case can fetch the models that are still missing without overloading the storage nodes."""
-        while (
-            self._has_deferred_assignments and self.directory.count_unloaded(self._model.blobs) > _MAX_UNLOADED_FEEDERS
-        ):
+        while self._has_queued_assignments and self.directory.count_unloaded(self._model.blobs) > _MAX_UNLOADED_FEEDERS:
             await asyncio.sleep(_POLL_SECONDS)
 
     def get_health(self, leader: str) -> GridHealth:
         workers, reachable = self._membership.workers, self._membership.reachable_workers
-        loaded_counts, warm_counts = [0, 0], [0, 0]  # Of primaries and of standbys.
+        loaded_counts, warm_counts = [0, 0], [0, 0]  # Each counts primaries, then standbys.
         for key, model in self._model.blobs.items():
             for rank, worker in enumerate(self.directory.placement.get(key, ())):
                 if replica := self.directory.get_replica(key, worker, reachable):
@@ -153,7 +152,7 @@ class Replicator:
 
     def _get_plan_inputs(self) -> Hashable:
         target = (self._model.version, self._version)
-        placement = (self._placement_inputs, self._has_deferred_placement)
+        placement = (self._placement_inputs, self._has_postponed_placement)
         return target, placement, self._finished_call_count, self._membership.changed_at
 
     def _reconcile(self) -> None:
@@ -164,7 +163,7 @@ class Replicator:
         target = (self._model.version, self._version)
         placement_inputs = (target, tuple(failure_domains.items()))
         is_held = target == self._placement_inputs[0] and self._loop.time() < self._held_until
-        self._has_deferred_placement = is_held and placement_inputs != self._placement_inputs
+        self._has_postponed_placement = is_held and placement_inputs != self._placement_inputs
         if not is_held and placement_inputs != self._placement_inputs:
             self._placement_inputs = placement_inputs
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
@@ -172,7 +171,7 @@ class Replicator:
         if (plan_inputs := self._get_plan_inputs()) != self._plan_inputs:
             self._plan_inputs = plan_inputs
             plans = self.directory.plan_inventories(self._model.blobs, self._membership.reachable_workers)
-            self._has_deferred_assignments = False
+            self._has_queued_assignments = False
             for worker, plan in plans.items():
                 if self._is_inventory_current(worker):
                     self._assign_feeders(worker, plan)
@@ -224,7 +223,7 @@ class Replicator:
         if plan == call.plan if call else plan.replicas == self.directory.inventories[worker]:
             return
         if call is None and len(self._calls) >= _MAX_CONCURRENT_ASSIGNMENTS:
-            self._has_deferred_assignments = True
+            self._has_queued_assignments = True
             return
         sources = {key: self._membership.get_address(source) for key, source in plan.warm_sources.items()}
         assignment = Assignment(self._version, next(self._sequence_numbers), plan.replicas, sources)
@@ -244,15 +243,15 @@ class Replicator:
             return
         if error := future.exception():
             logger.warning("replication call failed", extra={"worker": worker, "error": str(error)})
-            self._loop.call_later(_RETRY_SECONDS, self._release_call, worker, call)
+            self._loop.call_later(_RETRY_SECONDS, self._remove_call, worker, call)
             return
         self.directory.record_inventory(worker, future.result())
         self._inventory_stamps[worker] = stamp
         if call.plan is None:
             self._last_inventory_at = self._loop.time()
-        self._release_call(worker, call)
+        self._remove_call(worker, call)
 
-    def _release_call(self, worker: str, call: _Call) -> None:
+    def _remove_call(self, worker: str, call: _Call) -> None:
         if self._calls.get(worker) is call:
             del self._calls[worker]
             self._finished_call_count += 1

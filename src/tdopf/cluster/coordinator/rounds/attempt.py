@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import random
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -10,7 +9,6 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
@@ -45,20 +43,19 @@ from tdopf.cluster.protocol.work import (
     Task,
     WorkReply,
     WorkRequest,
-    changes_state,
 )
 from tdopf.cluster.transport.method import RemoteError
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.results.warm_starts import COLD_START
-from tdopf.solver.interface import FeederStateLostError, Operation
+from tdopf.solver.interface import FeederStateLostError
 
 
 class AcceptedReply(NamedTuple):
     request: SendRequest
     reply: WorkReply
-    is_used: BoolArray  # Per feeder of the request.
+    is_used: BoolArray  # For each feeder of the request: whether the master receives this reply's row.
 
 
 @dataclass(slots=True)
@@ -70,7 +67,6 @@ class _ActiveRound:
     finished: asyncio.Future[None]
     accepted: list[AcceptedReply] = field(default_factory=list)
     timer: asyncio.TimerHandle | None = None
-    delayed_request: SendRequest | None = None  # By injected_reply_delay_seconds.
 
 
 def group_feeders(workers: Mapping[int, str]) -> dict[str, IndexArray]:
@@ -179,8 +175,7 @@ class Attempt:
         if sends := [action for action in actions if isinstance(action, SendRequest)]:
             self._send_requests(active, sends)
         for action in actions:
-            # A worker with an injected delay is silent, so it reports no CPU time either.
-            if isinstance(action, QueryCpuTime) and action.request is not active.delayed_request:
+            if isinstance(action, QueryCpuTime):
                 self._query_cpu_time(active.logic, action.request)
         if abandonment := next((action for action in actions if isinstance(action, AbandonRound)), None):
             keys = [self._setups[index].key for index in abandonment.feeder_indices]
@@ -208,32 +203,16 @@ class Attempt:
     def _send_requests(self, active: _ActiveRound, sends: list[SendRequest]) -> None:
         requests = [(send.worker, self._build_request(active, send)) for send in sends]
         calls = send_requests(self._membership, requests, self._settings.use_relays)
-        delay = self._settings.injected_reply_delay_seconds
-        if delay and active.audit.operation == Operation.ADVANCE.name and not sends[0].is_hedge:
-            active.delayed_request = random.choice([send for send in sends if not send.is_hedge])
         for send, (_, request), call in zip(sends, requests, calls, strict=True):
             active.audit.hedged_request_count += send.is_hedge
             self._contacted_workers.add(send.worker)
             self._calls[call] = send
-            finish_call = partial(self._finish_call, request)
-            call.add_done_callback(
-                partial(self._loop.call_later, delay, finish_call) if send is active.delayed_request else finish_call
-            )
+            call.add_done_callback(partial(self._finish_call, request))
 
     def _build_request(self, active: _ActiveRound, send: SendRequest) -> WorkRequest:
-        task, indices = active.task, send.feeder_indices
-        request = self._log.build_request(
-            send.worker, indices, active.logic.tag, task, active.rows, is_hedge=send.is_hedge
+        return self._log.build_request(
+            send.worker, send.feeder_indices, active.logic.tag, active.task, active.rows, is_hedge=send.is_hedge
         )
-        if self._settings.standby_mode is not StandbyMode.CHECKPOINT or send.is_hedge:
-            return request
-        is_due = (len(self._log.steps) + 1) % self._settings.checkpoint_interval == 0
-        if not (is_due and isinstance(task, Exchange) and changes_state(task.command)):
-            return request
-        replicas = (self._list_replicas(index) for index in indices.tolist())
-        standbys = [next((worker for worker in workers if worker != send.worker), None) for workers in replicas]
-        targets = [self._membership.get_address(worker) if worker else None for worker in standbys]
-        return replace(request, checkpoint_targets=targets)
 
     def _finish_call(self, request: WorkRequest, call: asyncio.Future[WorkReply]) -> None:
         """Pass the outcome of any request, however old, to the current round, which discards it if it is stale."""

@@ -27,7 +27,7 @@ _MAX_RESTARTS = 5
 
 
 class WorkersUnavailableError(Exception):
-    """The workers cannot carry a solve at present."""
+    """The workers cannot complete a solve at present."""
 
 
 @dataclass(frozen=True, slots=True)

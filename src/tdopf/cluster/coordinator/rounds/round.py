@@ -15,7 +15,8 @@ from tdopf.model.arrays import BoolArray, IndexArray
 # A request is late after this multiple of the round's median reply time, plus RoundRules.slack_seconds.
 _LATE_MEDIAN_MULTIPLE = 1.75
 _MIN_RECHECK_SECONDS = 0.005
-_QUERY_SLACK_FRACTION = 0.75  # Of RoundRules.slack_seconds: the time that a worker has to report its CPU time.
+# A worker has this fraction of RoundRules.slack_seconds to report its CPU time.
+_QUERY_SLACK_FRACTION = 0.75
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +43,7 @@ class QueryCpuTime:
 
 @dataclass(frozen=True, slots=True)
 class AcceptReply:
-    is_used: BoolArray  # Per feeder of the request.
+    is_used: BoolArray  # For each feeder of the request: whether this is the first reply for it.
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,7 +109,7 @@ class Round:
     ) -> None:
         self.tag = tag
         self.timer_at = now + rules.timeout_seconds
-        self.median_seconds = 0.0  # Until half of the workers have replied.
+        self.median_seconds = 0.0  # Zero until half of the workers have replied.
         self._max_cpu_seconds = max_cpu_seconds
         self._cpu_seconds: dict[SendRequest, float] = {}
         self._query_deadlines: dict[SendRequest, float] = {}  # An answer that extends the timeout removes its entry.
@@ -119,9 +120,10 @@ class Round:
         self._replies_until_median = (len(batches) + 1) // 2
         # Used as an ordered set, so that the actions are reproducible.
         self._outstanding: dict[SendRequest, None] = {}
-        self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # In an indivisible round only.
+        self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # Empty if is_divisible.
         self._add_requests([SendRequest(worker, indices, False, now) for worker, indices in batches.items()])
-        self._deferred: dict[str, list[int]] = defaultdict(list)  # By busy standby: the late feeders that wait for it.
+        # For each standby that is busy with its own request, the late feeders that wait for it.
+        self._queued_hedges: dict[str, list[int]] = defaultdict(list)
         self._failed: list[SendRequest] = []
         self._is_waiting = np.zeros(feeder_count, np.bool_)
         for indices in batches.values():
@@ -143,7 +145,7 @@ class Round:
                 return [self._judge_reply(event)]
             case RequestFailed(request, may_retry, now) if request in self._outstanding:
                 del self._outstanding[request]
-                self._deferred.clear()
+                self._queued_hedges.clear()
                 if not may_retry:
                     self._failed.append(request)
                 self.timer_at = now
@@ -155,12 +157,12 @@ class Round:
             case TimerFired(now):
                 self.timer_at = now + max(_MIN_RECHECK_SECONDS, self._late_after_seconds / 8)
                 queries = self._query_cpu_times(now)
-                punctual = [request for request in self._outstanding if not self._is_late(request, now)]
+                on_time = [request for request in self._outstanding if not self._is_late(request, now)]
                 # A standby that has not finished its own share would answer no sooner than the late primary.
                 busy_workers = {request.worker for request in self._outstanding if not request.is_hedge}
-                is_needed = self._is_waiting & ~self._mark_feeders(punctual)
-                for worker in busy_workers & self._deferred.keys():
-                    is_needed[self._deferred[worker]] = False
+                is_needed = self._is_waiting & ~self._mark_feeders(on_time)
+                for worker in busy_workers & self._queued_hedges.keys():
+                    is_needed[self._queued_hedges[worker]] = False
                 return [*queries, *self._hedge_feeders(is_needed, busy_workers, now)]
         return []
 
@@ -208,12 +210,12 @@ class Round:
         return list(map(QueryCpuTime, requests))
 
     def _withdraw_overlapping_requests(self, answered: SendRequest) -> None:
-        """Give up the requests that share a feeder with ``answered``. The next timer asks for their other feeders."""
+        """Withdraw the requests that share a feeder with ``answered``. The next timer asks for their other feeders."""
         for index in answered.feeder_indices.tolist():
             for request in self._requests_by_feeder[index]:
                 if request in self._outstanding:
                     del self._outstanding[request]
-                    self._deferred.clear()
+                    self._queued_hedges.clear()
 
     def _add_requests(self, requests: list[SendRequest]) -> None:
         self._outstanding.update(dict.fromkeys(requests))
@@ -250,7 +252,8 @@ class Round:
             if worker is None and not pending_workers[index]:
                 lost.append(index)
             elif worker is not None:
-                (self._deferred if pending_workers[index] and worker in busy_workers else batches)[worker].append(index)
+                is_queued = bool(pending_workers[index]) and worker in busy_workers
+                (self._queued_hedges if is_queued else batches)[worker].append(index)
         if lost:
             return [AbandonRound(lost)]
         requests = [SendRequest(worker, np.array(indices, np.int32), True, now) for worker, indices in batches.items()]
