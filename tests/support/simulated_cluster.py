@@ -9,6 +9,7 @@ import itertools
 import random
 import selectors
 import zlib
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -20,6 +21,7 @@ from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
@@ -69,6 +71,8 @@ def hash_state(state, row):
 class HashingSolver:
     """Replies with its warm start (0 if cold) and the hash of its rows since the last START."""
 
+    injected_error = None
+
     def __init__(self, feeder, options):
         self.end_case()
 
@@ -76,6 +80,9 @@ class HashingSolver:
         self.origin = 0.0 if warm_start is None else warm_start[0]
 
     def execute_command(self, command, row):
+        if self.injected_error:
+            self.state = 1.0
+            raise self.injected_error
         value = hash_state(0 if command.operation is Operation.START else self.state, row)
         if command.operation is not Operation.PROBE:
             self.state = value
@@ -171,6 +178,22 @@ class SimulatedCluster:
         if name in self.workers:
             self.workers[name].paused_until = self.loop.time() + seconds
 
+    def break_worker(self, name, error, seconds=float("inf")):
+        """Make each of the worker's feeders corrupt its state and raise ``error``."""
+        if node := self.workers.get(name):
+            broken_until, map_items = self.loop.time() + seconds, node.worker._scheduler.map_items
+
+            def call_with_error(function, *arguments):
+                HashingSolver.injected_error = error if self.loop.time() < broken_until else None
+                try:
+                    return function(*arguments)
+                finally:
+                    HashingSolver.injected_error = None
+
+            node.worker._scheduler.map_items = lambda priority, function, *iterables: map_items(
+                priority, partial(call_with_error, function), *iterables
+            )
+
     def hold_replies(self, name, seconds):
         if name in self.workers:
             self.workers[name].holds_replies_until = self.loop.time() + seconds
@@ -240,7 +263,8 @@ class SimulatedLeader:
 
         ``before_round(index)`` is awaited before each iteration, and with ``iteration_count`` before finalization.
         """
-        pool = ClusterFeederPool(await self._create_attempt(), self._create_attempt)
+        errors = WorkerErrors()
+        pool = ClusterFeederPool(await self._create_attempt(errors), lambda: self._create_attempt(errors))
         try:
             pool.attempts[0].scatter_setups()
             with self.replicator.hold_placement():
@@ -251,6 +275,8 @@ class SimulatedLeader:
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
         finally:
             pool.close()
+            if not errors.confirmed_error:
+                self.membership.demote_faulty_workers(errors.faulty_workers, 100.0)
         finalized = sorted(
             pair for batch in batches for pair in zip(batch.feeder_indices, batch.feeders.results, strict=True)
         )
@@ -261,12 +287,12 @@ class SimulatedLeader:
         audits = [audit for attempt in pool.attempts for audit in attempt.audits]
         return SimpleNamespace(attempts=pool.attempts, audits=audits, origins=replies[:, 0], states=replies[:, 1])
 
-    async def _create_attempt(self):
+    async def _create_attempt(self, errors):
         await self.replicator.wait_until_routable()
         model, settings = self.cluster.model, self.cluster.settings
         tag = CaseTag("grid", model.version.number, "case", self.epoch, next(self.attempt_numbers))
         overrides = [FeederOverrides()] * len(model.blobs)
-        return Attempt(tag, model, overrides, True, self.membership, self.replicator.directory, settings)
+        return Attempt(tag, model, overrides, True, self.membership, self.replicator.directory, settings, errors)
 
     async def _iterate_with_restarts(self, pool, iteration_count, before_round):
         iterations = iter(range(iteration_count))

@@ -10,12 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.alternatives.checkpoint_standbys import CHECKPOINT_SWITCH, install_checkpoints
-from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.settings import StandbyMode
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
 from tdopf.cluster.protocol.work import FeederComputationError
 from tdopf.cluster.transport.method import RemoteError
+from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.cluster.worker import session
+from tdopf.results import lifecycle
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
 from tests.support.simulated_cluster import (
@@ -241,11 +243,61 @@ async def test_replica_that_replays_to_another_state_cannot_finalize(monkeypatch
         await leader.solve_case(8, run_at_round(8, perturb_arithmetic, lambda: cluster.kill_worker("worker-0")))
 
 
+@pytest.mark.parametrize("worker_count", [1, 2, 6, 40])
 @simulate
-async def test_exception_in_a_feeder_fails_the_case_by_name(monkeypatch):
-    _, leader, _ = await start_warm_cluster()
-    monkeypatch.setattr(HashingSolver, "execute_command", lambda *_: 1 / 0)
-    with pytest.raises(FeederComputationError, match=r"feeder f\d+: ZeroDivisionError"):
+async def test_exception_on_every_replica_of_a_feeder_fails_the_case_by_name(monkeypatch, worker_count):
+    leader = SimulatedLeader(SimulatedCluster(worker_count=worker_count))
+    await leader.wait_until_settled()
+    await leader.solve_case()
+    await leader.wait_until_settled()
+    begin_case = lifecycle.LoadedFeeder.begin_case
+    monkeypatch.setattr(
+        lifecycle.LoadedFeeder,
+        "begin_case",
+        lambda self, *rest: 1 / 0 if self.name == "f7" else begin_case(self, *rest),
+    )
+    with pytest.raises(FeederComputationError, match="feeder f7: ZeroDivisionError"):
+        await leader.solve_case()
+    assert not (await leader.wait_until_settled()).demoted_workers
+
+
+@pytest.mark.parametrize("error", [MemoryError(), ValueError("corrupt")], ids=repr)
+@pytest.mark.parametrize("round_index", [0, 5])
+@simulate
+async def test_error_of_one_worker_goes_to_the_standbys_and_demotes_it(error, round_index):
+    cluster, leader, first = await start_warm_cluster()
+    second = await leader.solve_case(8, run_at_round(round_index, lambda: cluster.break_worker("worker-0", error)))
+    assert len(second.attempts) == 1 and (second.origins == first.states).all()
+    assert (await leader.wait_until_settled()).demoted_workers == ("worker-0",)
+    third = await leader.solve_case()
+    assert (third.origins == second.states).all()
+    assert sum(audit.hedged_request_count for audit in third.audits) == 0
+
+
+@simulate
+async def test_error_of_a_standby_does_not_fail_a_round_that_the_primary_answers():
+    cluster, leader, first = await start_warm_cluster(worker_count=3, standby_mode=StandbyMode.MIRROR)
+    cluster.break_worker("worker-1", ValueError())
+    assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@simulate
+async def test_both_replicas_out_of_memory_start_only_their_feeders_cold():
+    cluster, leader, first = await start_warm_cluster()
+    victims = set(leader.placement["f0"])
+    is_lost = np.array([set(replicas) == victims for replicas in leader.placement.values()])
+    for name in victims:
+        cluster.break_worker(name, MemoryError())
+    assert ((await leader.solve_case()).origins == np.where(is_lost, 0, first.states)).all()
+    assert set((await leader.wait_until_settled()).demoted_workers) == victims
+
+
+@simulate
+async def test_case_fails_when_every_worker_is_out_of_memory():
+    cluster, leader, _ = await start_warm_cluster()
+    for name in cluster.names:
+        cluster.break_worker(name, MemoryError())
+    with pytest.raises(FeederComputationError, match="MemoryError"):
         await leader.solve_case()
 
 
@@ -266,12 +318,18 @@ async def inject_random_faults(cluster):
                 cluster.reset_connections(name)
 
 
-async def run_fault_campaign(seed):
+async def inject_random_errors(cluster):
+    while True:
+        await asyncio.sleep(cluster.random.expovariate(2))
+        cluster.break_worker(cluster.random.choice(cluster.names[:4]), MemoryError(), seconds=0.1)
+
+
+async def run_fault_campaign(seed, has_errors=False):
     mode = StandbyMode.MIRROR if seed % 3 == 1 else StandbyMode.REPLAY
     cluster, leader, _ = await start_warm_cluster(seed=seed, standby_mode=mode)
     published_states = [np.zeros(24), (await leader.solve_case()).states]
     await leader.wait_until_settled()
-    faults = asyncio.create_task(inject_random_faults(cluster))
+    faults = asyncio.gather(inject_random_faults(cluster), *([inject_random_errors(cluster)] if has_errors else []))
     for _ in range(8):
         if cluster.random.random() < 0.2:  # The old leader keeps running, as after a pause.
             leader = SimulatedLeader(cluster, leader.epoch + 1, leader.published_id)
@@ -280,7 +338,7 @@ async def run_fault_campaign(seed):
             outcome = await leader.solve_case(publishes=publishes)
             assert (outcome.origins == published_states).any(axis=0).all(), "a warm start was never published"
             published_states += [outcome.states] * publishes
-    faults.cancel()
+    await cancel_tasks([faults])
     await asyncio.sleep(10)
     await leader.solve_case()
     health = await leader.wait_until_settled()
@@ -290,6 +348,11 @@ async def run_fault_campaign(seed):
 @pytest.mark.parametrize("seed", range(45))
 def test_random_faults_never_give_the_master_a_wrong_row(seed):
     run_in_virtual_time(run_fault_campaign(seed))
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_random_faults_and_worker_errors_never_fail_a_case_or_give_a_wrong_row(seed):
+    run_in_virtual_time(run_fault_campaign(seed, has_errors=True))
 
 
 @pytest.fixture

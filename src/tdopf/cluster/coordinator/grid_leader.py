@@ -16,7 +16,7 @@ from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.priority import is_priority_case
 from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
-from tdopf.cluster.coordinator.rounds.feeder_pool import WorkersUnavailableError
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError

@@ -21,8 +21,9 @@ _EARLY_PROBES_PER_INTERVAL = 20
 _HEARTBEAT_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.5
 _SLOW_SOLVES_BEFORE_DEMOTION = 2
-# If more workers than this seem slow, the cause is not in the workers.
-_MAX_DEMOTED_FRACTION = 0.25
+# If a larger fraction of the workers is slow, or raises errors, the cause is not in the workers.
+_MAX_SLOW_FRACTION = 0.25
+_MAX_FAULTY_FRACTION = 0.5
 
 
 class _Member:
@@ -115,10 +116,19 @@ class Membership:
         """Record the workers that fell behind in one solve, and demote those that have done so repeatedly."""
         self._slow_solve_counts = Counter({name: self._slow_solve_counts[name] + 1 for name in slow_workers})
         for name, count in self._slow_solve_counts.items():
-            is_below_limit = len(self.get_demoted_workers()) + 1 <= _MAX_DEMOTED_FRACTION * len(self.workers)
-            if count >= _SLOW_SOLVES_BEFORE_DEMOTION and is_below_limit:
-                logger.warning("demoting a slow worker", extra={"worker": name, "seconds": demotion_seconds})
-                self._demoted_until[name] = self._loop.time() + demotion_seconds
+            if count >= _SLOW_SOLVES_BEFORE_DEMOTION:
+                self._demote_worker(name, "slow", demotion_seconds, _MAX_SLOW_FRACTION)
+
+    def demote_faulty_workers(self, faulty_workers: set[str], demotion_seconds: float) -> None:
+        """Demote the workers that raised an error that no other replica did."""
+        for name in sorted(faulty_workers):
+            self._demote_worker(name, "raised an error", demotion_seconds, _MAX_FAULTY_FRACTION)
+
+    def _demote_worker(self, name: str, reason: str, seconds: float, max_demoted_fraction: float) -> None:
+        if len(self.get_demoted_workers() | {name}) <= max_demoted_fraction * len(self.workers):
+            logger.warning("demoting a worker", extra={"worker": name, "reason": reason, "seconds": seconds})
+            self._demoted_until[name] = self._loop.time() + seconds
+            self._record_change()
 
     def _record_change(self) -> None:
         self.changed_at = self._loop.time()

@@ -31,7 +31,16 @@ class MissingStateError(RefusedError):
 
 
 class FeederComputationError(Exception):
-    """A feeder's computation raised an exception, as it would on any other worker."""
+    """A feeder's computation raised an exception. The message names the feeder and the exception."""
+
+
+class WorkerResourceError(Exception):
+    """A feeder's computation raised ``MemoryError`` or ``OSError``, which another worker need not."""
+
+
+def wrap_feeder_error(feeder_name: str, error: Exception) -> Exception:
+    error_type = WorkerResourceError if isinstance(error, MemoryError | OSError) else FeederComputationError
+    return error_type(f"feeder {feeder_name}: {error!r}")
 
 
 class Prepare(Struct, frozen=True, tag=True):

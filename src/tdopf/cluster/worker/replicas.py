@@ -12,7 +12,7 @@ from tdopf.cluster.protocol.replication import (
     Replica,
     WarmStartRequest,
 )
-from tdopf.cluster.protocol.work import FeederComputationError, MissingStateError
+from tdopf.cluster.protocol.work import MissingStateError, wrap_feeder_error
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BULK_CHANNEL
@@ -93,7 +93,7 @@ class ReplicaStore:
             try:
                 self._models[ref] = LoadedFeeder(feeder)
             except Exception as error:
-                raise FeederComputationError(f"feeder {feeder.name}: {error!r}") from error
+                raise wrap_feeder_error(feeder.name, error) from error
         return self._models[ref]
 
     async def _fetch_warm_starts(self, assignment: Assignment) -> None:

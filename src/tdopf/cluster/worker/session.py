@@ -14,7 +14,6 @@ from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import (
     DescribeViolations,
     Exchange,
-    FeederComputationError,
     FencedError,
     Finalize,
     FinalizedFeeders,
@@ -24,6 +23,7 @@ from tdopf.cluster.protocol.work import (
     WorkReply,
     WorkRequest,
     changes_state,
+    wrap_feeder_error,
 )
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.worker.replicas import ReplicaStore
@@ -124,7 +124,10 @@ class Session:
             if index not in self._feeders:
                 setup = setups[index]
                 warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
-                model.begin_case(setup.overrides, history.settings, warm_start)
+                try:
+                    model.begin_case(setup.overrides, history.settings, warm_start)
+                except Exception as error:
+                    raise wrap_feeder_error(model.name, error) from error
                 self._feeders[index] = _FeederState(setup.key, model, np.empty(0))
 
         self._check_open()
@@ -156,7 +159,9 @@ class Session:
         except MissingStateError:
             raise
         except Exception as error:
-            raise FeederComputationError(f"feeder {state.feeder.name}: {error!r}") from error
+            del self._feeders[feeder_index]  # The solver may have changed part of its state.
+            state.feeder.solver.end_case()
+            raise wrap_feeder_error(state.feeder.name, error) from error
 
     async def _replay_steps(self, request: WorkRequest, steps: list[Step], priority: Priority) -> None:
         """Execute the steps that each feeder lacks, as separate items so that urgent requests can run in between."""

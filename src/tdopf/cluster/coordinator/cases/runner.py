@@ -20,7 +20,8 @@ from tdopf.cluster.coordinator.cases.result_storage import store_files
 from tdopf.cluster.coordinator.replication.placement import update_costs
 from tdopf.cluster.coordinator.replication.replicator import Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
-from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, WorkersUnavailableError
+from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
@@ -57,6 +58,7 @@ class CaseRunner:
         self._grid = grid
         self._case = case
         self._is_priority = is_priority_case(grid, case)
+        self._worker_errors = WorkerErrors()
         self._progress = ProgressTracker(services.etcd, leadership, case.case_id)
 
     async def publish_case(self) -> None:
@@ -83,6 +85,7 @@ class CaseRunner:
         progress.start_phase("route")
         create_attempt = partial(self._create_attempt, model, prepared.forecast)
         pool = ClusterFeederPool(await create_attempt(), create_attempt)
+        demotion_seconds = self._services.get_settings().demotion_seconds
         try:
             progress.start_phase("solve")
             with self._replicator.hold_placement():
@@ -92,10 +95,11 @@ class CaseRunner:
                     prepared.forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST
                 )
                 batches = await pool.finalize_feeders(task, prepared.get_bus_voltages(master))
-            demotion_seconds = self._services.get_settings().demotion_seconds
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
         finally:
             pool.close()
+            if not self._worker_errors.confirmed_error:
+                self._services.membership.demote_faulty_workers(self._worker_errors.faulty_workers, demotion_seconds)
             self._services.audit_log.append_rounds([audit for attempt in pool.attempts for audit in attempt.audits])
 
         progress.start_phase("assemble")
@@ -136,7 +140,16 @@ class CaseRunner:
         case, services = self._case, self._services
         tag = CaseTag(case.grid, case.model.number, case.case_id, self._leadership.epoch, next(self._attempt_numbers))
         directory, settings = self._replicator.directory, services.get_settings()
-        return Attempt(tag, model, forecast.feeders, self._is_priority, services.membership, directory, settings)
+        return Attempt(
+            tag,
+            model,
+            forecast.feeders,
+            self._is_priority,
+            services.membership,
+            directory,
+            settings,
+            self._worker_errors,
+        )
 
     async def _solve_case(self, case: Case, warm_state: WarmState, pool: ClusterFeederPool) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -29,6 +29,7 @@ from tdopf.cluster.coordinator.rounds.round import (
     SendRequest,
     TimerFired,
 )
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
 from tdopf.cluster.coordinator.settings import CoordinatorSettings, StandbyMode
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
@@ -37,14 +38,12 @@ from tdopf.cluster.protocol.work import (
     GET_ROUND_CPU_SECONDS,
     WORK_TIMEOUT_SECONDS,
     Exchange,
-    FeederComputationError,
     FeederSetup,
     Prepare,
     Task,
     WorkReply,
     WorkRequest,
 )
-from tdopf.cluster.transport.method import RemoteError
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
@@ -87,6 +86,7 @@ class Attempt:
         membership: Membership,
         directory: ReplicaDirectory,
         settings: CoordinatorSettings,
+        errors: WorkerErrors,
     ) -> None:
         self.tag = tag
         self.audits: list[RoundAudit] = []
@@ -94,7 +94,11 @@ class Attempt:
         self._directory = directory
         self._settings = settings
         self._loop = asyncio.get_running_loop()
-        routes = [directory.choose_route(key, blob, membership.reachable_workers) for key, blob in model.blobs.items()]
+        self._errors = errors
+        workers = self._get_usable_workers()
+        if model.blobs and not workers:
+            raise WorkersUnavailableError("every reachable worker has raised an error in this case")
+        routes = [directory.choose_route(key, blob, workers) for key, blob in model.blobs.items()]
         self.home_batches = group_feeders({index: route.worker for index, route in enumerate(routes)})
         self.cold_feeder_count = sum(route.warm_id == COLD_START for route in routes)
         self._setups = [
@@ -136,7 +140,9 @@ class Attempt:
         mirrored = batches.keys() if self._settings.standby_mode is StandbyMode.MIRROR else self._lagging_workers
         self._lagging_workers = set(batches)
         try:
-            self._execute_actions(active, logic.start_requests(mirrored if isinstance(task, Exchange) else (), started))
+            excluded = batches.keys() - self._get_usable_workers()
+            actions = logic.start_requests(mirrored if isinstance(task, Exchange) else (), started, excluded)
+            self._execute_actions(active, actions)
             await active.finished
         finally:
             if active.timer:
@@ -167,9 +173,13 @@ class Attempt:
         digest = hashlib.sha256(encode_value((task, rows))).hexdigest()[:16]
         return RoundTag(self.tag, len(self.audits) + 1, float(barrier), float(penalty), digest)
 
+    def _get_usable_workers(self) -> Set[str]:
+        reachable, faulty = self._membership.reachable_workers, self._errors.faulty_workers
+        return reachable - faulty if faulty else reachable
+
     def _list_replicas(self, feeder_index: int) -> list[str]:
         setup = self._setups[feeder_index]
-        return self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._membership.reachable_workers)
+        return self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._get_usable_workers())
 
     def _execute_actions(self, active: _ActiveRound, actions: list[Action]) -> None:
         if sends := [action for action in actions if isinstance(action, SendRequest)]:
@@ -224,10 +234,11 @@ class Attempt:
         error = call.exception()
         if error:
             self._log.record_failure(send.worker, send.feeder_indices)
+            self._errors.record_error(send.worker, error, self._membership.workers.keys())
         if active.finished.done():
             return
-        if isinstance(error, RemoteError) and error.error_type == FeederComputationError.__name__:
-            active.finished.set_exception(FeederComputationError(error.message))
+        if self._errors.confirmed_error:
+            active.finished.set_exception(self._errors.confirmed_error)
             return
         if error:
             active.logic.handle_event(RequestFailed(send, request.history is None, now))

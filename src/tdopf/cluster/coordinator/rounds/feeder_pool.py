@@ -10,6 +10,7 @@ import numpy as np
 
 from tdopf.cluster.coordinator.rounds.attempt import AcceptedReply, Attempt, group_feeders
 from tdopf.cluster.coordinator.rounds.round import RoundRules
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders, changes_state
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
@@ -24,10 +25,6 @@ _FINALIZE_RULES = RoundRules(slack_seconds=0.2, timeout_seconds=1.0, is_divisibl
 # Time for the heartbeats to find out which workers are gone, before the feeders are routed again.
 _RESTART_DELAY_SECONDS = 0.3
 _MAX_RESTARTS = 5
-
-
-class WorkersUnavailableError(Exception):
-    """The workers cannot complete a solve at present."""
 
 
 @dataclass(frozen=True, slots=True)

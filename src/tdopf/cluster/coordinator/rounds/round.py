@@ -117,7 +117,7 @@ class Round:
         self._get_replicas = get_replicas
         self._rules = rules
         self._late_after_seconds = rules.timeout_seconds
-        self._replies_until_median = (len(batches) + 1) // 2
+        self._replies_until_median = 0
         # Used as an ordered set, so that the actions are reproducible.
         self._outstanding: dict[SendRequest, None] = {}
         self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # Empty if is_divisible.
@@ -133,11 +133,21 @@ class Round:
     def is_complete(self) -> bool:
         return not self._is_waiting.any()
 
-    def start_requests(self, mirrored_workers: Collection[str], now: float) -> list[Action]:
-        """Return the first requests. The feeders of ``mirrored_workers`` are also requested from their standbys."""
+    def start_requests(
+        self, mirrored_workers: Collection[str], now: float, excluded_workers: Collection[str] = ()
+    ) -> list[Action]:
+        """Return the first requests.
+
+        The feeders of ``mirrored_workers`` are also requested from their standbys, and those of ``excluded_workers``
+        only from their standbys.
+        """
+        self._failed = [request for request in self._outstanding if request.worker in excluded_workers]
+        for request in self._failed:
+            del self._outstanding[request]
         requests = list(self._outstanding)
+        self._replies_until_median = (len(requests) + 1) // 2
         mirrored = [request for request in requests if request.worker in mirrored_workers]
-        return [*requests, *self._hedge_feeders(self._mark_feeders(mirrored), (), now)]
+        return [*requests, *self._hedge_feeders(self._mark_feeders(mirrored + self._failed), (), now)]
 
     def handle_event(self, event: Event) -> list[Action]:
         match event:
