@@ -29,10 +29,13 @@ def create_loopback_host(name):
 
 
 @contextmanager
-def start_deployment(parent_directory, host_names="abc", workers_per_host=1, roles=tuple(Role), **options):
+def start_deployment(
+    parent_directory, host_names="abc", workers_per_host=1, roles=tuple(Role), settings=None, **options
+):
     hosts = [create_loopback_host(name) for name in host_names]
     config = layout.plan_deployment(hosts, workers_per_host, gateway_port=7380, **options)
     config = layout.remove_nodes(config, {node.name for node in config.nodes if node.role not in roles})
+    config = layout.merge_settings(config, settings or {})
     deployment = RunningDeployment(parent_directory / "deployment")
     initialize_deployment(deployment.directory, config)
     try:

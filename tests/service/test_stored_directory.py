@@ -6,9 +6,14 @@ import pytest
 
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
+from tdopf.cluster.etcd.versions import EtcdVersion
 from testbed.cluster import wait_until
 from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
+
+
+def count_warnings(client, text):
+    return sum(text in warning for warning in client.get_health().warnings)
 
 
 @pytest.mark.parametrize("archive_path", sorted(ARCHIVE_DIRECTORY.iterdir()), ids=lambda path: path.name)
@@ -31,9 +36,11 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
 
         assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
         is_outdated = archive_path.name == "version-1.tar.xz"
-        assert [f"grid {GRID_NAME} " in warning for warning in client.get_health().warnings] == [True] * is_outdated
+        assert count_warnings(client, f"grid {GRID_NAME} ") == is_outdated
+        (etcd_version,) = {node.details["version"] for node in client.get_health().nodes if node.role == "etcd"}
+        assert count_warnings(client, f"etcd {etcd_version} ") != EtcdVersion.parse(etcd_version).is_supported
         client.add_grid(write_grid(tmp_path / "grid", GRID_NAME))
-        wait_until(lambda: not client.get_health().warnings)
+        wait_until(lambda: not count_warnings(client, "grid "))
         publish_forecast(client, GRID_NAME, 4, client.read_forecast(GRID_NAME, first_case.case_id))
         replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
         assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)

@@ -122,6 +122,23 @@ def start_node(node_name: str, data_directory: Path, as_json: bool) -> None:
     _run_operation(data_directory, lambda context: operations.start_node(context, node_name), as_json)
 
 
+@command.command("resume")
+@click.option("--accept-data-loss", is_flag=True, help="Resume even if only a minority of etcd members has a log.")
+@data_directory_option
+@json_option
+def resume_cluster(accept_data_loss: bool, data_directory: Path, as_json: bool) -> None:
+    """Restart etcd without the hosts that are down, when status says so.
+
+    You confirm that no reachable host's directory was restored from an old copy. If one was, start the missing hosts
+    instead: resuming could lose acknowledged results.
+    """
+    from tdopf.cluster.etcd.recovery_plan import Assurance
+    from tdopf.cluster.supervisor import operations
+
+    assurance = Assurance.LOSS_IS_ACCEPTED if accept_data_loss else Assurance.DISKS_ARE_CURRENT
+    _run_operation(data_directory, lambda context: operations.resume_cluster(context, assurance), as_json)
+
+
 def _run_operation(
     data_directory: Path, operation: Callable[["ClusterContext"], Awaitable[None]], as_json: bool
 ) -> None:
@@ -152,6 +169,11 @@ def _print_status(status: "ClusterStatus", as_json: bool) -> None:
     for problem in dict.fromkeys(node.problem for node in status.nodes if node.problem):
         first_name, *other_names = (node.name for node in status.nodes if node.problem == problem)
         click.echo(f"{first_name}{f' and {len(other_names)} more' if other_names else ''}: {problem}")
+    if status.resume_command:
+        click.echo(
+            "\netcd resumes by itself when the missing members are back. To resume without them, if no reachable "
+            f"host was restored from an old copy:\n  {status.resume_command}"
+        )
     click.echo(f"\nexport TDOPF_URL={','.join(status.urls)}\nexport TDOPF_TOKEN={status.token}")
     if any(url.startswith("https") for url in status.urls):
         click.echo(f"export TDOPF_CA_FILE={shlex.quote(status.ca_file)}")

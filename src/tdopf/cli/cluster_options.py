@@ -50,9 +50,9 @@ settings_option = click.option(
 replicas_option = click.option(
     "--replicas",
     "replica_count",
-    type=click.Choice([3, 5]),
-    default=3,
-    help="Number of etcd members, and of storage nodes, in a new cluster.",
+    type=click.Choice([3, 5, 7]),
+    help="Number of etcd members, and of storage nodes, in a new cluster.  "
+    "[default: 3 on one machine; otherwise the most that the hosts allow]",
 )
 relays_option = click.option(
     "--relays/--no-relays",

@@ -9,6 +9,9 @@ from tdopf.api.types import ClusterHealth, GridHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service.errors import UNAVAILABLE_ERRORS
@@ -46,7 +49,8 @@ class HealthProbe:
             )
             for node, status in zip(configs, statuses.values(), strict=True)
         )
-        return ClusterHealth((*_find_node_problems(nodes), *grid_problems), nodes, grids, tuple(warnings))
+        problems = (*_find_node_problems(nodes), *CLUSTER_CLOCK.find_problems(), *grid_problems)
+        return ClusterHealth(problems, nodes, grids, (*warnings, *_find_unsupported_etcd(nodes)))
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
         """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""
@@ -67,6 +71,14 @@ def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:
                 f"grid {grid.name} was imported by an earlier tdopf version, so its model lacks limits such as "
                 "transformer ratings: add it again with `tdopf grid add`"
             )
+
+
+def _find_unsupported_etcd(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
+    versions = {node.name: node.details["version"] for node in nodes if node.role == Role.ETCD and node.is_up}
+    for version in sorted(set(versions.values())):
+        if not EtcdVersion.parse(version).is_supported:
+            names = ", ".join(name for name in versions if versions[name] == version)
+            yield f"etcd {version} ({names}) is not supported: install {SUPPORTED_VERSIONS}; see docs/deployment.md"
 
 
 def _find_node_problems(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:

@@ -1,3 +1,4 @@
+import itertools
 from collections import Counter
 
 import msgspec
@@ -26,13 +27,24 @@ def directory(tmp_path):
 
 def test_nodes_of_one_service_are_on_different_hosts():
     config = plan_hosts()
-    for role, count in {Role.ETCD: 3, Role.STORAGE: 3, Role.COORDINATOR: 2, Role.GATEWAY: 2, Role.RELAY: 0}.items():
+    for role, count in {Role.ETCD: 3, Role.STORAGE: 3, Role.COORDINATOR: 2, Role.GATEWAY: 4, Role.RELAY: 0}.items():
         assert len({node.failure_domain for node in config.get_nodes(role)}) == count
     assert config.find_problems() == []
 
 
+@pytest.mark.parametrize("host_count", range(3, 9))
+def test_default_layout_survives_the_loss_of_any_minority_of_hosts(host_count):
+    names = "abcdefgh"[:host_count]
+    config = plan_hosts(names)
+    hosts = {role: {node.host for node in config.get_nodes(role)} for role in Role}
+    assert hosts[Role.ETCD] == hosts[Role.STORAGE] <= hosts[Role.GATEWAY]
+    for lost in itertools.combinations(names, (host_count - 1) // 2):
+        assert 2 * len(hosts[Role.ETCD].difference(lost)) > len(hosts[Role.ETCD])
+        assert all(hosts[role].difference(lost) for role in (Role.COORDINATOR, Role.GATEWAY, Role.WORKER))
+
+
 def test_gateways_off_loopback_use_https():
-    assert plan_hosts().get_gateway_urls() == ["https://d.example:443", "https://c.example:443"]
+    assert plan_hosts().get_gateway_urls() == [f"https://{name}.example:443" for name in "dcba"]
 
 
 def test_thousand_workers_get_distinct_ports_and_a_relay_per_host():
@@ -100,7 +112,7 @@ def test_added_host_may_not_bootstrap_etcd(directory):
         ('role = "storage"', 'role = "store"', r"'store' - at `\$.nodes\[3\].role`"),
         ("peer_port", "peerport", "unknown field `peerport`"),
         ('"worker-1"', '"worker-0"', "node name worker-0 is used 2 times"),
-        ('"worker-1"', '"../worker"', r"nodes\[11\].name"),
+        ('"worker-1"', '"../worker"', r"nodes\[13\].name"),
         ("7403", "7401", "address a.example:7401 is used 2 times"),
         ('host = "d"', 'host = "z"', "host 'z' is not listed"),
         ("revision = 1", "revision = ", "line 3"),

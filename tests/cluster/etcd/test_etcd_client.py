@@ -4,9 +4,7 @@ from contextlib import aclosing
 import pytest
 
 from tdopf.cluster.config.schema import Role
-from tdopf.cluster.etcd.binary import find_etcd
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, EtcdUnavailableError, Get, Put, get_prefix_end
-from tdopf.model.errors import InputError
 from testbed.cluster import find_etcd_leader, wait_until_async
 
 pytestmark = pytest.mark.anyio
@@ -111,16 +109,3 @@ async def test_watch_follows_changes_and_leaves_a_paused_member(cluster, context
         cluster.pause_node(next(node.name for node in cluster.config.nodes if node.address == watched_address))
         await etcd.put("watch/b", b"2", timeout=60)
         await read_until_values(watch, {"watch/b": b"2"})
-
-
-def test_etcd_setting_takes_precedence_over_path(tmp_path, monkeypatch):
-    for name in ("etcd", "custom-etcd"):
-        (tmp_path / name).touch(mode=0o700)
-    monkeypatch.setenv("PATH", str(tmp_path))
-    monkeypatch.delenv("TDOPF_ETCD", raising=False)
-    assert find_etcd() == tmp_path / "etcd"
-    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "custom-etcd"))
-    assert find_etcd() == tmp_path / "custom-etcd"
-    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "missing"))
-    with pytest.raises(InputError, match=r"TDOPF_ETCD=.*missing"):
-        find_etcd()

@@ -5,8 +5,8 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from tdopf.cluster.etcd.recovery import MemberActivity, MemberDisk, StartMode, needs_recovery, plan_recovery
-from tdopf.cluster.etcd.wal import LogPosition, read_log_position, update_crc
+from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, StartMode, needs_recovery, plan_recovery
+from tdopf.cluster.etcd.wal import LogPosition, read_log_state, update_crc
 from tdopf.cluster.transport.method import RefusedError
 
 positions = st.builds(LogPosition, st.integers(1, 3), st.integers(1, 3))
@@ -43,6 +43,12 @@ def test_recovery_interrupts_neither_a_serving_cluster_nor_an_election():
     assert not needs_recovery([electing, electing, stopped], is_election_overdue=False)
     assert needs_recovery([electing, electing, stopped], is_election_overdue=True)
     assert needs_recovery([electing, stopped, stopped], is_election_overdue=False)
+
+
+def test_recovery_does_not_interrupt_a_member_that_is_still_starting():
+    starting, stopped = MemberActivity(True, False, is_starting=True), MemberActivity(False, False)
+    assert not needs_recovery([starting, starting, stopped], is_election_overdue=True)
+    assert needs_recovery([starting, starting, stopped], is_election_overdue=False, absent_count=2)
 
 
 def encode_varint(value):
@@ -97,4 +103,12 @@ def test_log_position(tmp_path, segments, expected):
     wal_directory.mkdir(parents=True)
     for index, segment in enumerate(segments):
         (wal_directory / f"{index:016x}-0.wal").write_bytes(segment)
-    assert read_log_position(tmp_path) == expected
+    assert read_log_state(tmp_path).position == expected
+
+
+@pytest.mark.parametrize(("term", "vote", "expected"), [(2, 0, 2), (5, 0, 4), (5, 7, 5)])
+def test_vote_term(tmp_path, term, vote, expected):
+    (tmp_path / "member" / "wal").mkdir(parents=True)
+    segment = encode_entry(2, 9) + encode_record(3, [0x08, term, 0x10, vote, 0x18, 9])
+    (tmp_path / "member" / "wal" / "0-0.wal").write_bytes(segment)
+    assert read_log_state(tmp_path).vote_term == expected

@@ -10,12 +10,13 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role, compute_majority
 from tdopf.model.errors import InputError
 
 DEFAULT_SUPERVISOR_PORT = 7400
 # Above this worker count, relays run by default, so that coordinator.use_relays can be turned on while serving.
 RELAY_WORKER_THRESHOLD = 64
+REPLICA_COUNTS = (3, 5, 7)
 
 PortFilter = Callable[[Address], bool]
 
@@ -68,11 +69,13 @@ def add_service_nodes(
     replica_count: int = 3,
     is_port_free: PortFilter = accept_any_port,
 ) -> ClusterConfig:
-    """Add the replicas to the first failure domains, and two coordinators and two gateways to the last ones.
+    """Add the replicas to the first failure domains, and the coordinators and gateways to the last ones.
 
-    ``domain_hosts`` maps each failure domain to the name of its host.
+    Every role survives the loss of as many domains as the replicas do. ``domain_hosts`` maps each failure domain to the
+    name of its host.
     """
-    counts = {Role.ETCD: replica_count, Role.STORAGE: replica_count, Role.COORDINATOR: 2, Role.GATEWAY: 2}
+    majority = compute_majority(replica_count)
+    counts = {Role.ETCD: replica_count, Role.STORAGE: replica_count, Role.COORDINATOR: majority, Role.GATEWAY: majority}
     for role, count in counts.items():
         for domain in itertools.islice(_cycle_domains(role, list(domain_hosts)), count):
             config = add_nodes(config, role, domain_hosts[domain], [domain], is_port_free)
@@ -124,14 +127,20 @@ def plan_deployment(
     hosts: Sequence[HostConfig],
     workers_per_host: int,
     *,
-    replica_count: int = 3,
+    replica_count: int | None = None,
     gateway_port: int,
     use_relays: bool | None = None,
 ) -> ClusterConfig:
-    """Return a new cluster in which each host is a failure domain."""
+    """Return a new cluster in which each host is a failure domain, by default with as many replicas as fit."""
+    replica_count = replica_count or max((count for count in REPLICA_COUNTS if count <= len(hosts)), default=3)
     if len(hosts) < replica_count:
         raise InputError(f"{replica_count} replicas require at least {replica_count} hosts, got {len(hosts)}")
     config = add_service_nodes(create_config(hosts), {host.name: host.name for host in hosts}, replica_count)
+    # With a gateway of its own, any single replica can serve the saved results.
+    gateway_hosts = {gateway.host for gateway in config.get_nodes(Role.GATEWAY)}
+    for host in reversed(hosts[:replica_count]):
+        if host.name not in gateway_hosts:
+            config = add_nodes(config, Role.GATEWAY, host.name, [host.name])
     config = replace_nodes(config, [replace(node, port=gateway_port) for node in config.get_nodes(Role.GATEWAY)])
     for host in hosts:
         config = scale_workers(config, host.name, workers_per_host)

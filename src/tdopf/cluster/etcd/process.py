@@ -7,16 +7,20 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import Address, NodeConfig
+from tdopf.cluster.etcd.binary import EtcdBinary
 from tdopf.cluster.etcd.membership import get_peer_url
 from tdopf.prctl import exit_with_parent, set_timer_slack
 
 # After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See journal/transport.md.
 _TIMER_SLACK_SECONDS = 0.01
+
+Options = dict[str, object]
 
 
 class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,37 +28,28 @@ class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     election_timeout_ms: int = 500
     history_retention: str = "10m"
     snapshot_count: int = 10_000
+    recovery_timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 15.0
 
 
 def get_data_directory(directory: ClusterDirectory, member_name: str) -> Path:
     return directory.get_node_directory(member_name) / "data"
 
 
-def build_arguments(
-    directory: ClusterDirectory, member: NodeConfig, listen_ip: str, peer_urls: Mapping[str, str], bootstrap: bool
-) -> list[str]:
-    config = directory.get_config()
-    settings = config.get_settings("etcd", EtcdSettings)
+def build_common_options(directory: ClusterDirectory, binary: EtcdBinary) -> Options:
+    """Return every option but the member's name, directory, addresses and peers."""
+    settings = directory.get_config().get_settings("etcd", EtcdSettings)
     tls_options = {
         "cert-file": directory.certificate_path,
         "key-file": directory.key_path,
         "trusted-ca-file": directory.authority_certificate_path,
         "client-cert-auth": "true",
     }
-    options = {
-        "name": member.name,
-        "data-dir": get_data_directory(directory, member.name),
-        "listen-client-urls": f"https://{Address(listen_ip, member.port)}",
-        "advertise-client-urls": f"https://{member.address}",
-        "listen-peer-urls": get_peer_url(member, listen_ip),
-        "initial-advertise-peer-urls": get_peer_url(member),
-        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-        "initial-cluster-state": "new" if bootstrap else "existing",
-        "initial-cluster-token": config.cluster_id,
+    experimental = "experimental-" if binary.version < (3, 6, 0) else ""
+    return {
         **tls_options,
         **{f"peer-{name}": value for name, value in tls_options.items()},
         # A peer is authenticated by its certificate; its source address differs from its own behind NAT.
-        "experimental-peer-skip-client-san-verification": "true",
+        f"{experimental}peer-skip-client-san-verification": "true",
         "heartbeat-interval": settings.heartbeat_interval_ms,
         "election-timeout": settings.election_timeout_ms,
         "pre-vote": "true",
@@ -72,7 +67,26 @@ def build_arguments(
         "logger": "zap",
         "log-level": "warn",
     }
-    return [f"--{name}={value}" for name, value in options.items()]
+
+
+async def build_member_options(
+    directory: ClusterDirectory, member: NodeConfig, peer_urls: Mapping[str, str], bootstrap: bool
+) -> Options:
+    config = directory.get_config()
+    listen_host = config.get_listen_host(member)
+    # etcd binds IP addresses only.
+    listen_ip = listen_host if ":" in listen_host else await asyncio.to_thread(socket.gethostbyname, listen_host)
+    return {
+        "name": member.name,
+        "data-dir": get_data_directory(directory, member.name),
+        "listen-client-urls": f"https://{Address(listen_ip, member.port)}",
+        "advertise-client-urls": f"https://{member.address}",
+        "listen-peer-urls": get_peer_url(member, listen_ip),
+        "initial-advertise-peer-urls": get_peer_url(member),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster-state": "new" if bootstrap else "existing",
+        "initial-cluster-token": config.cluster_id,
+    }
 
 
 def _configure_child_process(parent_pid: int) -> None:
@@ -82,19 +96,17 @@ def _configure_child_process(parent_pid: int) -> None:
 
 @asynccontextmanager
 async def run_etcd(
-    binary: Path, directory: ClusterDirectory, member: NodeConfig, peer_urls: Mapping[str, str], bootstrap: bool
+    binary: EtcdBinary, options: Options, log_path: Path, working_directory: Path | None = None
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """Run etcd for the duration of the block. SIGKILL stops it, which is safe and ends a paused process too."""
-    listen_host = directory.get_config().get_listen_host(member)
-    # etcd binds IP addresses only.
-    listen_ip = listen_host if ":" in listen_host else await asyncio.to_thread(socket.gethostbyname, listen_host)
-    with directory.get_log_path(member.name).open("ab") as log_file:
+    with log_path.open("ab") as log_file:
         process = await asyncio.create_subprocess_exec(
-            binary,
-            *build_arguments(directory, member, listen_ip, peer_urls, bootstrap),
+            binary.path,
+            *(f"--{name}={value}" for name, value in options.items()),
             stdin=asyncio.subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
+            cwd=working_directory,
             env={"GOMAXPROCS": "1"},  # A third less idle CPU than with 2, at the same request latency.
             process_group=0,
             preexec_fn=partial(_configure_child_process, os.getpid()),

@@ -1,104 +1,106 @@
 """Restarting an etcd cluster that has no quorum, without trusting any single disk.
 
-Every member is stopped, their logs are compared, and a set is started in which no leader can be elected without the
-newest log. The supervisor of the first configured member coordinates; all of them must be reachable anyway.
+The reachable members are stopped, their logs are compared, and the members that ``plan_recovery`` chooses are started.
+Any process may do this at any time: a member obeys only the recovery that stopped it last.
 """
 
 import asyncio
 import logging
-import random
 import uuid
-from collections.abc import Mapping
-from enum import StrEnum
+from collections.abc import Collection
+from dataclasses import dataclass
 from types import NoneType
 
 import msgspec
 
-from tdopf.cluster.config.schema import ClusterConfig, Role, compute_majority
-from tdopf.cluster.etcd.wal import LogPosition
+from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.etcd.messages import Get, KeyValue
+from tdopf.cluster.etcd.recovery_plan import (
+    Assurance,
+    MemberActivity,
+    MemberDisk,
+    StartMode,
+    needs_recovery,
+    plan_recovery,
+)
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import Method, RefusedError, Reply
+from tdopf.cluster.transport.method import Method, Reply
 
 logger = logging.getLogger(__name__)
 
 _PROBE_TIMEOUT_SECONDS = 3.0
-_COMMAND_TIMEOUT_SECONDS = 30.0
-
-
-class StartMode(StrEnum):
-    RESUME = "resume"  # On the member's own directory.
-    EMPTY = "empty"  # With its identity and no log: it can vote for a member that has one, but cannot campaign.
-    BOOTSTRAP = "bootstrap"  # As a founder of a new cluster.
+_COMMAND_TIMEOUT_SECONDS = 120.0
 
 
 class GateRequest(msgspec.Struct, frozen=True):
     member_name: str
-    recovery_id: str
+    recovery_id: str = ""
     mode: StartMode = StartMode.RESUME
 
 
-class MemberActivity(msgspec.Struct, frozen=True):
-    is_running: bool
-    is_serving: bool
+class ReplicaRequest(msgspec.Struct, frozen=True):
+    member_name: str
+    ranges: list[Get]
 
 
-class MemberDisk(msgspec.Struct, frozen=True):
-    log_position: LogPosition | None  # None if the directory is empty or belongs to an unfinished rejoin.
-    may_bootstrap: bool = False
-    is_rejoining: bool = False  # It discarded its log only after a majority of the others held every write.
+class MemberProbe(msgspec.Struct, frozen=True):
+    activity: MemberActivity
+    disk: MemberDisk  # Its position and term are placeholders, unless a recovery has read this log.
+    is_waiting: bool  # Stopped, and willing to coordinate a recovery.
 
 
-# The request says whether the caller has already waited longer than an election can take.
-REQUEST_RECOVERY = Method("gate.request_recovery", bool, NoneType)
-PROBE_MEMBER = Method("gate.probe_member", GateRequest, MemberActivity)
+PROBE_MEMBER = Method("gate.probe_member", GateRequest, MemberProbe)
 STOP_MEMBER = Method("gate.stop_member", GateRequest, MemberDisk)
+CONFIRM_STOP = Method("gate.confirm_stop", GateRequest, NoneType)
 START_MEMBER = Method("gate.start_member", GateRequest, NoneType)
+READ_REPLICA = Method("gate.read_replica", ReplicaRequest, list[list[KeyValue]])
 
 
-def needs_recovery(members: list[MemberActivity], is_election_overdue: bool) -> bool:
-    if any(member.is_serving for member in members):
-        return False
-    return is_election_overdue or sum(member.is_running for member in members) < compute_majority(len(members))
+@dataclass(frozen=True)
+class Survey:
+    probes: dict[str, MemberProbe]  # In the order of the configuration.
+    errors: dict[str, str]  # Why each absent member was not reached.
+
+    def needs_recovery(self, is_election_overdue: bool) -> bool:
+        return needs_recovery([probe.activity for probe in self.probes.values()], is_election_overdue, len(self.errors))
+
+    def check_feasibility(self, assurance: Assurance = Assurance.NONE) -> None:
+        """Raise the ``RecoveryBlockedError`` that a recovery would end in, without stopping any member."""
+        plan_recovery({name: probe.disk for name, probe in self.probes.items()}, len(self.errors), assurance)
+
+    def find_coordinator(self) -> str | None:
+        return next((name for name, probe in self.probes.items() if probe.is_waiting), None)
 
 
-def plan_recovery(disks: Mapping[str, MemberDisk]) -> dict[str, StartMode]:
-    """Choose the members that start now; the others rejoin once those serve.
-
-    An acknowledged write was on a majority, so the newest log holds it if only a minority of disks is damaged. Exactly
-    a majority starts, so an election needs the vote of the newest log. More start only if all of them have that log.
-    """
-    majority = compute_majority(len(disks))
-    logs = {name: disk.log_position for name, disk in disks.items() if disk.log_position is not None}
-    if len(logs) >= majority:
-        ranking = sorted(logs, key=lambda name: logs[name], reverse=True)
-        newest_count = sum(position == logs[ranking[0]] for position in logs.values())
-        return dict.fromkeys(ranking[: max(majority, newest_count)], StartMode.RESUME)
-    if all(disk.may_bootstrap for disk in disks.values()):
-        return dict.fromkeys(disks, StartMode.BOOTSTRAP)
-    lost = [name for name, disk in disks.items() if name not in logs and not disk.is_rejoining]
-    if len(lost) >= majority or not logs:
-        raise RefusedError(f"only {len(logs)} of {len(disks)} etcd members have a log, so writes may have been lost")
-    # An unfinished rejoin may have ended a member's vote. If the choice yields no quorum, the next recovery differs.
-    rejoining = [name for name, disk in disks.items() if disk.is_rejoining]
-    candidates = random.sample(lost, len(lost)) + random.sample(rejoining, len(rejoining))
-    return dict.fromkeys(logs, StartMode.RESUME) | dict.fromkeys(candidates[: majority - len(logs)], StartMode.EMPTY)
+async def survey_members(config: ClusterConfig, rpc: RpcClient) -> Survey:
+    names = [member.name for member in config.get_nodes(Role.ETCD)]
+    calls = [_call_gate(config, rpc, PROBE_MEMBER, GateRequest(name), _PROBE_TIMEOUT_SECONDS) for name in names]
+    replies = dict(zip(names, await asyncio.gather(*calls, return_exceptions=True), strict=True))
+    probes = {name: reply for name, reply in replies.items() if isinstance(reply, MemberProbe)}
+    return Survey(probes, {name: str(reply) for name, reply in replies.items() if name not in probes})
 
 
-async def recover_cluster(config: ClusterConfig, rpc: RpcClient, is_election_overdue: bool) -> None:
-    """Restart etcd if it has no quorum. Raises ``RpcError`` if any member's supervisor is unreachable."""
-    addresses = {member.name: config.get_host(member.host).address for member in config.get_nodes(Role.ETCD)}
+async def recover_cluster(
+    config: ClusterConfig, rpc: RpcClient, names: Collection[str], assurance: Assurance = Assurance.NONE
+) -> None:
+    """Restart etcd from the members ``names``. Raises ``RpcError`` or ``RecoveryBlockedError``."""
     recovery_id = uuid.uuid4().hex
+    stops = [GateRequest(name, recovery_id) for name in names]
 
-    async def call_gates(
-        method: Method[GateRequest, Reply], requests: list[GateRequest], timeout: float
-    ) -> list[Reply]:
-        calls = [rpc.call(addresses[request.member_name], method, request, timeout=timeout) for request in requests]
+    async def call_gates(method: Method[GateRequest, Reply], requests: list[GateRequest]) -> list[Reply]:
+        calls = [_call_gate(config, rpc, method, request, _COMMAND_TIMEOUT_SECONDS) for request in requests]
         return await asyncio.gather(*calls)
 
-    requests = [GateRequest(name, recovery_id) for name in addresses]
-    if needs_recovery(await call_gates(PROBE_MEMBER, requests, _PROBE_TIMEOUT_SECONDS), is_election_overdue):
-        disks = dict(zip(addresses, await call_gates(STOP_MEMBER, requests, _COMMAND_TIMEOUT_SECONDS), strict=True))
-        plan = plan_recovery(disks)
-        logger.info("starting etcd", extra={"disks": disks, "plan": plan})
-        starts = [GateRequest(name, recovery_id, mode) for name, mode in plan.items()]
-        await call_gates(START_MEMBER, starts, _COMMAND_TIMEOUT_SECONDS)
+    disks = dict(zip(names, await call_gates(STOP_MEMBER, stops), strict=True))
+    plan = plan_recovery(disks, len(config.get_nodes(Role.ETCD)) - len(disks), assurance)
+    # This shows that all members were stopped at one instant, and that no earlier recovery can still start one.
+    await call_gates(CONFIRM_STOP, stops)
+    logger.info("starting etcd", extra={"disks": disks, "plan": plan, "assurance": assurance.name})
+    await call_gates(START_MEMBER, [GateRequest(name, recovery_id, mode) for name, mode in plan.items()])
+
+
+def _call_gate(
+    config: ClusterConfig, rpc: RpcClient, method: Method[GateRequest, Reply], request: GateRequest, timeout: float
+) -> asyncio.Future[Reply]:
+    address = config.get_host(config.get_node(request.member_name).host).address
+    return rpc.call(address, method, request, timeout=timeout)

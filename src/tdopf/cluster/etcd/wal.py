@@ -1,13 +1,14 @@
-"""Reading the position of the last Raft entry from a stopped etcd member's write-ahead log."""
+"""Reading the last Raft entry and vote from a stopped etcd member's write-ahead log."""
 
 import struct
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
-_ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
+_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
 _VARINT, _LENGTH_DELIMITED = 0, 2
 _SECTOR_BYTES = 512
 _CRC32C_POLYNOMIAL, _CRC_MASK = 0x82F63B78, 0xFFFFFFFF
@@ -20,25 +21,38 @@ class LogPosition(NamedTuple):
     log_index: int
 
 
-def read_log_position(data_directory: Path) -> LogPosition | None:
-    """Return the position of the last entry or snapshot, or None if the member has no log."""
-    positions = []
-    for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+class LogState(NamedTuple):
+    position: LogPosition | None  # Of the last entry or snapshot; None if the member has no log.
+    vote_term: int  # The member votes for no new candidate in this term or an earlier one.
+
+
+def list_segments(data_directory: Path) -> list[Path]:
+    """Return the files of the log, oldest first."""
+    return sorted(data_directory.glob("member/wal/*.wal"))
+
+
+def read_log_state(data_directory: Path) -> LogState:
+    positions, vote_term = [], 0
+    for path in reversed(list_segments(data_directory)):
         # A later record overwrites entries from its index on, so the last entry in file order ends the log.
         last_entry = None
-        for record_type, position in _iterate_positions(memoryview(path.read_bytes())):
+        for record_type, fields in _iterate_records(memoryview(path.read_bytes())):
             if record_type == _ENTRY_RECORD:
-                last_entry = position
-            elif position.log_index > 0:
-                positions.append(position)
+                last_entry = fields
+            elif record_type == _STATE_RECORD:
+                term, vote = fields[1], fields[2]
+                vote_term = max(vote_term, term if vote else term - 1)
+            elif fields[1] > 0:
+                positions.append(LogPosition(term=fields[2], log_index=fields[1]))
         if last_entry is not None:
-            positions.append(last_entry)
+            positions.append(LogPosition(term=last_entry[2], log_index=last_entry[3]))
             break
-    return max(positions, default=None)
+    position = max(positions, default=None)
+    return LogState(position, max(vote_term, position.term if position else 0))
 
 
-def _iterate_positions(segment: memoryview) -> Iterator[tuple[int, LogPosition]]:
-    """Yield entry and snapshot records up to the preallocated zeros or a record torn by a power loss."""
+def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int]]]:
+    """Yield the integer fields of Raft's records, up to the preallocated zeros or a record torn by a power loss."""
     offset = previous_crc = 0
     try:
         while header := _FRAME_HEADER.unpack_from(segment, offset)[0]:
@@ -49,12 +63,8 @@ def _iterate_positions(segment: memoryview) -> Iterator[tuple[int, LogPosition]]
             if payload and _has_zero_sector(segment, start, offset) and update_crc(previous_crc, payload) != record[2]:
                 return
             previous_crc = record[2]
-            if record[1] == _ENTRY_RECORD:
-                entry, _ = _parse_message(payload)
-                yield _ENTRY_RECORD, LogPosition(term=entry[2], log_index=entry[3])
-            elif record[1] == _SNAPSHOT_RECORD:
-                snapshot, _ = _parse_message(payload)
-                yield _SNAPSHOT_RECORD, LogPosition(term=snapshot[2], log_index=snapshot[1])
+            if record[1] in (_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD):
+                yield record[1], defaultdict(int, _parse_message(payload)[0])
     except (struct.error, LookupError, ValueError):
         return
 

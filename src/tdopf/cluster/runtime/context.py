@@ -4,6 +4,7 @@ import asyncio
 import os
 import ssl
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import cached_property, partial
 from typing import Any, Self
 
@@ -12,6 +13,7 @@ import aiohttp
 from tdopf.cluster.config.directory import ClusterDirectory, Tokens
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.client import RpcClient
@@ -72,9 +74,17 @@ class ClusterContext:
     def _get_addresses(self, role: Role) -> list[Address]:
         return [node.address for node in self.config.get_nodes(role)]
 
+    async def _probe_etcd_member(self, address: Address, timeout: float) -> NodeStatus | None:
+        if await self.etcd.is_member_serving(address, timeout=timeout):
+            with suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(timeout):
+                    status = await self.etcd.endpoints.post_to_member(address, "maintenance/status", {})
+                return NodeStatus(details={"version": status["version"], "database_bytes": int(status["dbSize"])})
+        return None
+
     async def _probe_node(self, node: NodeConfig, timeout: float) -> NodeStatus | None:
         if node.role is Role.ETCD:
-            return NodeStatus() if await self.etcd.is_member_serving(node.address, timeout=timeout) else None
+            return await self._probe_etcd_member(node.address, timeout)
         try:
             if node.role is not Role.GATEWAY:
                 return await self.rpc.call(node.address, GET_STATUS, None, timeout=timeout)

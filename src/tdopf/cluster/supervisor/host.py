@@ -7,17 +7,14 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
-from tdopf.cluster.etcd import recovery
-from tdopf.cluster.etcd.binary import find_etcd
-from tdopf.cluster.etcd.gate import EtcdGate
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, ClockKeeper
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_exchange import adopt_config, pull_config
+from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
-from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks
 
@@ -37,11 +34,10 @@ class Supervisor:
         self._clock = ClockKeeper(context, self._host_name)
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
-        self._gates: dict[str, EtcdGate] = {}
+        self._etcd_members = EtcdMembers(context, self._host_name)
         self._stopped_names: frozenset[str] = frozenset()
         self._reconciled: tuple[ClusterConfig, frozenset[str]] | None = None
         self._reconcile_lock = asyncio.Lock()
-        self._recovery: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
         """Supervise until cancelled, then stop every node."""
@@ -75,10 +71,7 @@ class Supervisor:
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
-            recovery.REQUEST_RECOVERY: self._recover_etcd,
-            recovery.PROBE_MEMBER: lambda request: self._get_gate(request).probe_member(),
-            recovery.STOP_MEMBER: lambda request: self._get_gate(request).stop_member(request),
-            recovery.START_MEMBER: lambda request: self._get_gate(request).start_member(request),
+            **self._etcd_members.get_handlers(),
         }
 
     def _set_stopped_names(self, names: frozenset[str]) -> Awaitable[None]:
@@ -90,22 +83,6 @@ class Supervisor:
             node_name, str(self._directory.get_node_directory(node_name))
         )
 
-    def _get_gate(self, request: recovery.GateRequest) -> EtcdGate:
-        if request.member_name not in self._gates:
-            raise RefusedError(f"etcd member {request.member_name} is not enabled on host {self._host_name}")
-        return self._gates[request.member_name]
-
-    def _recover_etcd(self, is_election_overdue: bool) -> asyncio.Task[None]:
-        """Return the running recovery, or start one: two must never overlap."""
-        config = self._context.config
-        if config.get_nodes(Role.ETCD)[0].host != self._host_name:
-            raise RefusedError(f"host {self._host_name} does not coordinate recovery in revision {config.revision}")
-        if self._recovery is None or self._recovery.done():
-            self._recovery = asyncio.create_task(
-                recovery.recover_cluster(config, self._context.rpc, is_election_overdue)
-            )
-        return self._recovery
-
     async def _reconcile_nodes(self) -> None:
         async with self._reconcile_lock:
             config, stopped_names = self._context.config, self._stopped_names
@@ -116,6 +93,7 @@ class Supervisor:
             enabled = [node for node in assigned if node.name not in stopped_names]
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
             self._states = {node.name: self._get_state(node.name) for node in assigned}
+            self._etcd_members.drop_evidence_except(assigned)
             for name in stopped_names & self._states.keys():
                 self._states[name].record_problem("stopped by the operator")
             for node in enabled:
@@ -129,19 +107,12 @@ class Supervisor:
         while True:
             try:
                 if node.role is Role.ETCD:
-                    await self._run_gate(node, state)
+                    await self._etcd_members.run_member(node, state)
                 else:
                     state.record_exit(await self._fork_client.run_node(state))
             except Exception as error:
                 state.record_failure(f"cannot start: {error}")
             await backoff.wait()
-
-    async def _run_gate(self, member: NodeConfig, state: ProcessState) -> None:
-        gate = self._gates[member.name] = EtcdGate(self._context, member, await asyncio.to_thread(find_etcd), state)
-        try:
-            await gate.run()
-        finally:
-            del self._gates[member.name]
 
     async def _rotate_logs(self) -> None:
         await asyncio.to_thread(rotate_logs, self._directory.log_directory)

@@ -14,6 +14,7 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.provisioning import initialize_single_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.etcd.binary import find_etcd
+from tdopf.cluster.etcd.versions import read_data_version
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor import ports
@@ -46,7 +47,7 @@ def start_local_cluster(
     worker_count: int | None = None,
     port: int | None = None,
     failure_domain_count: int | None = None,
-    replica_count: int = 3,
+    replica_count: int | None = None,
     use_relays: bool | None = None,
     settings: dict[str, dict[str, Any]] | None = None,
     roles: Collection[Role] = tuple(Role),
@@ -59,8 +60,10 @@ def start_local_cluster(
     A running cluster is left running, unless the options change its configuration. With ``stop_with_caller``, the
     cluster stops when the calling process exits, even if it is killed.
     """
-    directory = ClusterDirectory(path)
-    find_etcd()
+    directory, replica_count = ClusterDirectory(path), replica_count or 3
+    # Fails early, and downloads if necessary, for the data of each member.
+    for data_version in {read_data_version(data) for data in directory.nodes_directory.glob("etcd-*/data")} or {None}:
+        find_etcd(data_version)
     try:
         create_directory(directory.path)
     except OSError as error:

@@ -9,11 +9,13 @@ from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import require_authority
 from tdopf.cluster.config.provisioning import provision_host
 from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
+from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.supervisor.config_exchange import pull_config, update_config
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, START_NODE, STOP_NODE
 from tdopf.cluster.supervisor.ports import is_port_free
-from tdopf.cluster.supervisor.status import wait_until_ready
+from tdopf.cluster.supervisor.status import ClusterError, wait_until_ready
 
 _COMMAND_TIMEOUT_SECONDS = 30.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
@@ -26,6 +28,20 @@ async def stop_node(context: ClusterContext, node_name: str) -> None:
 
 async def start_node(context: ClusterContext, node_name: str) -> None:
     await context.rpc.call(_get_supervisor(context, node_name), START_NODE, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+
+
+async def resume_cluster(context: ClusterContext, assurance: Assurance) -> None:
+    """Start etcd from the reachable members, on the operator's ``assurance``. A serving cluster is left alone."""
+    await pull_config(context)
+    survey = await survey_members(context.config, context.rpc)
+    if survey.needs_recovery(is_election_overdue=True):
+        try:
+            survey.check_feasibility(assurance)
+            await recover_cluster(context.config, context.rpc, survey.probes, assurance)
+        except RecoveryBlockedError as error:
+            advice = "pass --accept-data-loss to resume anyway" if error.required_assurance else "start more hosts"
+            raise ClusterError(f"cannot resume: {error}; {advice}") from error
+    await wait_until_ready(context, [context.config.get_node(name) for name in survey.probes])
 
 
 async def add_host(context: ClusterContext, host: HostConfig, worker_count: int) -> Path:

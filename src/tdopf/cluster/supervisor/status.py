@@ -1,6 +1,7 @@
 """The state of a whole cluster, from its supervisors and from probing each node."""
 
 import asyncio
+import shlex
 import time
 from collections.abc import Sequence
 from typing import Any, Literal
@@ -9,6 +10,8 @@ import msgspec
 
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.schema import NodeConfig, Role
+from tdopf.cluster.etcd.recovery import survey_members
+from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import read_log_tail
 from tdopf.cluster.runtime.process import ProcessState
@@ -48,6 +51,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     tokens: Tokens
     ca_file: str
     nodes: list[NodeReport]
+    resume_command: str | None  # Set if etcd has no quorum, and cannot regain it without the operator or more hosts.
 
 
 async def get_process_states(context: ClusterContext) -> dict[str, ProcessState]:
@@ -59,7 +63,9 @@ async def get_process_states(context: ClusterContext) -> dict[str, ProcessState]
 
 async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
     config = context.config
-    processes, statuses = await asyncio.gather(get_process_states(context), context.get_node_statuses(config.nodes))
+    processes, statuses, resume_command = await asyncio.gather(
+        get_process_states(context), context.get_node_statuses(config.nodes), _find_resume_command(context)
+    )
     nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
     return ClusterStatus(
         ready=all(node.state in ("ready", "draining") for node in nodes),
@@ -68,6 +74,7 @@ async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
         tokens=context.tokens,
         ca_file=str(context.directory.authority_certificate_path),
         nodes=nodes,
+        resume_command=resume_command,
     )
 
 
@@ -102,6 +109,18 @@ async def wait_until_ready(
             problems = "; ".join(f"{state.name}: {state.problem or 'not serving'}" for state in pending[:10])
             raise ClusterError(f"{len(nodes)} nodes are not ready after {timeout:g} s: {problems}")
         await asyncio.sleep(_POLL_SECONDS)
+
+
+async def _find_resume_command(context: ClusterContext) -> str | None:
+    survey = await survey_members(context.config, context.rpc)
+    try:
+        if survey.needs_recovery(is_election_overdue=False):
+            survey.check_feasibility()
+    except RecoveryBlockedError as error:
+        if error.required_assurance:
+            options = ["--accept-data-loss"] if error.required_assurance is Assurance.LOSS_IS_ACCEPTED else []
+            return shlex.join(["tdopf", "cluster", "resume", *options, "--data-dir", str(context.directory.path)])
+    return None
 
 
 def _describe_unreachable(node: NodeConfig) -> ProcessState:

@@ -1,7 +1,6 @@
 """Health endpoints, live convergence and metrics."""
 
 import asyncio
-import time
 
 from aiohttp import web
 
@@ -9,6 +8,7 @@ from tdopf.api.types import ClusterHealth, ProbeReply, Progress
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 from tdopf.service.handlers.parameters import GridName
@@ -39,7 +39,7 @@ async def get_health(gateway: Gateway) -> ClusterHealth:
 async def get_metrics(gateway: Gateway) -> web.Response:
     """Get metrics in the Prometheus text format."""
     health, grids = await asyncio.gather(gateway.health.read_health(), _list_grids_if_available(gateway))
-    body = encode_cluster_metrics(health, grids, time.time()) + gateway.metrics.encode_metrics()
+    body = encode_cluster_metrics(health, grids, CLUSTER_CLOCK.get_time()) + gateway.metrics.encode_metrics()
     return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
 

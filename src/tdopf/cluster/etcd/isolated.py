@@ -1,0 +1,72 @@
+"""An etcd process outside the cluster: it tests an executable, or serves a copy of a member's directory."""
+
+import asyncio
+import shutil
+import socket
+import tempfile
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.etcd.binary import EtcdBinary
+from tdopf.cluster.etcd.member_client import MemberClient
+from tdopf.cluster.etcd.messages import EtcdError, Get
+from tdopf.cluster.etcd.process import build_common_options, run_etcd
+
+_POLL_SECONDS = 0.02
+_START_TIMEOUT_SECONDS = 600.0
+_PEER_URL = "unix://peer:0"  # A socket in the working directory.
+
+
+def get_scratch_directory(directory: ClusterDirectory) -> Path:
+    return directory.path / "etcd-scratch"
+
+
+@asynccontextmanager
+async def run_isolated_etcd(
+    directory: ClusterDirectory, binary: EtcdBinary, client: MemberClient, source_directory: Path | None = None
+) -> AsyncIterator[Address]:
+    """Yield the loopback address of a one-member cluster, which is empty or a copy of ``source_directory``."""
+    get_scratch_directory(directory).mkdir(mode=0o700, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=get_scratch_directory(directory), ignore_cleanup_errors=True) as name:
+        options = build_common_options(directory, binary)
+        if source_directory:
+            await asyncio.to_thread(_copy_member_files, source_directory / "member", Path(name, "data", "member"))
+            # The copy has the member's identity. With no peer certificate, the other members refuse its connections.
+            options = {option: value for option, value in options.items() if not option.startswith("peer-")}
+            options["force-new-cluster"] = "true"
+        with socket.create_server(("127.0.0.1", 0)) as unused_socket:
+            address = Address(*unused_socket.getsockname())
+        options |= {
+            "name": "isolated",
+            "data-dir": "data",
+            "listen-client-urls": f"https://{address}",
+            "advertise-client-urls": f"https://{address}",
+            "listen-peer-urls": _PEER_URL,
+            "initial-advertise-peer-urls": _PEER_URL,
+            "initial-cluster": f"isolated={_PEER_URL}",
+        }
+        log_path = Path(name, "etcd.log")
+        async with run_etcd(binary, options, log_path, Path(name)) as process:
+            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+                while not await _is_answering(client, address):
+                    if process.returncode is not None:
+                        output = log_path.read_text(errors="replace").strip()[-500:]
+                        raise EtcdError(f"{binary.path} exited with status {process.returncode}: {output}")
+                    await asyncio.sleep(_POLL_SECONDS)
+            yield address
+
+
+def _copy_member_files(source: Path, destination: Path) -> None:
+    # The database comes first: the log must not be behind it.
+    for name in ("snap", "wal"):
+        shutil.copytree(source / name, destination / name, ignore=shutil.ignore_patterns("*.tmp"))
+
+
+async def _is_answering(client: MemberClient, address: Address) -> bool:
+    with suppress(EtcdError):
+        await client.read_ranges(address, [Get("etcd/absent")])
+        return True
+    return False

@@ -1,0 +1,57 @@
+"""Which etcd versions are supported, and which of them can open a member's data."""
+
+import mmap
+import re
+from pathlib import Path
+from typing import NamedTuple, Self
+
+from tdopf.filesystem.durability import write_durably
+
+# By minor version, the first patch with the fixes of stale linearizable reads, on which the order of `latest` depends.
+_FIRST_SUPPORTED_PATCHES = {(3, 5): 28, (3, 6): 9, (3, 7): 0}
+SUPPORTED_VERSIONS = "3.5.28 or later, 3.6.9 or later, or 3.7"
+_VERSION_FILE_NAME = "etcd-version"
+
+
+class EtcdVersion(NamedTuple):
+    major: int
+    minor: int
+    patch: int
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        """Return the first version in ``text``."""
+        if not (match := re.search(r"(\d+)\.(\d+)\.(\d+)", text)):
+            raise ValueError(f"no version in {text[:200]!r}")
+        return cls(*map(int, match.groups()))
+
+    def __str__(self) -> str:
+        return f"{self.major}.{self.minor}.{self.patch}"
+
+    @property
+    def is_supported(self) -> bool:
+        first_patch = _FIRST_SUPPORTED_PATCHES.get((self.major, self.minor))
+        return first_patch is not None and self.patch >= first_patch
+
+    def can_open(self, data_version: "EtcdVersion | None") -> bool:
+        """etcd upgrades by one minor version at a time, and does not downgrade. It needs 3.4 for learners."""
+        if data_version is None:
+            return self >= (3, 4, 0)
+        return self.major == data_version.major and self.minor - data_version.minor in (0, 1)
+
+
+def record_data_version(data_directory: Path, version: EtcdVersion) -> None:
+    write_durably(data_directory / _VERSION_FILE_NAME, f"{version}\n".encode())
+
+
+def read_data_version(data_directory: Path) -> EtcdVersion | None:
+    """Return the version that last served from ``data_directory``, or None if it holds no data."""
+    record_path, database_path = data_directory / _VERSION_FILE_NAME, data_directory / "member" / "snap" / "db"
+    if record_path.exists():
+        return EtcdVersion.parse(record_path.read_text())
+    if not database_path.exists() or not database_path.stat().st_size:
+        return None
+    # Directory version 1 has no record. etcd stores this key next to its value; a freed page may hold an older one.
+    with database_path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database:
+        texts = re.findall(rb"clusterVersion(3\.[4-9]\.0)", database)
+    return max((EtcdVersion.parse(text.decode()) for text in texts), default=None)

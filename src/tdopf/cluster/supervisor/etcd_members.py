@@ -1,0 +1,67 @@
+"""The etcd members of one host, and the RPC methods that reach their gates."""
+
+import shutil
+from collections.abc import Collection
+from contextlib import aclosing
+from typing import NamedTuple
+
+from tdopf.cluster.config.schema import NodeConfig
+from tdopf.cluster.etcd import recovery
+from tdopf.cluster.etcd.evidence import DiskEvidence
+from tdopf.cluster.etcd.gate import EtcdGate
+from tdopf.cluster.etcd.isolated import get_scratch_directory
+from tdopf.cluster.etcd.member import EtcdMember
+from tdopf.cluster.etcd.process import get_data_directory
+from tdopf.cluster.etcd.replica_reads import ReplicaReader
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.process import ProcessState
+from tdopf.cluster.transport.method import RefusedError
+from tdopf.cluster.transport.server import Handlers
+
+
+class _EnabledMember(NamedTuple):
+    gate: EtcdGate
+    reader: ReplicaReader
+
+
+class EtcdMembers:
+    def __init__(self, context: ClusterContext, host_name: str) -> None:
+        self._context = context
+        self._host_name = host_name
+        self._enabled: dict[str, _EnabledMember] = {}
+        self._evidence: dict[NodeConfig, DiskEvidence] = {}  # Outlives `cluster stop-node`.
+        shutil.rmtree(get_scratch_directory(context.directory), ignore_errors=True)
+
+    def get_handlers(self) -> Handlers:
+        return {
+            recovery.PROBE_MEMBER: lambda request: self._get_member(request).gate.probe_member(),
+            recovery.STOP_MEMBER: lambda request: self._get_member(request).gate.stop_member(request),
+            recovery.CONFIRM_STOP: lambda request: self._get_member(request).gate.confirm_stop(request),
+            recovery.START_MEMBER: lambda request: self._get_member(request).gate.start_member(request),
+            recovery.READ_REPLICA: lambda request: self._get_member(request).reader.read_ranges(request.ranges),
+        }
+
+    async def run_member(self, config: NodeConfig, state: ProcessState) -> None:
+        """Keep the member running until cancelled."""
+        directory = self._context.directory
+        evidence = self._evidence.setdefault(config, DiskEvidence(get_data_directory(directory, config.name)))
+        async with (
+            aclosing(EtcdMember(self._context, config, state, evidence)) as member,
+            aclosing(ReplicaReader(directory, member)) as reader,
+        ):
+            await member.find_binary()  # Without one, the member must count as absent in a recovery.
+            gate = EtcdGate(self._context, member, state)
+            self._enabled[config.name] = _EnabledMember(gate, reader)
+            try:
+                await gate.run()
+            finally:
+                del self._enabled[config.name]
+
+    def drop_evidence_except(self, assigned: Collection[NodeConfig]) -> None:
+        for config in self._evidence.keys() - assigned:
+            self._evidence.pop(config).clear()
+
+    def _get_member(self, request: recovery.GateRequest | recovery.ReplicaRequest) -> _EnabledMember:
+        if request.member_name not in self._enabled:
+            raise RefusedError(f"etcd member {request.member_name} is not enabled on host {self._host_name}")
+        return self._enabled[request.member_name]

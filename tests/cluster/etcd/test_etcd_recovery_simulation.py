@@ -1,0 +1,180 @@
+"""The start rules against a model of Raft with crashes, partitions and damaged disks."""
+
+import copy
+import itertools
+import random
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+import pytest
+
+from tdopf.cluster.etcd.recovery_plan import Assurance, MemberDisk, RecoveryBlockedError, StartMode, plan_recovery
+from tdopf.cluster.etcd.wal import LogPosition
+
+
+class WriteLostError(Exception):
+    pass
+
+
+@dataclass
+class Disk:
+    log: list = field(default_factory=lambda: [(1, "bootstrap")])  # Pairs of a term and a unique value.
+    term: int = 1
+    has_voted: bool = False
+
+    @property
+    def position(self):
+        return LogPosition(self.log[-1][0], len(self.log)) if self.log else LogPosition(0, 0)
+
+
+@dataclass
+class Member:
+    disk: Disk = field(default_factory=Disk)
+    backup: Disk = field(default_factory=Disk)
+    is_running: bool = True
+    is_leader: bool = False
+    has_evidence: bool = True
+    is_damaged: bool = False
+
+
+class Simulation:
+    """Each step involves a random subset of the members, which stands for any partition or pause."""
+
+    def __init__(self, seed, member_count, max_damaged_count, max_absent_count, assurance=Assurance.NONE):
+        self.random = random.Random(seed)
+        self.members = {str(index): Member() for index in range(member_count)}
+        self.majority = member_count // 2 + 1
+        self.max_damaged_count, self.max_absent_count, self.assurance = max_damaged_count, max_absent_count, assurance
+        self.acknowledged = []
+        self.values = itertools.count()
+        self.recovery_counts = {"all": 0, "some": 0}
+
+    def run(self, step_count):
+        steps = [self.elect, self.write, self.crash, self.copy_disk, self.damage_disk, self.restart, self.recover]
+        for step in self.random.choices(steps, [4, 6, 2, 2, 2, 4, 2], k=step_count):
+            step(self.random.choice(list(self.members.values())))
+
+    def choose_peers(self, member):
+        others = [other for other in self.members.values() if other.is_running and other is not member]
+        return [other for other in others if self.random.random() < 0.7]
+
+    def elect(self, candidate):
+        term = candidate.disk.term + 1
+        voters = [
+            peer
+            for peer in self.choose_peers(candidate)
+            if (peer.disk.term, peer.disk.has_voted) < (term, True) and peer.disk.position <= candidate.disk.position
+        ]
+        if candidate.is_running and candidate.disk.log:
+            for voter in (candidate, *voters):
+                voter.disk.term, voter.disk.has_voted, voter.is_leader = term, True, False
+            candidate.is_leader = len(voters) + 1 >= self.majority
+
+    def write(self, leader):
+        """Return whether the write was acknowledged."""
+        if not leader.is_leader:
+            return False
+        log, term = leader.disk.log, leader.disk.term
+        log.append((term, next(self.values)))
+        followers = [peer for peer in self.choose_peers(leader) if peer.disk.term <= term]
+        for follower in followers:
+            # As in Raft, a follower keeps the entries whose index and term match.
+            pairs = enumerate(zip(follower.disk.log, log, strict=False), 1)
+            count = max((index for index, (own, new) in pairs if own[0] == new[0]), default=0)
+            has_voted = follower.disk.has_voted and follower.disk.term == term
+            follower.disk, follower.is_leader = Disk(follower.disk.log[:count] + log[count:], term, has_voted), False
+        if len(followers) + 1 < self.majority:
+            return False
+        for member in (leader, *followers):
+            if member.disk.log != log or log[: len(self.acknowledged)] != self.acknowledged:
+                raise WriteLostError(f"acknowledged {self.acknowledged}, but a serving member has {member.disk.log}")
+            member.has_evidence, member.is_damaged = True, False
+        self.acknowledged = list(log)
+        return True
+
+    def crash(self, member):
+        """End the process, its host, or every host."""
+        is_total = self.random.random() < 0.3
+        for victim in self.members.values() if is_total else [member]:
+            victim.is_running = victim.is_leader = False
+            victim.has_evidence &= not is_total and self.random.random() < 0.5
+
+    def copy_disk(self, member):
+        if member.disk.log:
+            member.backup = copy.deepcopy(member.disk)
+
+    def damage_disk(self, member):
+        if sum(other.is_damaged for other in self.members.values() if other is not member) < self.max_damaged_count:
+            member.disk = copy.deepcopy(member.backup) if self.random.random() < 0.8 else Disk([], 0)
+            member.is_running = member.is_leader = member.has_evidence = False
+            member.is_damaged = True
+
+    def restart(self, member):
+        """Resume on evidence, or rejoin after a write of the others."""
+        if member.has_evidence:
+            member.is_running = True
+        elif not member.is_running and (leader := next(filter(self.write, self.members.values()), None)):
+            member.disk = Disk(list(leader.disk.log), leader.disk.term)
+            member.is_running, member.has_evidence, member.is_damaged = True, True, False
+
+    def recover(self, _):
+        absent_count = self.random.randint(0, self.max_absent_count)
+        names = self.random.sample(list(self.members), len(self.members) - absent_count)
+        disks = {}
+        for name in names:
+            member, disk = self.members[name], self.members[name].disk
+            member.is_running = member.is_leader = member.has_evidence = False
+            vote_term = max(disk.term - (not disk.has_voted), disk.position.term)
+            disks[name] = MemberDisk(disk.position if disk.log else None, vote_term=vote_term)
+        with suppress(RecoveryBlockedError):
+            plan = plan_recovery(disks, absent_count, self.assurance)
+            assert set(plan.values()) == {StartMode.RESUME}
+            for name in plan:  # The coordinator may fail between two start commands.
+                self.members[name].is_running = self.random.random() < 0.95
+            self.recovery_counts["some" if absent_count else "all"] += 1
+
+
+@pytest.mark.parametrize(
+    ("member_count", "max_damaged_count", "max_absent_count"), [(3, 1, 1), (5, 1, 2), (5, 2, 0), (7, 1, 3), (7, 3, 0)]
+)
+def test_no_acknowledged_write_is_lost(member_count, max_damaged_count, max_absent_count):
+    write_count = partial_recovery_count = 0
+    for seed in range(200):
+        simulation = Simulation(seed, member_count, max_damaged_count, max_absent_count)
+        simulation.run(300)
+        write_count += len(simulation.acknowledged)
+        partial_recovery_count += simulation.recovery_counts["some"]
+    assert write_count > 400
+    assert (partial_recovery_count > 0) == (member_count > 3 and max_absent_count > 0)
+
+
+def test_simulation_finds_the_loss_that_a_false_assurance_causes():
+    with pytest.raises(WriteLostError):
+        for seed in range(200):
+            Simulation(seed, 3, 1, 1, Assurance.DISKS_ARE_CURRENT).run(300)
+
+
+@pytest.mark.parametrize("member_count", [3, 5, 7])
+def test_every_possible_quorum_holds_the_write_whoever_is_absent_or_old(member_count):
+    """Absent members may be running, and a member without the write may have any older log."""
+    majority, names = member_count // 2 + 1, [str(index) for index in range(member_count)]
+    writers = set(names[:majority])
+    for old, absent_count, is_reversed in itertools.product(names, range(1, majority), (False, True)):
+        holders = writers - {old}
+        indices = {name: 99 if name in holders else int(name) * (-1) ** is_reversed for name in names}
+        for absent in itertools.combinations(names, absent_count):
+            disks = {name: MemberDisk(LogPosition(1, indices[name])) for name in names if name not in absent}
+            if len(disks) > majority:
+                voters = [*plan_recovery(disks, absent_count), *absent]
+                assert all(holders.intersection(quorum) for quorum in itertools.combinations(voters, majority))
+            else:
+                with pytest.raises(RecoveryBlockedError) as blocked:
+                    plan_recovery(disks, absent_count)
+                assert blocked.value.required_assurance is Assurance.DISKS_ARE_CURRENT
+
+
+def test_term_that_an_absent_member_may_have_won_is_not_reused():
+    disks = {name: MemberDisk(LogPosition(2, 9), vote_term=2) for name in "abc"}
+    assert set(plan_recovery(disks | {"d": MemberDisk(LogPosition(2, 8), vote_term=2)}, 1)) == set("abc")
+    with pytest.raises(RecoveryBlockedError, match="may have won an election"):
+        plan_recovery(disks | {"d": MemberDisk(LogPosition(2, 8), vote_term=3)}, 1)

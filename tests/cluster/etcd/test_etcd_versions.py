@@ -1,0 +1,76 @@
+import os
+import tarfile
+
+import pytest
+
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.etcd.binary import EtcdBinary, find_etcd
+from tdopf.cluster.etcd.process import build_common_options
+from tdopf.cluster.etcd.versions import EtcdVersion, read_data_version, record_data_version
+from tdopf.model.errors import InputError
+from testbed.cluster import start_cluster, wait_until
+from tests.support.stored_directory import ARCHIVE_DIRECTORY
+
+
+def write_executable(directory, version):
+    directory.mkdir()
+    (directory / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'; echo 'Go Version: go1.25.7'\n")
+    (directory / "etcd").chmod(0o700)
+    return directory
+
+
+@pytest.fixture
+def installed_versions(tmp_path, monkeypatch):
+    versions = ("broken", "3.5.9", "3.6.9", "3.5.30")
+    monkeypatch.setenv("PATH", os.pathsep.join(str(write_executable(tmp_path / text, text)) for text in versions))
+    monkeypatch.delenv("TDOPF_ETCD", raising=False)
+
+
+@pytest.mark.parametrize(("data_version", "expected"), [(None, "3.6.9"), ((3, 4, 16), "3.5.30"), ((3, 5, 0), "3.6.9")])
+def test_newest_executable_that_can_open_the_data_is_chosen(installed_versions, tmp_path, data_version, expected):
+    binary = find_etcd(data_version and EtcdVersion(*data_version))
+    assert (str(binary.version), binary.path) == (expected, tmp_path / expected / "etcd")
+
+
+def test_setting_takes_precedence_but_never_downgrades(installed_versions, tmp_path, monkeypatch):
+    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "3.5.9" / "etcd"))
+    assert find_etcd().version == (3, 5, 9)
+    with pytest.raises(InputError, match=r"data of etcd 3\.6 needs etcd 3\.6 or 3\.7.*found 3\.5\.9"):
+        find_etcd(EtcdVersion(3, 6, 9))
+    for name, message in (("missing", "TDOPF_ETCD=.*missing"), ("broken", "does not print an etcd version")):
+        monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / name / "etcd"))
+        with pytest.raises(InputError, match=message):
+            find_etcd()
+
+
+def test_only_maintained_versions_with_linearizable_reads_are_supported():
+    versions = ("3.4.16", "3.4.44", "3.5.27", "3.5.28", "3.6.8", "3.6.9", "3.7.0", "3.8.0")
+    assert [text for text in versions if EtcdVersion.parse(text).is_supported] == ["3.5.28", "3.6.9", "3.7.0"]
+
+
+@pytest.mark.parametrize(("minor", "prefix"), [(5, "experimental-"), (6, ""), (7, "")])
+def test_renamed_option_follows_the_version(create_identity, minor, prefix):
+    options = build_common_options(create_identity("cluster"), EtcdBinary(EtcdVersion(3, minor, 0), None))
+    assert [name for name in options if "skip" in name] == [f"{prefix}peer-skip-client-san-verification"]
+
+
+def test_version_of_data_without_a_record_comes_from_its_database(tmp_path):
+    with tarfile.open(ARCHIVE_DIRECTORY / "version-1.tar.xz") as archive:
+        archive.extractall(tmp_path, [item for item in archive if item.name.endswith("/db")], filter="data")
+    nodes_directory = ClusterDirectory(tmp_path / "cluster").nodes_directory
+    assert {read_data_version(path) for path in nodes_directory.glob("etcd-*/data")} == {(3, 4, 0)}
+
+
+def test_version_is_recorded_and_newer_data_is_refused_untouched(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        data_directory = cluster.directory.get_node_directory("etcd-0") / "data"
+        wait_until((data_directory / "etcd-version").exists)
+        assert read_data_version(data_directory) == find_etcd().version
+        assert {node.details["version"] for node in cluster.get_status().nodes} == {str(find_etcd().version)}
+        cluster.stop_node("etcd-0")
+        record_data_version(data_directory, EtcdVersion(3, 99, 0))
+        cluster.start_node("etcd-0", wait=False)
+        wait_until(lambda: "data of etcd 3.99 needs" in cluster.get_process_state("etcd-0").problem)
+        with pytest.raises(InputError, match=r"data of etcd 3\.99 needs"):
+            cluster.restart()
+        assert read_data_version(data_directory) == (3, 99, 0) and any(data_directory.glob("member/wal/*.wal"))
