@@ -9,9 +9,9 @@ from pathlib import Path
 from aiohttp import web
 
 from tdopf.service.access import Access, authorize_request
+from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
 from tdopf.service.handlers import cases, feeders, grids, monitoring, results
-from tdopf.service.limits import RateLimiter
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -38,7 +38,9 @@ def create_application(gateway: Gateway) -> web.Application:
     application.on_response_prepare.append(_add_common_headers)
     dispatcher = _Dispatcher(gateway)
     for route in ROUTES:
-        application.router.add_route(route.method, route.path, partial(dispatcher.serve_request, route))
+        pattern = route.path.replace("}", ":[^/]+}")  # By default a segment cannot contain braces, which a name may.
+        for method in (route.method,) if route.access else (route.method, "HEAD"):
+            application.router.add_route(method, pattern, partial(dispatcher.serve_request, route))
     application.router.add_get("/openapi.json", _get_openapi_document)
     application.router.add_get("/", _get_page)
     application.router.add_static("/static", _STATIC_DIRECTORY)
@@ -46,13 +48,10 @@ def create_application(gateway: Gateway) -> web.Application:
 
 
 class _Dispatcher:
-    """Applies access control and rate limits before a handler, and records the request after it."""
+    """Applies access control and admission control before a handler, and records the request after it."""
 
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        settings = gateway.settings
-        self._read_rates = {level: RateLimiter("reads_per_second", settings.reads_per_second) for level in Access}
-        self._write_rates = {level: RateLimiter("writes_per_second", settings.writes_per_second) for level in Access}
 
     async def serve_request(self, route: Route, request: web.Request) -> web.StreamResponse:
         started_at = time.monotonic()
@@ -62,16 +61,26 @@ class _Dispatcher:
             if route.access:
                 authorization = request.headers.get("Authorization", "")
                 level = authorize_request(self._gateway.context.tokens, authorization, route.access)
-            (self._read_rates if is_read else self._write_rates)[level].admit_request(started_at)
+            REQUEST_ACCESS.set(level)
+            priority_grid = self._find_priority_grid(route, request)
+            await self._gateway.admission.admit_request(level, is_read=is_read, priority_grid=priority_grid)
             response = await self._call_handler(route, request)
         except Exception as error:
             response = _create_error_response(error)
+        if response.status in (401, 403, 429):  # Sending a refusal takes time too, and its client may repeat at once.
+            await self._gateway.admission.scheduler.wait_for_turn("refusals")
         duration = time.monotonic() - started_at
         self._gateway.metrics.record_request(route.handler.__name__, response.status, duration)
-        if level and not is_read:
+        if level and not is_read and response.status != 429:
             fields = {"method": route.method, "path": request.path, "status": response.status, "seconds": duration}
             logger.info("request", extra=fields | {"token": level.name.lower(), "peer": request.remote})
         return response
+
+    def _find_priority_grid(self, route: Route, request: web.Request) -> str | None:
+        if route.handler is not cases.submit_forecast:
+            return None
+        grid = self._gateway.catalog.watched_grids.get(request.match_info["grid"])
+        return grid.name if grid and grid.policy.is_priority else None
 
     async def _call_handler(self, route: Route, request: web.Request) -> web.StreamResponse:
         reply = await route.handler(self._gateway, **await route.parse_arguments(request))

@@ -12,7 +12,7 @@ from tdopf.cluster.catalog.errors import (
     NotFoundError,
     QueueFullError,
 )
-from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.etcd.messages import EtcdError, EtcdOverloadedError
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.model.errors import InputError
 
@@ -27,6 +27,7 @@ _STATUS_CODES: dict[type[Exception], int] = {
     ConflictError: 409,
     ExpiredError: 410,
     QueueFullError: 429,
+    EtcdOverloadedError: 429,
     **dict.fromkeys(UNAVAILABLE_ERRORS, 503),
 }
 

@@ -6,7 +6,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -32,12 +32,15 @@ _MAX_EVENT_BYTES = 256 << 20
 async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterator[Path]:
     """Yield the path of the request body, alone in a directory that is deleted when the context exits."""
     bundle_path = Path(tempfile.mkdtemp(dir=gateway.upload_directory), "bundle")
+    reservations = ExitStack()
     try:
         with bundle_path.open("wb") as file:
             async for chunk in iterate_body(request, "max_bundle_bytes", gateway.settings.max_bundle_bytes):
+                reservations.enter_context(gateway.bundle_bytes.reserve(len(chunk)))
                 await asyncio.to_thread(file.write, chunk)
         yield bundle_path
     finally:
+        reservations.close()
         await asyncio.to_thread(shutil.rmtree, bundle_path.parent, ignore_errors=True)
 
 

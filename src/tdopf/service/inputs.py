@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+from async_lru import alru_cache
+
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
@@ -18,6 +20,7 @@ class InputCache:
         self._catalog = catalog
         self._blobs = blobs
         self._inputs_by_grid: dict[str, InputLoader] = defaultdict(lambda: InputLoader(catalog, blobs, parsers))
+        self._load_feeder_indices = alru_cache(maxsize=256)(self._read_feeder_indices)
 
     async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
         return await self._inputs_by_grid[grid].load_model(model)
@@ -29,10 +32,8 @@ class InputCache:
         return (await self._inputs_by_grid[case.grid].load_forecast(case.model, case.forecast)).forecast
 
     async def find_feeder_index(self, case: CaseRecord, feeder_name: str) -> int:
-        manifest = await self._catalog.read_model_manifest(case.model)
-        for index, entry in enumerate(manifest.feeders):
-            if entry.name == feeder_name.lower():
-                return index
+        if (index := (await self._load_feeder_indices(case.model)).get(feeder_name.lower())) is not None:
+            return index
         raise NotFoundError(f"model version {case.model.number} of grid {case.grid!r} has no feeder {feeder_name!r}")
 
     async def load_feeder(self, case: CaseRecord, feeder_index: int) -> tuple[Feeder, FeederConditions]:
@@ -41,3 +42,7 @@ class InputCache:
         feeder = decode_feeder(await self._blobs.get(manifest.feeders[feeder_index].blob))
         settings = (await self.load_model(case.grid, case.model)).header.settings
         return feeder, apply_overrides(feeder, (await self.load_forecast(case)).feeders[feeder_index], settings)
+
+    async def _read_feeder_indices(self, model: ModelVersion) -> dict[str, int]:
+        manifest = await self._catalog.read_model_manifest(model)
+        return {entry.name: index for index, entry in enumerate(manifest.feeders)}

@@ -1,6 +1,7 @@
 """A gateway's limits on size, rate and concurrency. A request beyond one is refused at once, never queued."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
 
@@ -12,6 +13,7 @@ from tdopf.service.errors import HttpError
 
 _BURST_SECONDS = 10.0
 _BODY_IDLE_TIMEOUT_SECONDS = 30.0
+_MIN_BODY_BYTES_PER_SECOND = 16 << 10  # On average, after the first _BODY_IDLE_TIMEOUT_SECONDS.
 
 
 class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -19,11 +21,13 @@ class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     max_future_seconds: float = 3600.0
     max_forecast_bytes: int = 512 << 20
-    max_buffered_bytes: int = 1 << 30  # Of all the forecasts being received or validated.
+    max_buffered_bytes: int = (
+        1 << 30
+    )  # Of the tables being received or validated; as much again for priority forecasts.
     max_download_bytes: int = 2 << 30  # Of all the distinct result files being sent.
     max_bundle_bytes: int = MAX_BUNDLE_BYTES
     max_concurrent_imports: int = 4
-    max_long_polls: int = 2000
+    max_long_polls: int = 2000  # Per token.
     reads_per_second: float = 5000.0  # Per token, so that readers cannot exhaust the submitter's rate.
     writes_per_second: float = 50.0
 
@@ -53,10 +57,13 @@ class Quota:
         self._maximum = maximum
         self._reserved = 0
 
-    @contextmanager
-    def reserve(self, amount: int = 1) -> Iterator[None]:
+    def check_available(self, amount: int = 1) -> None:
         if self._reserved + amount > self._maximum:
             raise HttpError(429, f"the gateway has reached {self._setting_name} = {self._maximum}")
+
+    @contextmanager
+    def reserve(self, amount: int = 1) -> Iterator[None]:
+        self.check_available(amount)
         self._reserved += amount
         try:
             yield
@@ -66,13 +73,18 @@ class Quota:
 
 async def iterate_body(request: web.Request, setting_name: str, max_bytes: int) -> AsyncIterator[bytes]:
     """Yield the decoded body in chunks. A declared length over ``max_bytes`` is refused before any is read."""
-    size = 0
+    size, started_at = 0, time.monotonic()
     while max(size, request.content_length or 0) <= max_bytes:
+        delay_seconds = max(time.monotonic() - started_at - size / _MIN_BODY_BYTES_PER_SECOND, 0.0)
         try:
-            async with asyncio.timeout(_BODY_IDLE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(_BODY_IDLE_TIMEOUT_SECONDS - delay_seconds):
                 chunk = await request.content.readany()
         except TimeoutError as error:
-            raise HttpError(408, f"no body data arrived for {_BODY_IDLE_TIMEOUT_SECONDS:g} s") from error
+            raise HttpError(
+                408,
+                f"the body paused for {_BODY_IDLE_TIMEOUT_SECONDS:g} s, or is that far behind a rate of "
+                f"{_MIN_BODY_BYTES_PER_SECOND} bytes per second",
+            ) from error
         if not chunk:
             return
         size += len(chunk)

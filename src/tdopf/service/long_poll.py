@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from aiohttp import web
 
+from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.state import Gateway
 
 T = TypeVar("T")
@@ -27,6 +28,9 @@ async def poll_until(
     The etcd watch only triggers a read. Every returned value comes from ``read_value``, which is linearizable.
     """
     expiry = time.monotonic() + timeout_seconds
+    quota = gateway.long_polls[REQUEST_ACCESS.get()]
+    if timeout_seconds:
+        quota.check_available()
     while True:
         change_count = gateway.catalog.get_change_count(grid)
         value = await read_value()
@@ -35,5 +39,6 @@ async def poll_until(
             return value
         # Aligning the rechecks of all held requests lets them share one read.
         interval = _RECHECK_SECONDS - now % _RECHECK_SECONDS
-        with gateway.long_polls.reserve():
+        with quota.reserve():
             await gateway.catalog.wait_for_change(grid, change_count, min(expiry - now, interval))
+            await gateway.admission.scheduler.wait_for_turn(("long polls", REQUEST_ACCESS.get()))

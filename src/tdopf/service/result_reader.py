@@ -15,6 +15,8 @@ from tdopf.service.limits import Quota
 
 FileKey = tuple[CaseRecord, str]  # The record includes the expiry flags, so an expired file has another key.
 
+_FEEDER_TABLES = ("boundaries", "ders", "devices")
+
 
 class ResultReader:
     def __init__(self, catalog: Catalog, download_bytes: Quota) -> None:
@@ -24,10 +26,14 @@ class ResultReader:
         self._reference_counts: Counter[FileKey] = Counter()
         self.read_small_file = alru_cache(maxsize=12)(catalog.read_result_file)  # Of a few megabytes.
         # For the tables from which every feeder's controller selects its own rows.
-        self.read_feeder_tables = alru_cache(maxsize=12)(self._split_file)
+        self.read_feeder_tables = alru_cache(maxsize=8)(self._split_feeder_tables)
 
-    async def _split_file(self, case: CaseRecord, file_name: str) -> dict[str, pa.Table]:
-        return await asyncio.to_thread(split_table_by_feeder, await self._catalog.read_result_file(case, file_name))
+    async def _split_feeder_tables(self, case: CaseRecord) -> dict[str, dict[str, pa.Table]]:
+        """Return the rows by table name and by feeder."""
+        files = await asyncio.gather(
+            *(self._catalog.read_result_file(case, f"{name}.parquet") for name in _FEEDER_TABLES)
+        )
+        return await asyncio.to_thread(dict, zip(_FEEDER_TABLES, map(split_table_by_feeder, files), strict=True))
 
     @asynccontextmanager
     async def open_file(self, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:

@@ -1,8 +1,10 @@
 """What a gateway's handlers share: its clients, limits and caches. None of it is durable."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 from tdopf.api.types import LATEST
@@ -13,6 +15,8 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_time, parse_time
+from tdopf.service.access import Access
+from tdopf.service.admission import AdmissionControl
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
@@ -23,6 +27,8 @@ T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 _VIEW_THREAD_COUNT = 2
+_MAX_PENDING_VIEWS = 128
+_MAX_VALIDATIONS_PER_GRID = 16
 
 
 class Gateway:
@@ -35,17 +41,30 @@ class Gateway:
         self.metrics = RequestMetrics()
         self.health = HealthProbe(context, self.catalog)
         self.upload_directory = context.data_directory / "uploads"
-        self.buffered_bytes = Quota("max_buffered_bytes", self.settings.max_buffered_bytes)
+        self.admission = AdmissionControl(self.settings)
+        # These two are keyed by whether the table is a priority grid's forecast, the second also by grid.
+        self.buffered_bytes = {
+            is_priority: Quota("max_buffered_bytes", self.settings.max_buffered_bytes) for is_priority in (False, True)
+        }
+        self.validations: dict[tuple[str, bool], Quota] = defaultdict(
+            partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID)
+        )
+        self.bundle_bytes = Quota(
+            "max_concurrent_imports * max_bundle_bytes",
+            self.settings.max_concurrent_imports * self.settings.max_bundle_bytes,
+        )
         self.imports = Quota("max_concurrent_imports", self.settings.max_concurrent_imports)
         # By grid: the digest of the last bundle that this gateway imported, and the manifest that it gave.
         self.last_imports: dict[str, tuple[bytes, ModelManifest]] = {}
-        self.long_polls = Quota("max_long_polls", self.settings.max_long_polls)
+        self.long_polls = {level: Quota("max_long_polls", self.settings.max_long_polls) for level in Access}
         self.results = ResultReader(self.catalog, Quota("max_download_bytes", self.settings.max_download_bytes))
+        self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
 
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Run a reader's computation off the event loop, in a queue that submissions never wait in."""
-        return await asyncio.get_running_loop().run_in_executor(self._view_executor, function, *arguments)
+        with self._pending_views.reserve():
+            return await asyncio.get_running_loop().run_in_executor(self._view_executor, function, *arguments)
 
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""

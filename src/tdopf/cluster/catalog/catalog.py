@@ -5,7 +5,6 @@ import logging
 import uuid
 from collections import defaultdict
 from collections.abc import AsyncGenerator
-from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -19,12 +18,15 @@ from tdopf.cluster.catalog.manifest_reader import ManifestReader
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
 from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.etcd.messages import EtcdError, KeyValue, Put
+from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
+from tdopf.cluster.transport.tasks import wait_for_event
 from tdopf.model.forecast_time import format_time
 
 logger = logging.getLogger(__name__)
@@ -46,28 +48,25 @@ class Catalog(ManifestReader):
         # The newest records that follow_grids has received. They may lag: use them for scheduling, never for answers.
         self.watched_grids: dict[str, GridRecord] = {}
         self._etcd = etcd
+        self._watched_revisions: dict[str, int] = {}
         self._change_counts: dict[str, int] = defaultdict(int)
-        self._changed = asyncio.Condition()
+        self._grid_changes: dict[str, asyncio.Event] = defaultdict(asyncio.Event)
+        self._any_change = asyncio.Event()
+        self._grid_lists: ReadBatcher[None, list[GridRecord]] = ReadBatcher(self._read_grid_list)
 
     async def follow_grids(self) -> None:
         """Run until cancelled: notify waiters of changes, and keep the deadlines and high-water marks current."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._refresh_periodically())
             async for snapshot in self._etcd.watch_prefix(keys.GRIDS):
-                for item in snapshot.values():
-                    grid = json.decode(item.value, type=GridRecord)
-                    self._change_counts[grid.name] += grid != self.watched_grids.get(grid.name)
-                    self.watched_grids[grid.name] = grid
-                async with self._changed:
-                    self._changed.notify_all()
+                self._apply_snapshot({key.removeprefix(keys.GRIDS): item for key, item in snapshot.items()})
 
     async def watch_grids(self) -> AsyncGenerator[dict[str, GridRecord], None]:
         """Yield ``watched_grids`` once it has a grid, and after each change. A slow consumer skips to the newest."""
         grids: dict[str, GridRecord] = {}
         while True:
-            async with self._changed:
-                while self.watched_grids == grids:
-                    await self._changed.wait()
+            while self.watched_grids == grids:
+                await self._any_change.wait()
             yield (grids := dict(self.watched_grids))
 
     def get_change_count(self, grid: str) -> int:
@@ -75,9 +74,8 @@ class Catalog(ManifestReader):
 
     async def wait_for_change(self, grid: str, since: int, timeout_seconds: float) -> None:
         """Return when ``get_change_count(grid)`` differs from ``since``, or after ``timeout_seconds``."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds), self._changed:
-                await self._changed.wait_for(lambda: self.get_change_count(grid) != since)
+        if self.get_change_count(grid) == since:
+            await wait_for_event(self._grid_changes[grid], timeout_seconds)
 
     async def register_model(self, manifest: ModelManifest) -> GridRecord:
         """Create the grid, or switch it to a new model version. The blobs that ``manifest`` lists must be stored."""
@@ -109,7 +107,7 @@ class Catalog(ManifestReader):
         return (await self.store.read_grid(grid)).record
 
     async def list_grids(self) -> list[GridRecord]:
-        return await asyncio.gather(*(self.get_grid(grid.name) for grid in await self.store.read_all_grids()))
+        return await self._grid_lists.read(None)
 
     async def list_model_versions(self, grid: str) -> list[ModelVersion]:
         await self.get_grid(grid)
@@ -128,8 +126,9 @@ class Catalog(ManifestReader):
             )
 
     async def announce_forecast(self, grid: str, forecast: BlobRef) -> None:
-        """Let the grid's leader fetch and parse a stored forecast that is still being validated."""
-        await self._etcd.put(keys.ANNOUNCEMENTS + grid, json.encode(forecast))
+        """Let the grid's leader fetch and parse a priority forecast that is stored but still being validated."""
+        announcement = Put(keys.ANNOUNCEMENTS + grid, json.encode(forecast))
+        await self._etcd.transact([], [announcement], traffic_class=TrafficClass.PRIORITY)
 
     async def accept_forecast(
         self,
@@ -208,6 +207,24 @@ class Catalog(ManifestReader):
             await self.read_result_manifest(case),
             transitions.get_stale_reason(record, case, CLUSTER_CLOCK.get_time()),
         )
+
+    def _apply_snapshot(self, items: dict[str, KeyValue]) -> None:
+        """Decode only the records that changed, and wake only their waiters."""
+        revisions = {name: item.mod_revision for name, item in items.items()}
+        for name in {name for name, _ in revisions.items() ^ self._watched_revisions.items()}:
+            if name in items:
+                self.watched_grids[name] = json.decode(items[name].value, type=GridRecord)
+            else:
+                del self.watched_grids[name]
+            self._change_counts[name] += 1
+            if name in self._grid_changes:
+                self._grid_changes.pop(name).set()
+        self._watched_revisions = revisions
+        self._any_change.set()
+        self._any_change = asyncio.Event()
+
+    async def _read_grid_list(self, _: list[None]) -> list[list[GridRecord]]:
+        return [await asyncio.gather(*(self.get_grid(grid.name) for grid in await self.store.read_all_grids()))]
 
     async def _accept_case(self, case: CaseRecord) -> CaseRecord:
         accept = transitions.accept_forecast if case.kind is CaseKind.FORECAST else transitions.accept_study

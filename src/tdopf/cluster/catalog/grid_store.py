@@ -15,6 +15,7 @@ from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindError, NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, Put, get_prefix_end
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -114,6 +115,7 @@ class GridStore:
         result = await self._etcd.transact(
             [Compare.mod_revision(keys.GRIDS + grid.name, revision), *fences],
             [Put(key, json.encode(value)) for key, value in values.items()],
+            traffic_class=TrafficClass.PRIORITY if grid.policy.is_priority else TrafficClass.ORDINARY,
         )
         if leadership and not result.succeeded and not (await self._etcd.transact(fences, [])).succeeded:
             raise LeadershipLostError(f"epoch {leadership.epoch} of grid {grid.name!r} has ended")

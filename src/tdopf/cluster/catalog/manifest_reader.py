@@ -17,11 +17,11 @@ class ManifestReader:
     def __init__(self, blobs: BlobClient) -> None:
         self._blobs = blobs
 
-        @alru_cache(maxsize=16)
+        @alru_cache(maxsize=256)
         async def fetch_model_manifest(ref: BlobRef) -> ModelManifest:
             return json.decode(await blobs.get(ref), type=ModelManifest)
 
-        @alru_cache(maxsize=64)
+        @alru_cache(maxsize=256)
         async def fetch_result_manifest(ref: BlobRef) -> ResultManifest:
             return json.decode(await blobs.get(ref), type=ResultManifest)
 

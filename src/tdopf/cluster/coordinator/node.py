@@ -12,7 +12,6 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.garbage import collect_garbage
 from tdopf.cluster.coordinator.campaign import Campaign
-from tdopf.cluster.coordinator.cases.priority import has_priority_case
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import NodeContext
@@ -40,13 +39,14 @@ class _Coordinator:
     async def prefetch_forecasts(self) -> None:
         """Fetch and parse each announced forecast while its gateway is still validating it."""
         revisions: dict[str, int] = {}
+        prefetches: dict[str, asyncio.Future[None]] = {}  # One at a time for each grid, since the table may be invalid.
         async for snapshot in self._services.etcd.watch_prefix(keys.ANNOUNCEMENTS):
             for key, item in snapshot.items():
                 grid = key.removeprefix(keys.ANNOUNCEMENTS)
-                if grid in self.led_grids and revisions.get(grid) != item.mod_revision:
-                    self._services.background.start(
-                        self._prefetch_forecast(grid, json.decode(item.value, type=BlobRef))
-                    )
+                is_new = grid in self.led_grids and revisions.get(grid) != item.mod_revision
+                if is_new and (grid not in prefetches or prefetches[grid].done()):
+                    forecast = json.decode(item.value, type=BlobRef)
+                    prefetches[grid] = self._services.background.start(self._prefetch_forecast(grid, forecast))
                 revisions[grid] = item.mod_revision
 
     async def collect_garbage_periodically(self) -> None:
@@ -64,11 +64,7 @@ class _Coordinator:
 
     async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
         grids = self._services.catalog.watched_grids
-        if (
-            grid in grids
-            and grid in self.led_grids
-            and (grids[grid].policy.is_priority or not has_priority_case(grids))
-        ):
+        if grid in grids and grid in self.led_grids:
             with suppress(InputError, StorageError):
                 await self.led_grids[grid].load_forecast(grids[grid].model, forecast)
 

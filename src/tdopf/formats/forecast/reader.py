@@ -36,7 +36,7 @@ from tdopf.model.transmission import TransmissionNetwork
 
 _THREAD_COUNT = 8
 _COLUMNS = (
-    Column("feeder", is_categorical=True),
+    Column("feeder"),
     Column("element", required=True),
     *(Column(name, column.kind) for name, column in VALUE_COLUMNS.items()),
 )

@@ -55,7 +55,6 @@ class Column:
     name: str
     kind: ColumnKind = ColumnKind.TEXT
     required: bool = False  # The header must have it; its cells may still be empty.
-    is_categorical: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -60,12 +60,12 @@ async def submit_forecast(
     record, existing = await asyncio.gather(
         gateway.catalog.get_grid(grid), gateway.catalog.store.read_case(grid, case_id)
     )
-    async with _receive_table(gateway, request) as table:
+    async with _receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
         if existing:  # It is not validated again, because the model may have changed since it was accepted.
             if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
                 raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
             return describe_case(await gateway.catalog.get_case(grid, case_id))
-        forecast = await _validate_and_store(gateway, record, table, file_name, is_announced=True)
+        forecast = await _validate_and_store(gateway, record, table, file_name, is_priority=record.policy.is_priority)
     case = await gateway.catalog.accept_forecast(
         grid, forecast_time, forecast, model=record.model, received_at=received_at, deadline_seconds=deadline
     )
@@ -169,8 +169,8 @@ async def submit_study(
     now = datetime.now(UTC)
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
-    async with _receive_table(gateway, request) as table:
-        forecast = await _validate_and_store(gateway, record, table, file_name, is_announced=False)
+    async with _receive_table(gateway, request, is_priority=False) as table:
+        forecast = await _validate_and_store(gateway, record, table, file_name, is_priority=False)
     case = await gateway.catalog.accept_study(
         grid,
         forecast_time,
@@ -193,12 +193,14 @@ async def list_studies(
 
 
 @asynccontextmanager
-async def _receive_table(gateway: Gateway, request: web.Request) -> AsyncIterator[bytes]:
+async def _receive_table(gateway: Gateway, request: web.Request, *, is_priority: bool) -> AsyncIterator[bytes]:
     """Yield the request body, which counts against ``max_buffered_bytes`` until the context exits."""
     with ExitStack() as reservations:
-        chunks = []
+        chunks, quota = [], gateway.buffered_bytes[is_priority]
+        if (declared_bytes := request.content_length or 0) <= gateway.settings.max_forecast_bytes:
+            quota.check_available(declared_bytes)
         async for chunk in iterate_body(request, "max_forecast_bytes", gateway.settings.max_forecast_bytes):
-            reservations.enter_context(gateway.buffered_bytes.reserve(len(chunk)))
+            reservations.enter_context(quota.reserve(len(chunk)))
             chunks.append(chunk)
         table = await asyncio.to_thread(b"".join, chunks)
         chunks.clear()
@@ -206,21 +208,22 @@ async def _receive_table(gateway: Gateway, request: web.Request) -> AsyncIterato
 
 
 async def _validate_and_store(
-    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, *, is_announced: bool
+    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, *, is_priority: bool
 ) -> BlobRef:
-    """Validate ``table`` during its majority write. An invalid table leaves only an unreferenced blob."""
+    """Only a priority forecast is written while it is validated; if invalid, it leaves an unreferenced blob."""
 
     async def store_table() -> BlobRef:
         forecast = await gateway.context.blobs.put(table)
-        if is_announced:
-            await gateway.catalog.announce_forecast(grid.name, forecast)
+        await gateway.catalog.announce_forecast(grid.name, forecast)
         return forecast
 
-    storing = asyncio.create_task(store_table())
-    try:
-        await gateway.inputs.validate_table(
-            grid, table, file_name, is_priority=is_announced and grid.policy.is_priority
-        )
-        return await storing
-    finally:
-        await cancel_tasks([storing])
+    with gateway.validations[grid.name, is_priority].reserve():
+        if not is_priority:
+            await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
+            return await gateway.context.blobs.put(table)
+        storing = asyncio.create_task(store_table())
+        try:
+            await gateway.inputs.validate_table(grid, table, file_name, is_priority=True)
+            return await storing
+        finally:
+            await cancel_tasks([storing])

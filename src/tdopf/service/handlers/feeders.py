@@ -1,7 +1,5 @@
 """One feeder's part of a result."""
 
-import asyncio
-
 import msgspec
 import numpy as np
 from aiohttp import web
@@ -59,9 +57,10 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
 
 
 async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:
-    async def read_rows(table_name: str) -> list[dict[str, object]]:
-        tables = await gateway.results.read_feeder_tables(case, f"{table_name}.parquet")
-        return await gateway.compute_view(tables[feeder_name].to_pylist) if feeder_name in tables else []
+    tables = await gateway.results.read_feeder_tables(case)
 
-    (boundary,), ders, devices = await asyncio.gather(*map(read_rows, ("boundaries", "ders", "devices")))
+    def list_rows(table_name: str) -> list[dict[str, object]]:
+        return tables[table_name][feeder_name].to_pylist() if feeder_name in tables[table_name] else []
+
+    (boundary,), ders, devices = map(list_rows, ("boundaries", "ders", "devices"))
     return msgspec.convert(boundary | {"ders": ders, "devices": devices}, FeederSetpoints)

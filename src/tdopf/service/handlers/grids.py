@@ -52,14 +52,13 @@ async def add_grid(gateway: Gateway, request: web.Request, grid: GridName) -> we
     `Accept: application/x-ndjson`, the status is 200 at once and the body is one JSON value per line: those of type
     `progress`, then one of type `grid` or `error`.
     """
-    with gateway.imports.reserve():
-        async with (
-            receive_bundle(gateway, request) as bundle_path,
-            aclosing(import_grid(gateway, grid, bundle_path)) as events,
-        ):
-            if JSON_LINES_MEDIA_TYPE in request.headers.get("Accept", ""):
-                return await _stream_events(request, events)
-            return create_json_response([event async for event in events][-1])
+    gateway.imports.check_available()
+    async with receive_bundle(gateway, request) as bundle_path:
+        with gateway.imports.reserve():  # Not before the body has arrived, so that a slow upload holds no slot.
+            async with aclosing(import_grid(gateway, grid, bundle_path)) as events:
+                if JSON_LINES_MEDIA_TYPE in request.headers.get("Accept", ""):
+                    return await _stream_events(request, events)
+                return create_json_response([event async for event in events][-1])
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}", Access.READ)

@@ -1,0 +1,192 @@
+"""The service under many readers, many grids, and ten times each limit of its gateways.
+
+    python -m benchmarks.overload
+    python -m benchmarks.overload --scenarios reads_per_second --set gateway.reads_per_second=500
+
+The clients run on cores of their own. The priority grid alternates between two tables, so that every pair of forecasts
+is the same work; a slowdown compares the pairs under load with those just before it. Recovery lasts from the end of a
+load until a small grid's new forecast is published and read. A request that fails counts as infinite latency.
+"""
+
+import argparse
+import math
+import os
+import statistics
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+
+from benchmarks import cluster_job
+from benchmarks.cluster_job import GridJob, summarize_values
+from benchmarks.overload.clients import FeederController, RepeatingClient, Response, run_clients
+from benchmarks.overload.floods import FLOODS, Floods
+from tdopf.api.errors import UnavailableError
+from tdopf.client import Client
+from tdopf.service.limits import GatewaySettings
+from tdopf.synthetic.generate import generate_grid
+from testbed.cluster import RunningCluster
+from testbed.service import encode_forecast
+from testbed.solving_cluster import copy_grid, wait_until_replicated
+
+SCENARIOS = ("readers", "latest", "grids", *FLOODS)
+
+Report = dict[str, dict[str, float]]
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, cluster: RunningCluster, work_directory: Path) -> None:
+        self._options, self._cluster, self._work_directory = options, cluster, work_directory
+        self._job = GridJob(cluster, cluster_job.prepare_grid(options, work_directory, options.seed))
+        self._job.add_grid()
+        self._tables = [self._job.take_forecast()[1] for _ in range(2)]
+        self._small_grids = self._add_small_grids()
+        self._grid_urls = [f"{url}/v1/grids/{self._job.name}" for url in cluster.urls]
+        self._time_pairs()
+
+    def measure_readers(self) -> Report:
+        feeders = [feeder.name for feeder in self._job.client.get_result(self._job.name).list_feeders()]
+        controllers = [
+            FeederController(self._grid_urls[index % len(self._grid_urls)], feeders[index % len(feeders)])
+            for index in range(self._options.readers)
+        ]
+        with run_clients(controllers, self._cluster.tokens.read, self._options.client_cores) as read_times:
+            self._time_pairs()
+            time.sleep(2)
+        delays = []
+        for case in self._job.client.list_cases(self._job.name, limit=2 * self._options.pairs):
+            published_at = case.received_at.timestamp() + (case.latency_seconds or 0.0)
+            served = [read_at - published_at for case_id, read_at in read_times if case_id == case.case_id]
+            delays += served + [math.inf] * (len(controllers) - len(served))
+        return {"readers: from publication to the feeder's setpoints, s": summarize_values(delays)}
+
+    def measure_latest(self) -> Report:
+        readers = [RepeatingClient("GET", [f"{url}/latest"], 0.5) for url in self._grid_urls] * 100
+        with run_clients(readers, self._cluster.tokens.read, self._options.client_cores) as responses:
+            self._time_pairs()
+        cases = self._job.client.list_cases(self._job.name, limit=2 * self._options.pairs)
+        milliseconds = [
+            1e3 * response.seconds if response.status == 200 else math.inf
+            for response in responses
+            if any(0 <= response.start_time - case.received_at.timestamp() <= case.latency_seconds for case in cases)
+        ]
+        return {"latest: during a solve, ms": summarize_values(milliseconds)}
+
+    def measure_grids(self) -> Report:
+        with ThreadPoolExecutor(len(self._small_grids)) as executor:
+            cold = list(executor.map(self._publish_small_forecast, self._small_grids))
+            alone = self._time_pairs()
+            warm = executor.map(self._publish_small_forecast, self._small_grids)
+            loaded = self._time_pairs(1)
+            return {
+                "grids: cold latency, s": summarize_values(cold),
+                "grids: warm latency beside the priority grid, s": summarize_values(warm),
+                "grids: priority grid": _compare_latencies(alone, loaded),
+            }
+
+    def measure_flood(self, name: str) -> Report:
+        settings = self._cluster.config.get_settings("gateway", GatewaySettings)
+        floods = [
+            FLOODS[name](Floods(url, settings, self._job.name, self._small_grids, self._work_directory))
+            for url in self._cluster.urls
+        ]
+        clients = [client for gateway_clients, _ in floods for client in gateway_clients]
+        alone = self._time_pairs()
+        with run_clients(clients, getattr(self._cluster.tokens, floods[0][1]), self._options.client_cores) as responses:
+            started_at = time.time()
+            loaded = self._time_pairs()
+            ended_at = time.time()
+        self._publish_small_forecast(self._small_grids[0])
+        recovery_seconds = time.time() - ended_at
+        responses = [response for response in responses if response.start_time >= started_at]
+        return {
+            f"{name}: responses/s by status": _compute_rates(responses, ended_at - started_at),
+            f"{name}: 429, ms": summarize_values(1e3 * item.seconds for item in responses if item.status == 429),
+            f"{name}: priority grid": _compare_latencies(alone, loaded) | {"recovery, s": recovery_seconds},
+        }
+
+    def _add_small_grids(self) -> list[Path]:
+        source = self._work_directory / "small"
+        if not source.exists():
+            generate_grid(source, bus_count=30, feeder_count=3, forecast_count=1, seed=self._options.seed)
+
+        def add_grid(index: int) -> Path:
+            directory = self._work_directory / f"small-{index}"
+            copy_grid(source, directory, directory.name)
+            with Client([self._cluster.urls[index % len(self._cluster.urls)]], self._cluster.tokens.admin) as client:
+                while directory.name not in [grid.name for grid in client.list_grids()]:
+                    try:
+                        client.add_grid(directory)
+                    except UnavailableError:
+                        time.sleep(0.5)
+                client.update_policy(directory.name, is_priority=False)
+            return directory
+
+        with ThreadPoolExecutor(4 * len(self._cluster.urls)) as executor:
+            return list(executor.map(add_grid, range(self._options.grids)))
+
+    def _time_pairs(self, pair_count: int | None = None) -> list[float]:
+        """Return the mean latency of each pair of the priority grid's forecasts."""
+        latencies = []
+        for table in self._tables * (pair_count or self._options.pairs):
+            latencies.append(self._job.time_forecast(_format_present_time(), table).latency_seconds)
+            wait_until_replicated(self._cluster, self._job.name)
+        return [statistics.mean(pair) for pair in zip(latencies[::2], latencies[1::2], strict=True)]
+
+    def _publish_small_forecast(self, grid_directory: Path) -> float:
+        """Return the latency. A refused submission is repeated for up to 90 s."""
+        started, forecast_time = time.monotonic(), _format_present_time()
+        while time.monotonic() - started < 90:
+            try:
+                case = self._job.client.submit_forecast(grid_directory.name, encode_forecast(0.8), forecast_time)
+                if self._job.client.wait_for_case(case).status != "published":
+                    break
+                self._job.client.get_latest(grid_directory.name)
+                return time.monotonic() - started
+            except UnavailableError:
+                pass
+        return math.inf
+
+
+def _format_present_time() -> str:
+    return datetime.now(UTC).isoformat()
+
+
+def _compare_latencies(alone: list[float], loaded: list[float]) -> dict[str, float]:
+    before, during = statistics.median(alone), statistics.median(loaded)
+    return {"alone, s": before, "loaded, s": during, "slowdown, %": round(100 * (during / before - 1), 1)}
+
+
+def _compute_rates(responses: list[Response], seconds: float) -> dict[str, float]:
+    counts = Counter(response.status for response in responses)
+    return {f"{status or 'failed'}:": count / seconds for status, count in sorted(counts.items())}
+
+
+def main() -> None:
+    parser = cluster_job.create_parser(__doc__)
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
+    parser.add_argument("--readers", type=int, default=1000)
+    parser.add_argument("--grids", type=int, default=200, help="count of three-feeder grids without priority")
+    parser.add_argument("--pairs", type=int, default=3, help="of priority forecasts in each condition")
+    parser.add_argument("--client-core-count", type=int, default=6)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    options.client_cores = cores[-options.client_core_count :]
+    os.sched_setaffinity(0, cores[: -options.client_core_count] or cores)
+    report: Report = {}
+    with (
+        cluster_job.open_work_directory(options) as work_directory,
+        cluster_job.open_new_cluster(options, work_directory) as cluster,
+    ):
+        benchmark = Benchmark(options, cluster, work_directory)
+        for name in options.scenarios:
+            report |= benchmark.measure_flood(name) if name in FLOODS else getattr(benchmark, f"measure_{name}")()
+        terms = sum(cluster.read_log(node).count("leading a grid") for node in cluster.get_node_names())
+        report["leadership"] = {"grids": options.grids + 1, "terms": terms}
+    cluster_job.print_report(report, None, options.json)
+
+
+if __name__ == "__main__":
+    main()
