@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Iterator
 from functools import partial
 
@@ -26,6 +25,7 @@ from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import Finalize
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.formats.codec import encode_value
 from tdopf.formats.result.files import SUMMARY_FILE
@@ -210,7 +210,7 @@ class CaseRunner:
             case = replace(
                 transitions.get_pending_case(grid, self._case.case_id),
                 status=CaseStatus.PUBLISHED,
-                finished_at=time.time(),
+                finished_at=CLUSTER_CLOCK.get_time(),
                 result=manifest_ref,
                 tables=manifest.files[SUMMARY_FILE].blobs[0],
                 objective=manifest.summary["objective"],
