@@ -27,7 +27,7 @@ from benchmarks.measurement import print_report, summarize_values
 from testbed.real_day.devices import DeviceCounter
 from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealDay, format_forecast_time
 
-_GRID_OPTIONS = ("feeders", "case", "seed", "secondary_cost_scale")
+_GRID_OPTIONS = ("feeders", "case", "seed", "load_floor", "secondary_cost_scale")
 _MAX_LISTED_FAILURES, _MAX_REASON_LENGTH = 6, 130
 
 
@@ -103,7 +103,9 @@ def format_sample(sample: Sample) -> str:
 def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
     cold, warm = ([sample for sample in samples if sample.is_cold == is_cold] for is_cold in (True, False))
     published = [sample for sample in samples if sample.summary]
-    report: dict[str, Any] = {"forecasts": {"submitted": len(samples), "published": len(published)}}
+    infeasible_count = sum("infeasible:" in sample.reason for sample in samples)
+    counts = {"submitted": len(samples), "published": len(published), "called infeasible": infeasible_count}
+    report: dict[str, Any] = {"forecasts": counts}
     for kind, group in (("warm", warm), ("cold", cold)):
         report[f"{kind} latency, s"] = summarize_values(sample.latency_seconds for sample in group)
         report[f"{kind} iterations"] = summarize_values(sample.iteration_count for sample in group)
@@ -134,6 +136,7 @@ def main() -> None:
     parser.add_argument("--feeders", type=int, default=200)
     parser.add_argument("--case", help="a PGLib case; default: case2000_goc, or case10192_epigrids above 600 feeders")
     parser.add_argument("--seed", type=int, default=7)
+    parser.add_argument("--load-floor", type=float, help="the constant fraction of the transmission load; default 0")
     parser.add_argument("--secondary-cost-scale", type=float, help="default: the grid setting's default")
     parser.add_argument("--hours", type=parse_hours, nargs="+", default=[range(INTERVAL_COUNT)], metavar="START-END")
     parser.add_argument("--local", action="store_true", help="solve with LocalSolver, without a cluster or a deadline")
