@@ -30,6 +30,7 @@ from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.transport.method import RemoteError, UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.cluster.worker import replicas, scheduler, session
 from tdopf.cluster.worker.node import Worker
 from tdopf.model.forecast import FeederOverrides
@@ -126,9 +127,11 @@ class MemoryBlobs(dict):
 
 
 class SimulatedWorker:
-    def __init__(self, cluster):
+    def __init__(self, cluster, build):
         self.worker = Worker(cluster, cluster.blobs)
-        self.handlers = {**self.worker.get_handlers(), GET_STATUS: lambda _: NodeStatus(0, self.worker.get_details())}
+        # The names of the other methods include the build.
+        self.handlers = dict(self.worker.get_handlers()) if build == BUILD_ID else {}
+        self.handlers[GET_STATUS] = lambda _: NodeStatus(0, self.worker.get_details(), build)
         self.inbox = asyncio.Queue()
         self.calls = []
         self.tasks = BackgroundTasks()
@@ -159,9 +162,9 @@ class SimulatedCluster:
         version = ModelVersion(number, "", compute_blob_ref(b""), 1, len(keys), len(keys), 0.0)
         return LoadedModel(version, SimpleNamespace(settings=GridSettings()), None, blobs, dict.fromkeys(keys, 1))
 
-    def start_worker(self, name):
+    def start_worker(self, name, build=BUILD_ID):
         if name not in self.workers:
-            node = self.workers[name] = SimulatedWorker(self)
+            node = self.workers[name] = SimulatedWorker(self, build)
             node.tasks.start(self._serve_requests(node))
 
     async def kill_worker(self, name):

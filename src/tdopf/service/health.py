@@ -13,6 +13,7 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.views import convert_record
@@ -50,7 +51,8 @@ class HealthProbe:
             for node, status in zip(configs, statuses.values(), strict=True)
         )
         problems = (*_find_node_problems(nodes), *CLUSTER_CLOCK.find_problems(), *grid_problems)
-        return ClusterHealth(problems, nodes, grids, (*warnings, *_find_unsupported_etcd(nodes)))
+        warnings += [*_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
+        return ClusterHealth(problems, nodes, grids, tuple(warnings))
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
         """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""
@@ -62,6 +64,17 @@ class HealthProbe:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
         return grids, list(_find_grid_problems(grids)), list(_find_outdated_models(records))
+
+
+def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:
+    # Only a node with an RPC port reports its pid and its build.
+    names_by_build = {status.build: name for name, status in statuses.items() if status and status.pid}
+    if len(names_by_build) > 1:
+        builds = ", ".join(f"{build} on {name}" for build, name in names_by_build.items())
+        yield (
+            f"the nodes run {len(names_by_build)} builds of tdopf, such as {builds}. A coordinator uses only the "
+            "workers of its own build: finish the upgrade"
+        )
 
 
 def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:

@@ -119,6 +119,15 @@ async def test_checkpoint_alternative_continues_from_a_copied_state(monkeypatch,
 
 
 @simulate
+async def test_worker_that_restarts_with_another_build_during_a_solve_is_left_out():
+    cluster, leader, first = await start_warm_cluster()
+    upgrade = (lambda: cluster.kill_worker("worker-0"), lambda: cluster.start_worker("worker-0", build="next"))
+    assert ((await leader.solve_case(before_round=run_at_round(3, *upgrade))).origins == first.states).all()
+    health = await leader.wait_until_settled()
+    assert (health.unreachable_workers, health.replicated_feeder_count) == (("worker-0",), 24)
+
+
+@simulate
 async def test_late_replies_are_discarded_and_the_primary_resumes():
     cluster, leader, _ = await start_warm_cluster()
     outcome = await leader.solve_case(20, run_at_round(2, lambda: cluster.pause_worker("worker-0", 0.3)))

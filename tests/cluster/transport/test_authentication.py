@@ -10,6 +10,7 @@ import pytest
 from tdopf.cluster.config.schema import Address, Role, is_loopback
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.connection import HEADER, FrameKind
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES
 from tdopf.formats.codec import encode_value
 from testbed.cluster import start_cluster
 
@@ -34,7 +35,9 @@ def get_internal_requests(cluster):
     return requests
 
 
-def is_answered(address, request, tls_context):
+def is_answered(address, request, tls_context, protocol_names=PROTOCOL_NAMES):
+    if tls_context:
+        tls_context.set_alpn_protocols(protocol_names if request is RPC_REQUEST else ["http/1.1"])
     with socket.create_connection(address, timeout=60) as tcp_socket:
         try:
             with tls_context.wrap_socket(tcp_socket) if tls_context else tcp_socket as stream:
@@ -61,6 +64,14 @@ def test_cluster_listens_only_on_its_configured_loopback_ports(cluster):
 def test_member_is_answered_on_every_internal_port(cluster):
     tls_context = cluster.directory.create_tls_context(server_side=False)
     assert list_answering_ports(cluster, tls_context) == set(get_internal_requests(cluster))
+
+
+@pytest.mark.parametrize(
+    ("protocol_names", "is_expected"), [(["tdopf/999", PROTOCOL_NAMES[0]], True), (["tdopf/999"], False), ([], False)]
+)
+def test_member_is_answered_only_with_a_common_protocol_version(cluster, protocol_names, is_expected):
+    tls_context = cluster.directory.create_tls_context(server_side=False)
+    assert is_answered(cluster.config.hosts[0].address, RPC_REQUEST, tls_context, protocol_names) == is_expected
 
 
 def test_plaintext_peer_is_refused(cluster):

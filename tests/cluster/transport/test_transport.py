@@ -14,6 +14,7 @@ from tdopf.cluster.transport.connection import HEADER, FrameKind
 from tdopf.cluster.transport.method import Method, RemoteError, UnavailableError
 from tdopf.cluster.transport.server import RpcServer
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES
 from tdopf.formats.codec import decode_value, encode_value
 from testbed.cluster import wait_until_async
 
@@ -68,7 +69,9 @@ async def serving_peer(peer):
 
 
 async def open_raw_connection(peer):
-    return await asyncio.open_connection(*peer.server.address, ssl=peer.identity.create_tls_context(server_side=False))
+    tls_context = peer.identity.create_tls_context(server_side=False)
+    tls_context.set_alpn_protocols(PROTOCOL_NAMES)
+    return await asyncio.open_connection(*peer.server.address, ssl=tls_context)
 
 
 async def test_frames_of_every_size_arrive_intact(serving_peer):
@@ -146,6 +149,7 @@ async def test_peer_that_stops_reading_neither_blocks_the_sender_nor_grows_its_q
     monkeypatch.setattr(connection, "MAX_QUEUED_BYTES", 20_000_000)
     request = ECHO_BYTES.encode_request(memoryview(bytes(8_000_000)))
     tls_context = serving_peer.identity.create_tls_context(server_side=True)
+    tls_context.set_alpn_protocols(PROTOCOL_NAMES)
     with tls_context.wrap_socket(socket.create_server(("127.0.0.1", 0)), server_side=True) as listener:
         address = Address(*listener.getsockname())
         calls = [serving_peer.client.call(address, ECHO_BYTES, request, timeout=TIMEOUT)]
@@ -156,6 +160,13 @@ async def test_peer_that_stops_reading_neither_blocks_the_sender_nor_grows_its_q
                 calls.append(serving_peer.client.call(address, ECHO_BYTES, request, timeout=TIMEOUT))
             with pytest.raises(UnavailableError, match="send queue is full"):
                 await calls[-1]
+
+
+async def test_peer_without_a_common_protocol_version_is_named_as_another_release(serving_peer):
+    serving_peer.server._tls_context.set_alpn_protocols(["tdopf/999"])
+    with pytest.raises(UnavailableError, match="another tdopf release, which speaks none of tdopf/"):
+        await serving_peer.call(RECORD_NUMBER, 1)
+    assert not serving_peer.numbers
 
 
 async def test_silent_connection_is_replaced_without_failing_its_pending_calls(serving_peer, monkeypatch):

@@ -22,6 +22,8 @@ _WORKERS_PER_LEASE_SECOND = 250
 _CAMPAIGN_DELAY_SECONDS = 0.2
 # After losing a grid, a coordinator lets the others campaign first.
 _RESIGNATION_SECONDS = 1.0
+# During an upgrade, a coordinator whose build more workers run has this long to win the grid.
+_MINORITY_BUILD_DELAY_SECONDS = 5.0
 
 
 class Campaign:
@@ -75,6 +77,8 @@ class Campaign:
             await self._wait_for_leader_key(grid, lambda item: item is None or item.lease == lease)
             # The coordinator that leads the fewest grids campaigns first.
             await asyncio.sleep(_CAMPAIGN_DELAY_SECONDS * min(len(self.led_grids), 4))
+            if self._services.membership.find_better_coordinator():
+                await asyncio.sleep(_MINORITY_BUILD_DELAY_SECONDS)
             try:
                 if leadership := await acquire_leadership(self._services.etcd, grid, self._services.node_name, lease):
                     if leadership.epoch > last_epoch:  # A second term in one epoch would repeat its attempt numbers.

@@ -1,4 +1,4 @@
-"""Which workers and relays are reachable, by heartbeat, and the calls to them."""
+"""Which nodes answer their heartbeats, which of them run this build, and the calls to workers and relays."""
 
 import asyncio
 import logging
@@ -11,6 +11,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.method import Method, Reply, Request, RpcError, UnavailableError
 from tdopf.cluster.transport.tasks import cancel_tasks, wait_for_event
+from tdopf.cluster.transport.versions import BUILD_ID
 
 logger = logging.getLogger(__name__)
 
@@ -20,6 +21,7 @@ _MAX_HEARTBEATS_PER_SECOND = 50
 _EARLY_PROBES_PER_INTERVAL = 20
 _HEARTBEAT_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.5
+_PROBED_ROLES = (Role.WORKER, Role.RELAY, Role.COORDINATOR)
 _SLOW_SOLVES_BEFORE_DEMOTION = 2
 # If a larger fraction of the workers is slow, or raises errors, the cause is not in the workers.
 _MAX_SLOW_FRACTION = 0.25
@@ -30,6 +32,7 @@ class _Member:
     def __init__(self, node: NodeConfig) -> None:
         self.node = node
         self.incarnation: str | None = None
+        self.build: str | None = None  # None while the node does not answer.
         self.calls: dict[asyncio.Future[Any], None] = {}  # Used as an ordered set.
         self._checked_calls: set[asyncio.Future[Any]] = set()
         self.is_suspected = asyncio.Event()
@@ -56,22 +59,23 @@ class Membership:
         self._slow_solve_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
         self.workers: dict[str, NodeConfig] = {}  # Every configured worker, reachable or not.
-        self.reachable_workers: set[str] = set()
+        self.reachable_workers: set[str] = set()  # A worker or relay of another build counts as unreachable.
         self.reachable_relays: dict[str, str] = {}  # The relay of each failure domain.
         self.changed_at = self._loop.time()
         self.change_events: WeakSet[asyncio.Event] = WeakSet()  # Each is set whenever changed_at is.
 
     async def monitor_nodes(self) -> None:
-        """Run until cancelled: follow the configuration, and probe each worker and relay in it."""
+        """Run until cancelled: follow the configuration, and probe the nodes that take part in solves."""
         probes: dict[str, asyncio.Task[None]] = {}
         config = None
         try:
             while True:
                 if config is not self._context.config:
                     config = self._context.config
-                    nodes = {node.name: node for node in config.nodes if node.role in (Role.WORKER, Role.RELAY)}
+                    nodes = {node.name: node for node in config.nodes if node.role in _PROBED_ROLES}
                     for name in probes.keys() - nodes.keys():
                         probes.pop(name).cancel()
+                        self._members[name].build = None
                         self._mark_unreachable(self._members[name], "removed from the configuration")
                     for name, node in nodes.items():
                         self._members.setdefault(name, _Member(node)).node = node
@@ -109,6 +113,15 @@ class Membership:
         """Return a value that changes when ``worker`` restarts, and so loses its state."""
         return self._members[worker].incarnation
 
+    def find_better_coordinator(self) -> str | None:
+        """Return a live coordinator whose build more workers run than this one, as happens during an upgrade."""
+        members = [member for member in self._members.values() if member.build]
+        worker_counts = Counter(member.build for member in members if member.node.role is Role.WORKER)
+        for member in members:
+            if member.node.role is Role.COORDINATOR and worker_counts[member.build] > worker_counts[BUILD_ID]:
+                return member.node.name
+        return None
+
     def get_demoted_workers(self) -> set[str]:
         return {name for name, until in self._demoted_until.items() if until > self._loop.time()}
 
@@ -143,8 +156,14 @@ class Membership:
             member.is_suspected.clear()
             try:
                 call = self._context.rpc.call(member.node.address, GET_STATUS, None, timeout=_HEARTBEAT_TIMEOUT_SECONDS)
-                self._mark_reachable(member, (await call).details.get("incarnation"))
+                status = await call
+                member.build = status.build
+                if member.build == BUILD_ID:
+                    self._mark_reachable(member, status.details.get("incarnation"))
+                else:
+                    self._mark_unreachable(member, f"it runs build {member.build}, not {BUILD_ID}")
             except RpcError as error:
+                member.build = None
                 self._mark_unreachable(member, str(error))
                 member.is_suspected.set()
             interval = max(_HEARTBEAT_INTERVAL_SECONDS, len(self.workers) / _MAX_HEARTBEATS_PER_SECOND)
@@ -155,7 +174,9 @@ class Membership:
         node = member.node
         if node.role is Role.RELAY:
             self.reachable_relays.setdefault(node.failure_domain, node.name)
-        elif node.name not in self.reachable_workers or incarnation != member.incarnation:
+        elif node.role is Role.WORKER and (
+            node.name not in self.reachable_workers or incarnation != member.incarnation
+        ):
             self.reachable_workers.add(node.name)
             member.incarnation = incarnation
             self._record_change()

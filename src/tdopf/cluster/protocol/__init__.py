@@ -1,1 +1,1 @@
-"""The messages between coordinators, relays and workers."""
+"""The messages between coordinators, relays and workers. Only nodes of the same build exchange them."""

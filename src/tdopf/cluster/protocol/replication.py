@@ -6,6 +6,7 @@ from tdopf.cluster.catalog.manifests import FeederEntry
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.versions import qualify_with_build
 from tdopf.results.warm_starts import WarmStart
 
 
@@ -45,6 +46,6 @@ class WarmStartRequest(Struct, frozen=True):
     feeder_keys: list[str]
 
 
-GET_INVENTORY = Method("worker.get_inventory", GridVersion, Inventory)
-ASSIGN_FEEDERS = Method("worker.assign_feeders", Assignment, Inventory)
-FETCH_WARM_STARTS = Method("worker.fetch_warm_starts", WarmStartRequest, dict[str, WarmStart])
+GET_INVENTORY = Method(qualify_with_build("worker.get_inventory"), GridVersion, Inventory)
+ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
+FETCH_WARM_STARTS = Method(qualify_with_build("worker.fetch_warm_starts"), WarmStartRequest, dict[str, WarmStart])

@@ -8,6 +8,7 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method, RefusedError
+from tdopf.cluster.transport.versions import qualify_with_build
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
@@ -125,8 +126,8 @@ class RelayedReply(Struct, frozen=True, array_like=True):
     error: tuple[str, str] | None = None  # The type and the message.
 
 
-EXECUTE_WORK = Method("worker.execute_work", WorkRequest, WorkReply)
+EXECUTE_WORK = Method(qualify_with_build("worker.execute_work"), WorkRequest, WorkReply)
 # The worker's CPU time since it received its request as primary in that round; zero if it has received a later one.
-GET_ROUND_CPU_SECONDS = Method("worker.get_round_cpu_seconds", RoundTag, float)
-END_ATTEMPT = Method("worker.end_attempt", CaseTag, NoneType)
-RELAY_WORK = Method("relay.relay_work", list[tuple[Address, bytes]], list[RelayedReply])
+GET_ROUND_CPU_SECONDS = Method(qualify_with_build("worker.get_round_cpu_seconds"), RoundTag, float)
+END_ATTEMPT = Method(qualify_with_build("worker.end_attempt"), CaseTag, NoneType)
+RELAY_WORK = Method(qualify_with_build("relay.relay_work"), list[tuple[Address, bytes]], list[RelayedReply])

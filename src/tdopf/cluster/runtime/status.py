@@ -6,11 +6,13 @@ from typing import Any
 import msgspec
 
 from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.versions import BUILD_ID
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
     pid: int | None = None  # Unknown for etcd members and gateways, which have no RPC port.
     details: dict[str, Any] = {}
+    build: str = BUILD_ID  # Always encoded, so a decoded status has the answering node's.
 
     @property
     def is_ready(self) -> bool:

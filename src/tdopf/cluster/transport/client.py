@@ -12,6 +12,7 @@ import msgspec
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import EncodedRequest, Method, RemoteError, Reply, Request, UnavailableError
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES
 from tdopf.formats.codec import decode_value
 
 # TCP retransmits with exponential backoff, so a connection can stay silent long after a partition has healed. One
@@ -119,6 +120,7 @@ class RpcClient:
     """Calls methods of other nodes. Use it from one event loop."""
 
     def __init__(self, tls_context: ssl.SSLContext) -> None:
+        tls_context.set_alpn_protocols(PROTOCOL_NAMES)
         self._tls_context = tls_context
         self._current_channels: dict[tuple[Address, str], _Channel] = {}
         self._open_channels: set[_Channel] = set()

@@ -13,6 +13,8 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from enum import IntEnum
 
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES
+
 MAX_FRAME_BYTES = 1 << 30
 MAX_QUEUED_BYTES = 1 << 30
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
@@ -79,6 +81,10 @@ class Connection:
                 raise
         except OSError as error:
             self.close(f"TLS handshake failed: {error!r}")
+            return
+        if tls_socket.selected_alpn_protocol() is None:
+            tls_socket.close()
+            self.close(f"the peer runs another tdopf release, which speaks none of {', '.join(PROTOCOL_NAMES)}")
             return
         self._socket = tls_socket
         self.last_receive_time = self._loop.time()

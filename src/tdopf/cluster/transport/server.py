@@ -13,6 +13,7 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import Method, RefusedError, RemoteError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.transport.versions import PROTOCOL_NAMES
 from tdopf.formats.codec import decode_value, encode_value
 
 logger = logging.getLogger(__name__)
@@ -28,6 +29,7 @@ class RpcServer:
     """Binds ``address`` on construction, and answers authenticated peers while ``serve`` runs."""
 
     def __init__(self, address: Address, tls_context: ssl.SSLContext, handlers: Handlers) -> None:
+        tls_context.set_alpn_protocols(PROTOCOL_NAMES)
         self._tls_context = tls_context
         self._handlers = {method.name.encode(): (method, handler) for method, handler in handlers.items()}
         self._connections: set[Connection] = set()

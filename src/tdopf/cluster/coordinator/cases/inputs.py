@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from async_lru import alru_cache
-from msgspec import Struct
+from msgspec import DecodeError, Struct
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseKind, CaseRecord, GridRecord, Publication
@@ -50,6 +50,6 @@ class CaseInputs(InputLoader):
     async def _read_warm_state(self, latest: Publication | None) -> WarmState:
         try:
             return decode_value(await self._blobs.get(latest.warm_state), WarmState) if latest else WarmState()
-        except BlobNotFoundError as error:
-            logger.warning("the master's warm start is lost", extra={"error": str(error)})
+        except (BlobNotFoundError, DecodeError) as error:
+            logger.warning("the master's warm start is lost, or has another format", extra={"error": str(error)})
             return WarmState()

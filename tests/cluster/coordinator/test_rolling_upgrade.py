@@ -1,0 +1,65 @@
+"""Hosts move one at a time to a copy of the source that has another protocol version and other numerics."""
+
+import os
+import re
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+import tdopf
+from tdopf.client import Client
+from tdopf.cluster.transport.versions import BUILD_ID
+from testbed.cluster import wait_until
+from testbed.deployment import start_deployment
+from testbed.service import encode_forecast, publish_forecast, write_grid
+from testbed.solving_cluster import get_leader
+
+# The next release reverses each reply row on the wire, so a solve that mixed builds would fail.
+NEXT_RELEASE_EDITS = (
+    ("cluster/transport/versions.py", r"(?m)^PROTOCOL_VERSION = ", "PROTOCOL_VERSION = 1 + "),
+    ("cluster/worker/session.py", r"np\.array\(rows\)", "np.array(rows)[:, ::-1]"),
+    ("cluster/coordinator/rounds/feeder_pool.py", r"reply\.rows\[is_used\]", "reply.rows[is_used][:, ::-1]"),
+    ("cluster/coordinator/cases/inputs.py", r'tag="warm-state/', 'tag="next-warm-state/'),
+)
+
+
+@pytest.fixture
+def next_release(tmp_path):
+    """The directory of the changed package. It includes the compiled kernels, which the edits do not affect."""
+    package = shutil.copytree(Path(tdopf.__file__).parent, tmp_path / "next" / "tdopf")
+    for name, pattern, replacement in NEXT_RELEASE_EDITS:
+        source, count = re.subn(pattern, replacement, (package / name).read_text())
+        assert count == 1, name
+        (package / name).write_text(source)
+    return package.parent
+
+
+def test_every_forecast_is_published_while_hosts_are_upgraded_in_turn(tmp_path, request):
+    with start_deployment(tmp_path, "abc") as cluster:
+        next_release = request.getfixturevalue("next_release")  # After the first start has compiled the kernels.
+        ca_file = cluster.directory.authority_certificate_path
+        with Client(cluster.urls, cluster.tokens.admin, ca_file=ca_file, timeout=60) as client:
+            client.add_grid(write_grid(tmp_path / "grid", "grid"))
+            results = [publish_forecast(client, "grid", 0)]
+
+            def get_leader_build():
+                leader = cluster.config.get_node(get_leader(cluster, "grid"))
+                status = cluster.run(lambda context: context.get_node_statuses([leader]))[leader.name]
+                return status and status.build
+
+            for host in "cab":
+                cluster.get_host(host).stop()
+                results.append(publish_forecast(client, "grid", len(results), encode_forecast()))
+                with mock.patch.dict(os.environ, PYTHONPATH=str(next_release)):
+                    cluster.start_host(host)
+                cluster.wait_until_ready(timeout=600)
+                if host == "a":  # Most workers now run the next release, and so does the coordinator on c.
+                    wait_until(lambda: get_leader_build() not in (None, BUILD_ID))
+                    wait_until(lambda: "2 builds" in str(client.get_health().warnings))
+                results.append(publish_forecast(client, "grid", len(results), encode_forecast()))
+
+    objectives = [result.summary.objective for result in results]
+    assert objectives == pytest.approx([objectives[0]] * 7, rel=1e-4)
+    assert not results[4].summary.warm_started and results[5].summary.warm_started
