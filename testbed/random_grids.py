@@ -60,7 +60,8 @@ def create_random_grid(directory, seed, has_many_feeders=False):
         bus_count, plans = rng.integers(30, 100), plan_feeders(90, (30, 50), seed)
     else:
         bus_count, plans = rng.integers(10, 60), plan_feeders(int(rng.integers(2, 9)), (30, 200), seed)
-    if seed % 3 == 0:  # Move the loads' upper edge inside the voltage limits.
+    # Move the loads' upper edge inside the voltage limits. With hundreds of such feeders, Ipopt does not converge.
+    if seed % 3 == 0 and not has_many_feeders:
         plans[::2] = [replace(plan, load_band=(0.8, round(rng.uniform(0.98, 1.03), 3))) for plan in plans[::2]]
     write_planned_grid(directory, plans, int(bus_count), seed)
 

@@ -23,7 +23,6 @@ from benchmarks.real_day.local import LocalDriver
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import SUMMARY_FILE, decode_table
 from tdopf.local.solve import LocalSolver
-from tdopf.model.element_index import index_grid
 from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 from testbed.offers import OfferScenarios, append_offers
@@ -81,16 +80,16 @@ def _prepare_grid(directory: Path, feeder_count: int, seed: int, options: argpar
 
 def _solve_scenarios(directory: Path, seed: int, options: argparse.Namespace) -> Iterator[Sample]:
     grid, series = read_grid_directory(directory, process_count=options.processes), ForecastSeries(directory)
-    index = index_grid(grid)
     with LocalSolver(grid, options.processes) as solver:
-        outcome = LocalDriver(solver, index).solve_forecast(series.encode_forecast(0), series.format_time(0))
+        driver = LocalDriver(solver)
+        outcome = driver.solve_forecast(series.encode_forecast(0), series.format_time(0))
         if outcome.reason:
             yield Sample(len(grid.feeders), seed, "own", 0, math.inf, outcome.elapsed_seconds, outcome.reason)
             return
         dispatch_mw = decode_table(outcome.files["generators.parquet"])["p_mw"].to_numpy()
         scenarios = OfferScenarios(grid.header.transmission, dispatch_mw, seed)
         for scenario in options.scenarios:
-            solver.warm_start, driver = None, LocalDriver(solver, index)
+            solver.warm_start = solver.initial_state = None
             for interval in range(options.forecasts):
                 table = append_offers(series.build_table(interval), scenarios.compute_offers(scenario, interval))
                 outcome = driver.solve_forecast(_encode_table(table), series.format_time(interval))
