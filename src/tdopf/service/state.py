@@ -12,6 +12,7 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_time, parse_time
@@ -36,6 +37,7 @@ class Gateway:
         self.context = context
         self.settings = context.config.get_settings("gateway", GatewaySettings)
         self.catalog = Catalog(context.etcd, context.blobs)
+        self._cases = CaseFinder(context, self.catalog)
         self.parsers = ParserPool()
         self.inputs = InputCache(self.catalog, context.blobs, self.parsers)
         self.metrics = RequestMetrics()
@@ -70,7 +72,7 @@ class Gateway:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""
         if case_name == LATEST:
             return (await self.catalog.get_latest(grid)).case
-        return await self.catalog.get_case(grid, parse_case_id(case_name))
+        return await self._cases.find_case(grid, parse_case_id(case_name))
 
 
 def parse_case_id(text: str) -> str:

@@ -5,17 +5,21 @@ import time
 import uuid
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec import json
 from msgspec.structs import asdict, replace
 
-from tdopf.cluster.catalog import errors, keys, transitions
+from tdopf.cluster.catalog import case_sweep, errors, keys, transitions
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.catalog.garbage import collect_garbage, collect_garbage_if_due
 from tdopf.cluster.catalog.grid_store import acquire_leadership
 from tdopf.cluster.catalog.manifests import Extent, ModelManifest, ResultManifest, StoredFile
 from tdopf.cluster.catalog.records import CaseKind, CaseStatus, GridPolicy, Publication
+from tdopf.cluster.catalog.replica_fallback import CaseFinder
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 
 START_TIME = datetime(2025, 6, 21, 10, tzinfo=UTC)
@@ -31,7 +35,7 @@ class GridDriver:
     """Acts as the gateway and the leader of one new grid."""
 
     def __init__(self, context):
-        self.etcd, self.blobs = context.etcd, context.blobs
+        self.context, self.etcd, self.blobs = context, context.etcd, context.blobs
         self.catalog = self.create_catalog()
         self.name = uuid.uuid4().hex
 
@@ -226,7 +230,7 @@ async def test_rolled_back_etcd_is_refused_until_the_loss_is_acknowledged(grid):
     await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
     await grid.etcd.put(old_record.key, old_record.value)
     grid.catalog = grid.create_catalog()
-    for operation in (grid.get_latest(), grid.submit_case(15), collect_garbage(grid.catalog, grid.blobs, 0.0)):
+    for operation in (grid.get_latest(), grid.submit_case(15), collect_garbage(grid.context, grid.catalog, 0.0)):
         with pytest.raises(errors.MetadataBehindError):
             await operation
     await grid.catalog.acknowledge_metadata_loss(grid.name)
@@ -249,7 +253,7 @@ async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
     async def collect_under_policy(policy, expected_deleted):
         await grid.catalog.update_policy(grid.name, **asdict(policy))
         await asyncio.sleep(0.5)  # A put returns before its last replica has the blob.
-        await collect_garbage(grid.catalog, grid.blobs, 0.0)
+        await collect_garbage(grid.context, grid.catalog, 0.0)
         await grid.catalog.update_policy(grid.name, **asdict(GridPolicy()))
         assert await grid.blobs.retain(expected_deleted) == expected_deleted
         assert await read_file(latest, "nodes.parquet") == b"desno"
@@ -264,3 +268,97 @@ async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
     with pytest.raises(errors.ExpiredError):
         await read_file(old, "summary.json")
     assert await grid.blobs.get((await grid.create_catalog().read_model_manifest(latest.model)).header)
+
+
+@run_with_grid
+async def test_collection_schedule_survives_restarts_and_waits_for_the_grace_period(grid):
+    async def collect_after_restart(interval_seconds, grace_seconds):
+        await collect_garbage_if_due(grid.context, grid.create_catalog(), interval_seconds, grace_seconds)
+        return await grid.etcd.get(keys.LAST_COLLECTION)
+
+    await grid.etcd.put(keys.LAST_COLLECTION, json.encode(time.time() - 7200))
+    initial = await grid.etcd.get(keys.LAST_COLLECTION)
+    refused = await grid.put_text("refused forecast")
+    await asyncio.sleep(0.5)  # A put returns before its last replica has the blob.
+    assert await collect_after_restart(86400, 0.0) == initial
+    assert await collect_after_restart(3600, 86400) == initial
+    assert await collect_after_restart(3600, 0.0) != initial
+    assert await grid.blobs.retain([refused]) == [refused]
+
+
+def use_small_archive_pages():
+    return patch.multiple(case_sweep, RECENT_CASE_COUNT=2, _BATCH_SIZE=3, _MAX_PAGE_RECORDS=4)
+
+
+async def publish_history(grid, minutes):
+    """Publish a forecast and a study for each minute, and return the cases."""
+    accepts = (grid.catalog.accept_forecast, grid.catalog.accept_study)
+    return [await grid.publish_case(await grid.submit_case(m, accept=accept)) for m in minutes for accept in accepts]
+
+
+async def list_all_cases(grid, studies):
+    cases = []
+    while page := await grid.catalog.list_cases(
+        grid.name, studies=studies, before=cases[-1].case_id if cases else None, limit=3
+    ):
+        cases += page
+    return cases
+
+
+async def collect_settled_garbage(grid):
+    await asyncio.sleep(0.3)  # A put returns before its last replica has the blob.
+    with use_small_archive_pages():
+        await collect_garbage(grid.context, grid.catalog, 0.0)
+
+
+@run_with_grid
+async def test_old_records_leave_etcd_and_read_as_before(grid):
+    cases = [await grid.submit_case(0, accept=grid.catalog.accept_study)]  # It stays pending.
+    for minutes in (range(9), range(9, 10), range(10, 16)):
+        cases += await publish_history(grid, minutes)
+        await collect_settled_garbage(grid)
+        assert [await grid.reload_case(case) for case in cases] == cases
+        for studies in (False, True):
+            expected = [case for case in reversed(cases) if (case.kind is CaseKind.STUDY) == studies]
+            assert await list_all_cases(grid, studies) == expected
+    stored = [item for item in (await grid.etcd.get_prefix(keys.ROOT)).items if f"/{grid.name}/" in item.key]
+    assert len(stored) == 1 + 2 + 2 * 3  # The model, two forecasts, and two keys for each of three studies.
+    for case in cases[1:]:
+        assert await grid.create_catalog().read_result_file(case, "nodes.parquet") == b"desno"
+    assert await grid.submit_case(0) == cases[1]
+    with pytest.raises(errors.ConflictError, match="different forecast"):
+        await grid.submit_case(0, "other")
+    with pytest.raises(errors.NotFoundError):
+        await grid.catalog.get_case(grid.name, "2025-06-21T10:00:30Z")
+
+    with patch.object(grid.catalog, "get_case", side_effect=EtcdUnavailableError):
+        finder = CaseFinder(grid.context, grid.catalog)
+        assert [await finder.find_case(grid.name, case.case_id) for case in cases[1:]] == cases[1:]
+        with pytest.raises(EtcdUnavailableError):
+            await finder.find_case(grid.name, cases[0].case_id)
+
+
+@run_with_grid
+async def test_archived_results_expire_for_good_and_keep_their_status(grid):
+    cases = await publish_history(grid, range(6))
+    await collect_settled_garbage(grid)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    await collect_settled_garbage(grid)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=None)
+    await collect_settled_garbage(grid)
+    for case in cases[:-2]:
+        assert await grid.reload_case(case) == replace(case, result_expired=True, nodes_expired=True)
+        assert await grid.blobs.retain([case.tables]) == [case.tables]
+
+
+@run_with_grid
+async def test_sweep_that_another_has_overtaken_fails_instead_of_listing_too_few_cases(grid):
+    await publish_history(grid, range(6))
+    store = grid.catalog.store
+    sweep = case_sweep.CaseSweep(grid.context, store, await store.read_grid(grid.name), CLUSTER_CLOCK.get_bounds)
+    with use_small_archive_pages():
+        cases = sweep.iterate_cases()
+        await anext(cases)
+        await collect_settled_garbage(grid)
+        with pytest.raises(errors.ConflictError):
+            _ = [case async for case in cases]

@@ -1,34 +1,64 @@
-"""Makes expiry permanent, and deletes the blobs that no catalog record needs."""
+"""Makes expiry permanent, archives old case records, and deletes the blobs that no catalog record needs."""
 
+import logging
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
+from msgspec import json
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.case_sweep import CaseSweep
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord
-from tdopf.cluster.catalog.transitions import Change, apply_retention
-from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, TimeRange
+from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
+from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.formats.result.files import NODES_FILE
 
-_PAGE_SIZE = 500
+logger = logging.getLogger(__name__)
 
 
-async def collect_garbage(catalog: Catalog, blobs: BlobClient, grace_seconds: float) -> int:
+async def collect_garbage_if_due(
+    context: ClusterContext, catalog: Catalog, interval_seconds: float, grace_seconds: float
+) -> None:
+    """Collect unless a collection has finished within ``interval_seconds``. etcd keeps that time across restarts."""
+    last = await context.etcd.get(keys.LAST_COLLECTION)
+    if last and abs(CLUSTER_CLOCK.get_time() - json.decode(last.value)) < interval_seconds:
+        return
+    # A storage node deletes nothing during the first grace period after its start.
+    if await context.blobs.measure_uptime() < grace_seconds:
+        return
+    blob_count = await collect_garbage(context, catalog, grace_seconds)
+    await context.etcd.put(keys.LAST_COLLECTION, json.encode(CLUSTER_CLOCK.get_time()))
+    logger.info("garbage collected", extra={"blob_count": blob_count})
+
+
+async def collect_garbage(context: ClusterContext, catalog: Catalog, grace_seconds: float) -> int:
     """Return the count of deleted blobs. Any error, an etcd that has lost data included, deletes nothing."""
+    start_time = time.monotonic()
+    measured = await measure_time_bounds(context)
+
+    def get_bounds() -> TimeRange:
+        return TimeRange(measured.earliest, measured.latest + time.monotonic() - start_time)
 
     async def list_live_digests() -> set[str]:
         marks = await catalog.store.refresh_marks()
         names = marks.keys() | {grid.name for grid in await catalog.store.read_all_grids()}
-        return {ref.digest for name in names async for ref in _list_live_blobs(catalog, name) if ref}
+        return {
+            ref.digest for name in names async for ref in _list_live_blobs(context, catalog, name, get_bounds) if ref
+        }
 
-    return await blobs.collect_garbage(list_live_digests, grace_seconds=grace_seconds)
+    return await context.blobs.collect_garbage(list_live_digests, grace_seconds=grace_seconds)
 
 
-async def _list_live_blobs(catalog: Catalog, grid_name: str) -> AsyncIterator[BlobRef | None]:
-    grid = await catalog.get_grid(grid_name)
+async def _list_live_blobs(
+    context: ClusterContext, catalog: Catalog, grid_name: str, get_bounds: Callable[[], TimeRange]
+) -> AsyncIterator[BlobRef | None]:
+    current = await catalog.store.read_grid(grid_name)
+    grid, sweep = current.record, CaseSweep(context, catalog.store, current, get_bounds)
     models = {grid.model, *await catalog.list_model_versions(grid_name)}
     yield grid.latest.warm_state if grid.latest else None
-    async for case in _expire_cases(catalog, grid):
+    async for case in sweep.iterate_cases():
         models.add(case.model)
         if not case.result_expired:
             for ref in (case.forecast, case.initial_state, case.result, case.tables):
@@ -36,29 +66,9 @@ async def _list_live_blobs(catalog: Catalog, grid_name: str) -> AsyncIterator[Bl
         if case.result and not case.nodes_expired:
             for ref in (await catalog.read_result_manifest(case)).files[NODES_FILE].blobs:
                 yield ref
-    for model in models:
+    for ref in (sweep.root.index, *(page.blob for page in sweep.index.pages)):
+        yield ref
+    for model in models | sweep.index.models:
         manifest = await catalog.read_model_manifest(model)
         for ref in (model.manifest, manifest.header, manifest.index, *(feeder.blob for feeder in manifest.feeders)):
             yield ref
-
-
-async def _expire_cases(catalog: Catalog, grid: GridRecord) -> AsyncIterator[CaseRecord]:
-    """Yield every case of ``grid``, after committing the expiry flags that its policy implies."""
-    for studies in (False, True):
-        page = await catalog.store.read_cases(grid.name, studies=studies, before=None, limit=_PAGE_SIZE)
-        while page:
-            for case in await _commit_expiry(catalog, grid.name, page):
-                yield case
-            page = await catalog.store.read_cases(grid.name, studies=studies, before=page[-1], limit=_PAGE_SIZE)
-
-
-async def _commit_expiry(catalog: Catalog, grid_name: str, cases: list[CaseRecord]) -> list[CaseRecord]:
-    while True:
-        current = await catalog.store.read_grid(grid_name)
-        # Ages are measured to the newest publication, so that this machine's clock alone cannot delete a result.
-        latest = current.record.latest
-        now = min(time.time(), (latest and latest.case.finished_at) or time.time())
-        updated = [apply_retention(current.record, case, now) for case in cases]
-        changed = tuple(new for old, new in zip(cases, updated, strict=True) if new != old)
-        if not changed or await catalog.store.commit_change(current.revision, Change(current.record, changed)):
-            return updated

@@ -11,6 +11,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import CaseArchive
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindError, NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
@@ -62,6 +63,7 @@ class GridStore:
     def __init__(self, etcd: EtcdClient, blobs: BlobClient) -> None:
         self._etcd = etcd
         self._blobs = blobs
+        self.archive = CaseArchive(etcd, blobs)
         self._marks: dict[str, int] | None = None
         self._deadlines: dict[str, DeadlineTracker] = defaultdict(DeadlineTracker)
 
@@ -90,14 +92,18 @@ class GridStore:
         return [self._observe_grid(item, read_started) for item in (await self._etcd.get_prefix(keys.GRIDS)).items]
 
     async def read_case(self, grid: str, case_id: str) -> CaseRecord | None:
-        item = await self._etcd.get(keys.format_case_key(grid, case_id))
-        return json.decode(item.value, type=CaseRecord) if item else None
+        key = keys.format_case_key(grid, case_id)
+        item = await self._etcd.get(key)
+        return json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid, key)
 
     async def read_cases(self, grid: str, *, studies: bool, before: CaseRecord | None, limit: int) -> list[CaseRecord]:
         prefix = keys.format_list_prefix(grid, studies=studies)
         start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
         items = (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items
-        return [json.decode(item.value, type=CaseRecord) for item in items]
+        end = items[-1].key if items and len(items) == limit else get_prefix_end(prefix)
+        cases = await self.archive.read_cases(grid, start, end, limit)
+        cases = {item.key: json.decode(item.value, type=CaseRecord) for item in items} | cases
+        return [cases[key] for key in sorted(cases)[:limit]]
 
     async def commit_change(self, revision: int, change: Change, leadership: Leadership | None = None) -> bool:
         """Write ``change`` if the grid record is still at ``revision`` (0: absent).

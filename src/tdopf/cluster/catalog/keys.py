@@ -1,4 +1,4 @@
-"""The etcd key layout. A change that older code cannot read needs a new ``ROOT``.
+"""The etcd key layout. A change that older code cannot read needs a new directory format version.
 
 Case keys sort newest first, because etcd answers a descending range by loading the whole range, whatever its limit.
 """
@@ -14,6 +14,7 @@ LEADERS = ROOT + "leaders/"  # {grid}: the coordinator's name, under its lease
 ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: the BlobRef of the forecast that was stored last
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
+ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
 
 STUDY_ID_PREFIX = "study-"

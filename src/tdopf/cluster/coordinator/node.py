@@ -10,7 +10,7 @@ from msgspec import json
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
-from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.catalog.garbage import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
@@ -25,6 +25,8 @@ from tdopf.solver.warmup import load_kernels
 
 logger = logging.getLogger(__name__)
 
+_COLLECTION_POLL_SECONDS = 60.0
+_COLLECTION_RETRY_SECONDS = 600.0
 # Each grid that is being solved blocks one thread.
 _THREAD_COUNT = 64
 # The event loop and the solver threads hand the GIL to each other in every round; the default wait is 5 ms.
@@ -49,18 +51,19 @@ class _Coordinator:
                     prefetches[grid] = self._services.background.start(self._prefetch_forecast(grid, forecast))
                 revisions[grid] = item.mod_revision
 
-    async def collect_garbage_periodically(self) -> None:
-        services = self._services
+    async def collect_garbage_periodically(self, context: NodeContext) -> None:
+        catalog = self._services.catalog
         while True:
-            await asyncio.sleep(services.get_settings().garbage_collection_interval_seconds)
+            settings = self._services.get_settings()
+            interval_seconds = settings.garbage_collection_interval_seconds
+            await asyncio.sleep(min(interval_seconds, _COLLECTION_POLL_SECONDS))
             # Concurrent collections are safe; this only spares the other coordinators the work.
-            if min(services.catalog.watched_grids, default=None) in self.led_grids:
+            if min(catalog.watched_grids, default=None) in self.led_grids:
                 try:
-                    grace_seconds = services.get_settings().garbage_grace_seconds
-                    blob_count = await collect_garbage(services.catalog, services.blobs, grace_seconds)
-                    logger.info("garbage collected", extra={"blob_count": blob_count})
+                    await collect_garbage_if_due(context, catalog, interval_seconds, settings.garbage_grace_seconds)
                 except (CatalogError, EtcdError, StorageError) as error:
                     logger.warning("garbage collection failed", extra={"error": repr(error)})
+                    await asyncio.sleep(min(interval_seconds, _COLLECTION_RETRY_SECONDS))
 
     async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
         grids = self._services.catalog.watched_grids
@@ -90,7 +93,7 @@ async def run_coordinator(context: NodeContext) -> None:
             campaign.watch_leaders(),
             campaign.campaign_forever(),
             coordinator.prefetch_forecasts(),
-            coordinator.collect_garbage_periodically(),
+            coordinator.collect_garbage_periodically(context),
         )
     finally:
         services.parsers.close()

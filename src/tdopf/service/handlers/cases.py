@@ -13,6 +13,7 @@ from msgspec import Meta
 from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.model.errors import InputError
@@ -50,7 +51,7 @@ async def submit_forecast(
     Replies once the table is validated and on a majority of the storage nodes. The same bytes again give the same case.
     Other bytes for that time, or a time older than the newest accepted one, give 409.
     """
-    received_at = datetime.now(UTC).timestamp()
+    received_at = CLUSTER_CLOCK.get_time()
     forecast_time = parse_time(time)
     case_id = format_time(forecast_time)
     if forecast_time.timestamp() - received_at > gateway.settings.max_future_seconds:
@@ -143,7 +144,7 @@ async def replay_case(
 
     The replay has the original's forecast, model version and initial state.
     """
-    received_at = datetime.now(UTC).timestamp()
+    received_at = CLUSTER_CLOCK.get_time()
     original = await gateway.find_case(grid, time)
     case = await gateway.catalog.accept_replay(
         grid, original.case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
@@ -166,7 +167,7 @@ async def submit_study(
     A study is solved, verified and stored like a forecast, but yields to forecasts and never becomes `latest`. Its
     `time` is only a label, and defaults to the present.
     """
-    now = datetime.now(UTC)
+    now = datetime.fromtimestamp(CLUSTER_CLOCK.get_time(), UTC)
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
     async with _receive_table(gateway, request, is_priority=False) as table:

@@ -1,0 +1,110 @@
+"""Old case records, which are kept in blobs so that etcd's size does not grow with them. See journal/case-archive.md.
+
+A grid's archive continues its case keys: pages of records with disjoint key ranges, under one index. One transaction
+deletes records from etcd and names the index that has them, so a reader tries etcd first and then the archive.
+"""
+
+import bisect
+import zlib
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
+
+from async_lru import alru_cache
+from msgspec import Struct, json
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import KeyValue
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import BlobNotFoundError
+
+T = TypeVar("T")
+
+# By etcd key. A study is stored at its list key, and its case key holds that list key.
+Records = dict[str, CaseRecord | str]
+
+
+class Page(Struct, frozen=True, tag_field="format", tag="cases/1"):
+    records: Records  # In key order.
+
+
+class PageEntry(NamedTuple):
+    first_key: str
+    last_key: str
+    blob: BlobRef
+    has_unexpired_cases: bool
+
+
+class ArchiveIndex(Struct, frozen=True, tag_field="format", tag="archive/1"):
+    pages: tuple[PageEntry, ...] = ()  # In key order.
+    models: frozenset[ModelVersion] = frozenset()  # Of every archived case.
+
+    def find_page_index(self, key: str) -> int:
+        """Return the index of the first page that does not end before ``key``."""
+        return bisect.bisect_left(self.pages, key, key=lambda page: page.last_key)
+
+
+class ArchiveRoot(Struct, frozen=True):
+    """The value in etcd. Garbage collection changes it with every write of a finished case, archived or not."""
+
+    index: BlobRef | None = None
+    write_id: str = ""
+
+
+def decode_root(item: KeyValue | None) -> ArchiveRoot:
+    return json.decode(item.value, type=ArchiveRoot) if item else ArchiveRoot()
+
+
+def encode_blob(value: Page | ArchiveIndex) -> bytes:
+    return zlib.compress(json.encode(value), 1)
+
+
+class CaseArchive:
+    def __init__(self, etcd: EtcdClient, blobs: BlobClient) -> None:
+        self._etcd = etcd
+        self._blobs = blobs
+        self.read_index = alru_cache(maxsize=64)(self.fetch_index)
+        self._read_page = alru_cache(maxsize=16)(self.fetch_page)
+
+    async def fetch_index(self, ref: BlobRef | None) -> ArchiveIndex:
+        return json.decode(zlib.decompress(await self._blobs.get(ref)), type=ArchiveIndex) if ref else ArchiveIndex()
+
+    async def fetch_page(self, ref: BlobRef) -> Records:
+        return json.decode(zlib.decompress(await self._blobs.get(ref)), type=Page).records
+
+    async def find_case(self, index: ArchiveIndex, key: str) -> CaseRecord | None:
+        pages = index.pages[index.find_page_index(key) :][:1]
+        if not pages or key < pages[0].first_key:
+            return None
+        record = (await self._read_page(pages[0].blob)).get(key)
+        return await self.find_case(index, record) if isinstance(record, str) else record
+
+    async def read_case(self, grid: str, key: str) -> CaseRecord | None:
+        return await self._query_current_index(grid, lambda index: self.find_case(index, key))
+
+    async def read_cases(self, grid: str, start: str, end: str, limit: int) -> dict[str, CaseRecord]:
+        """Return at least the first ``limit`` cases whose keys are in [``start``, ``end``)."""
+
+        async def list_cases(index: ArchiveIndex) -> dict[str, CaseRecord]:
+            cases: dict[str, CaseRecord] = {}
+            for page in index.pages[index.find_page_index(start) :]:
+                if len(cases) >= limit or page.first_key >= end:
+                    break
+                records = (await self._read_page(page.blob)).items()
+                cases |= {key: case for key, case in records if start <= key < end and isinstance(case, CaseRecord)}
+            return cases
+
+        return await self._query_current_index(grid, list_cases)
+
+    async def _query_current_index(self, grid: str, query: Callable[[ArchiveIndex], Awaitable[T]]) -> T:
+        root = decode_root(await self._etcd.get(keys.ARCHIVES + grid))
+        while True:
+            try:
+                return await query(await self.read_index(root.index))
+            except BlobNotFoundError:
+                # A collection deletes the pages that it has replaced.
+                previous, root = root, decode_root(await self._etcd.get(keys.ARCHIVES + grid))
+                if root == previous:
+                    raise

@@ -1,0 +1,154 @@
+"""One pass over a grid's finished cases: commits their expiry, and moves the old records from etcd to the archive."""
+
+import uuid
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Sequence
+from math import ceil
+
+from msgspec import json
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, Page, PageEntry, Records, decode_root, encode_blob
+from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.grid_store import GridStore, VersionedGrid
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord
+from tdopf.cluster.catalog.transitions import apply_retention, get_retention_start
+from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, get_prefix_end
+from tdopf.cluster.runtime.clock import TimeRange
+from tdopf.cluster.runtime.context import ClusterContext
+
+# The count of a grid's newest forecasts, and of its newest studies, that stay in etcd.
+RECENT_CASE_COUNT = 300
+_BATCH_SIZE = 1000
+_MAX_PAGE_RECORDS = 1000
+_COMMIT_TIMEOUT_SECONDS = 30.0
+
+
+def expire_case(grid: GridRecord, case: CaseRecord, now: TimeRange) -> CaseRecord:
+    """Return ``case``, which was read before ``now.latest``, with the expiry that a majority of clocks supports."""
+    if not case.status.is_final:
+        return case
+    # A case that ended while the clocks disagreed has a bound in the future, and gets a closer one.
+    start = get_retention_start(case)
+    bounded = replace(case, finished_before=min(start, now.latest))
+    # Ages are measured to the newest publication at most, so a grid that stops publishing keeps its last results.
+    age_end = min(now.earliest, get_retention_start(grid.latest.case)) if grid.latest else now.earliest
+    expired = apply_retention(grid, bounded, age_end)
+    return case if expired == bounded and start <= now.latest else expired
+
+
+class CaseSweep:
+    """Raises ``ConflictError`` if the grid's policy changes, or if another sweep writes, while it runs."""
+
+    def __init__(
+        self, context: ClusterContext, store: GridStore, grid: VersionedGrid, get_bounds: Callable[[], TimeRange]
+    ) -> None:
+        self._etcd, self._blobs = context.etcd, context.blobs
+        self._store = store
+        self._grid, self._grid_revision = grid.record, grid.revision
+        self._get_bounds = get_bounds
+        self._root_key = keys.ARCHIVES + grid.record.name
+        self._root_revision = 0
+        self.root = ArchiveRoot()
+        self.index = ArchiveIndex()
+
+    async def iterate_cases(self) -> AsyncIterator[CaseRecord]:
+        """Yield at least every unexpired case. The list is complete only if the iteration ends without an error."""
+        item = await self._etcd.get(self._root_key)
+        self.root, self._root_revision = decode_root(item), item.mod_revision if item else 0
+        self.index = await self._store.archive.fetch_index(self.root.index)
+        async for case in self._sweep_archive():
+            yield case
+        for studies in (False, True):
+            async for case in self._sweep_etcd(keys.format_list_prefix(self._grid.name, studies=studies)):
+                yield case
+        # Another sweep may have archived records before this one reached them.
+        if decode_root(await self._etcd.get(self._root_key)) != self.root:
+            raise self._create_conflict_error()
+
+    async def _sweep_archive(self) -> AsyncIterator[CaseRecord]:
+        for page_index, page in enumerate(self.index.pages):
+            records = await self._store.archive.fetch_page(page.blob) if page.has_unexpired_cases else {}
+            cases = {key: case for key, case in records.items() if isinstance(case, CaseRecord)}
+            updated = dict(zip(cases, self._expire_cases(list(cases.values())), strict=True))
+            if updated != cases:
+                pages = list(self.index.pages)
+                (pages[page_index],) = await self._write_pages(records | updated)
+                await self._commit(replace(self.index, pages=tuple(pages)), [])
+            for case in updated.values():
+                yield case
+
+    async def _sweep_etcd(self, prefix: str) -> AsyncIterator[CaseRecord]:
+        start, limit, is_recent = prefix, RECENT_CASE_COUNT, True
+        while items := (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items:
+            cases = [json.decode(item.value, type=CaseRecord) for item in items]
+            updated = self._expire_cases(cases)
+            if is_recent:
+                await self._rewrite_cases([new for old, new in zip(cases, updated, strict=True) if new != old])
+            else:
+                await self._archive_cases([case for case in updated if case.status.is_final])
+            for case in updated:
+                yield case
+            start, limit, is_recent = items[-1].key + "\0", _BATCH_SIZE, False
+
+    def _expire_cases(self, cases: list[CaseRecord]) -> list[CaseRecord]:
+        now = self._get_bounds()
+        return [expire_case(self._grid, case, now) for case in cases]
+
+    async def _rewrite_cases(self, cases: list[CaseRecord]) -> None:
+        if cases:
+            values = {key: json.encode(case) for case in cases for key in _build_records(case)}
+            await self._commit(self.index, [Put(key, value) for key, value in values.items()])
+
+    async def _archive_cases(self, cases: list[CaseRecord]) -> None:
+        if not cases:
+            return
+        records = {key: record for case in cases for key, record in _build_records(case).items()}
+        pages = list(self.index.pages)
+        additions: dict[int, Records] = defaultdict(dict)
+        for key, record in records.items():
+            additions[max(0, min(self.index.find_page_index(key), len(pages) - 1))][key] = record
+        for page_index in sorted(additions, reverse=True):
+            existing = await self._store.archive.fetch_page(pages[page_index].blob) if pages else {}
+            pages[page_index : page_index + 1] = await self._write_pages(existing | additions[page_index])
+        index = ArchiveIndex(tuple(pages), self.index.models | {case.model for case in cases})
+        await self._commit(index, [Delete(key) for key in records])
+
+    async def _write_pages(self, records: Records) -> list[PageEntry]:
+        items = sorted(records.items())
+        size = ceil(len(items) / ceil(len(items) / _MAX_PAGE_RECORDS))
+        entries = []
+        for part in (items[offset : offset + size] for offset in range(0, len(items), size)):
+            blob = await self._blobs.put(encode_blob(Page(dict(part))))
+            has_unexpired_cases = any(isinstance(case, CaseRecord) and not case.result_expired for _, case in part)
+            entries.append(PageEntry(part[0][0], part[-1][0], blob, has_unexpired_cases))
+        return entries
+
+    async def _commit(self, index: ArchiveIndex, operations: Sequence[Operation]) -> None:
+        index_blob = self.root.index if index is self.index else await self._blobs.put(encode_blob(index))
+        root = ArchiveRoot(index_blob, uuid.uuid4().hex)
+        while True:
+            comparisons = [
+                Compare.mod_revision(self._root_key, self._root_revision),
+                Compare.mod_revision(keys.GRIDS + self._grid.name, self._grid_revision),
+            ]
+            writes = [*operations, Put(self._root_key, json.encode(root))]
+            await self._etcd.transact(comparisons, writes, timeout=_COMMIT_TIMEOUT_SECONDS)
+            # This also recognises a transaction that failed because an earlier attempt of it had succeeded.
+            item = await self._etcd.get(self._root_key)
+            if item and decode_root(item) == root:
+                self.root, self._root_revision, self.index = root, item.mod_revision, index
+                return
+            current = await self._store.read_grid(self._grid.name)
+            if decode_root(item) != self.root or current.record.policy != self._grid.policy:
+                raise self._create_conflict_error()
+            self._grid_revision = current.revision
+
+    def _create_conflict_error(self) -> ConflictError:
+        return ConflictError(f"the policy or the archive of grid {self._grid.name!r} changed during a collection")
+
+
+def _build_records(case: CaseRecord) -> Records:
+    list_key = keys.format_list_key(case)
+    return {keys.format_case_key(case.grid, case.case_id): list_key} | {list_key: case}

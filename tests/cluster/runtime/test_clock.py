@@ -1,0 +1,98 @@
+"""Cluster time and retention under wrong clocks, as a seeded simulation of hosts."""
+
+import itertools
+import random
+from datetime import UTC, datetime
+
+import pytest
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog.case_sweep import expire_case
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord
+from tdopf.cluster.catalog.transitions import Change, record_finish_bound
+from tdopf.cluster.runtime.clock import ClockSample, TimeRange, compute_bounds, update_clock_state
+
+DAY = 86400.0
+START = 1.8e9
+ERRORS = (-365 * DAY, -60 * DAY, -3600.0, 3600.0, 365 * DAY)
+GRID = GridRecord("grid", None, GridPolicy(result_retention_seconds=30 * DAY))
+
+
+def create_reading(seconds):
+    return TimeRange(seconds, seconds)
+
+
+def create_finished_case(finished_at, forecast_time=0.0):
+    identity = ("grid", "case", CaseKind.FORECAST, datetime.fromtimestamp(forecast_time, UTC), None, None)
+    return CaseRecord(*identity, finished_at, finished_at, 90.0, CaseStatus.FAILED, finished_at=finished_at)
+
+
+@pytest.mark.parametrize("host_count", range(1, 7))
+def test_bounds_hold_the_true_time_for_every_wrong_minority_and_every_outage(host_count):
+    for errors in itertools.product((None, 0.0, -DAY, DAY), repeat=host_count):
+        if 2 * sum(map(bool, errors)) < host_count:
+            bounds = compute_bounds([create_reading(error) for error in errors if error is not None], host_count)
+            assert bounds.earliest <= 0 <= bounds.latest
+            if 2 * errors.count(0.0) > host_count:
+                assert bounds == (0, 0)
+
+
+def exchange_clocks(states, errors):
+    """Update the state of each running host; ``errors`` has one entry per host, and the true offset is 0."""
+    for name in states:
+        samples = {
+            other: ClockSample(create_reading(errors[other]), state.offset if state and state.is_confirmed else None)
+            for other, state in states.items()
+        }
+        states[name] = update_clock_state(states[name], samples, len(errors))
+
+
+@pytest.mark.parametrize("error", ERRORS)
+def test_time_stays_right_with_one_host_down_and_a_wrong_host_restarting(error):
+    states = dict.fromkeys("abc")
+    errors = {"a": error, "b": 0.0, "c": 0.0}
+    exchange_clocks(states, errors)
+    assert [len(state.find_problems()) for state in states.values()] == [1, 1, 1]
+    states = {"a": None, "b": states["b"]}
+    exchange_clocks(states, errors)
+    for state in states.values():
+        assert state.offset == 0
+        wrong_clock, no_agreement = state.find_problems()
+        assert "host a" in wrong_clock and ("ahead" in wrong_clock) == (error > 0) and "no majority" in no_agreement
+
+
+def test_time_follows_a_majority_that_is_corrected():
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", DAY))
+    exchange_clocks(states, {"a": DAY, "b": 0.0, "c": 0.0})
+    assert [state.offset for state in states.values()] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("host_count", [3, 4, 5])
+@pytest.mark.parametrize("seed", range(5))
+def test_no_minority_of_clocks_expires_a_case_early_or_keeps_it_for_ever(host_count, seed):
+    """Every day another minority is wrong, and any hosts are down or have just started."""
+    generator, states, cases = random.Random(seed), {}, {}
+    for day in range(140):
+        now, is_faulty = START + day * DAY, day < 100
+        wrong = generator.sample(range(host_count), (host_count - 1) // 2 * is_faulty)
+        errors = {name: generator.choice(ERRORS) if name in wrong else 0.0 for name in range(host_count)}
+        running = generator.sample(range(host_count), generator.randint(1, host_count) if is_faulty else host_count)
+        states = {name: generator.choice([states.get(name), None]) for name in running}
+        exchange_clocks(states, errors)
+        writer, collector = (states[generator.choice(running)] for _ in range(2))
+        if is_faulty:
+            change = Change(GRID, (create_finished_case(now + writer.offset),))
+            (cases[now],) = record_finish_bound(change, now + writer.bounds.latest).cases
+        bounds = TimeRange(now + collector.bounds.earliest, now + collector.bounds.latest)
+        cases = {true_time: expire_case(GRID, case, bounds) for true_time, case in cases.items()}
+        assert all(now - true_time > 30 * DAY for true_time, case in cases.items() if case.result_expired)
+    assert all(case.result_expired for case in cases.values())
+
+
+def test_record_of_directory_version_1_expires_only_if_all_its_clocks_agree():
+    now = create_reading(START)
+    old = create_finished_case(START - 60 * DAY, forecast_time=START - 60 * DAY)
+    assert expire_case(GRID, old, now).result_expired
+    for case in (replace(old, received_at=START), create_finished_case(old.finished_at, forecast_time=START)):
+        assert expire_case(GRID, case, now) == case
