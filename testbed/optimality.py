@@ -59,14 +59,14 @@ def compare_with_oracle(directory, seed, has_many_feeders=False):
 
 def _compute_cost_without_ders(network, feeders, conditions):
     """Hold every DER at zero. The feeders' limits are lifted, since some feeders need their DERs to meet them."""
-    idle_feeders, idle_conditions = [], []
-    for feeder, each in zip(feeders, conditions, strict=True):
+    idle_conditions = []
+    for each in conditions:
         zero = np.zeros_like(each.der_p_max_kw)
-        ders = replace(feeder.circuit.ders, q_min_kvar=zero, q_max_kvar=zero)
-        idle_feeders.append(replace(feeder, circuit=replace(feeder.circuit, ders=ders)))
         limits = {"voltage_min_pu": 0.7, "voltage_max_pu": 1.3, "ampacity_scale": np.inf} if len(zero) else {}
-        idle_conditions.append(replace(each, der_p_min_kw=zero, der_p_max_kw=zero, **limits))
-    return solve_monolithic(network, idle_feeders, idle_conditions, edge_width_pu=INITIAL_EDGE_WIDTH_PU).objective
+        idle_conditions.append(
+            replace(each, der_p_min_kw=zero, der_p_max_kw=zero, der_q_min_kvar=zero, der_q_max_kvar=zero, **limits)
+        )
+    return solve_monolithic(network, feeders, idle_conditions, edge_width_pu=INITIAL_EDGE_WIDTH_PU).objective
 
 
 def _compute_cost_with_added_load(grid, forecast, bus, load_mw):

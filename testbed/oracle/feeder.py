@@ -107,7 +107,9 @@ class FeederModel:
     def _add_ders(self):
         """Add the DERs' limits and costs, and return the current that they deliver to each node."""
         program, ders, conditions = self.program, self._circuit.ders, self._conditions
-        bounds = np.array([conditions.der_p_min_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar])
+        bounds = np.array(
+            [conditions.der_p_min_kw, conditions.der_p_max_kw, conditions.der_q_min_kvar, conditions.der_q_max_kvar]
+        )
         bounds = np.clip(bounds, -ders.rating_kva, ders.rating_kva)
         corner_kva = np.hypot(np.abs(bounds[:2]).max(axis=0), np.abs(bounds[2:]).max(axis=0))
         unit_kva = np.where((corner_kva > 0) & np.isfinite(corner_kva), corner_kva, 1)

@@ -109,8 +109,8 @@ def test_der_limits(solved, limit, relative_excess):
     bound, value, sign = {
         "p_min": (feeder.conditions.der_p_min_kw, p, -1),
         "p_max": (feeder.conditions.der_p_max_kw, p, 1),
-        "q_min": (ders.q_min_kvar, q, -1),
-        "q_max": (ders.q_max_kvar, q, 1),
+        "q_min": (feeder.conditions.der_q_min_kvar, q, -1),
+        "q_max": (feeder.conditions.der_q_max_kvar, q, 1),
         "apparent_power_max": (ders.rating_kva, np.hypot(p, q), 1),
     }[limit]
     bound[index] = value[index] - sign * relative_excess * ders.rating_kva[index]

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, NameArray
+from tdopf.model.der_rules import DerRules
 
 GROUND = -1
 INTERVAL_HOURS = 5 / 60
@@ -101,6 +102,7 @@ class Loads:
     # [load, 7]. Model 4: CVRwatts, CVRvars, then zeros. Model 8: ZIPV. Models 6 and 7: the relative change of Q
     # below vlow_pu (only there does LoadMult apply to their Q), then zeros. Other models: zeros.
     parameters: FloatArray
+    is_open: BoolArray  # An open load draws nothing, whatever the forecast.
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,18 +113,19 @@ class Ders:
     offset: IndexArray
     port: IndexArray  # [port, 2]
     kind: IndexArray  # DerKind
-    rating_kva: FloatArray  # Radius of the apparent-power circle; infinite for a generator.
-    q_min_kvar: FloatArray
+    rating_kva: FloatArray  # Radius of the apparent-power circle; infinite for a generator without kVA.
+    q_min_kvar: FloatArray  # The widest limits; FeederConditions has those of an interval.
     q_max_kvar: FloatArray
-    # PV: Pmpp x irradiance, before any cap. Generator: kW. Storage: kWrated. A forecast's scale multiplies this.
+    # PV: the panel's DC power. Generator: kW x GenMult. Storage: kWrated. A forecast's scale multiplies this.
     nominal_kw: FloatArray
-    p_cap_kw: FloatArray  # PV: the lesser of %Pmpp and kVA. Generator: infinite. Storage: lesser of kWrated and kVA.
+    p_cap_kw: FloatArray  # The least of kVA and %Pmpp, %kWRated or what the fuel allows; zero at an open terminal.
     # Storage only; zero energy and unit efficiency for the other kinds.
     capacity_kwh: FloatArray
     stored_kwh: FloatArray
     reserve_kwh: FloatArray
     charge_efficiency: FloatArray
     discharge_efficiency: FloatArray
+    rules: DerRules
 
 
 @dataclass(frozen=True, slots=True)
@@ -145,6 +148,7 @@ class Regulator:
     winding_port: IndexArray  # [phase, 2]: the terminals of winding 2.
     admittance_terms: ComplexArray  # [3, node, node]: the admittance is the sum of terms[k] / tap ** k.
     rated_terms: ComplexArray  # [3, rated current, node]: the same for the element's rows of RatedCurrents.admittance.
+    is_locked: bool = False  # Never optimized: MaxTapChange is 0.
 
 
 @dataclass(frozen=True, slots=True)
@@ -154,6 +158,7 @@ class SwitchedCapacitor:
     element_index: int  # In AdmittanceElements; present even when every step is open.
     closed_step_count: int  # As imported.
     admittance_by_setting: ComplexArray  # [step count + 1, node, node]
+    is_locked: bool = False  # Never optimized: DeadTime exceeds one interval.
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,30 +1,15 @@
-"""The bounds of a feeder's controls, shared by the grid's own conditions and by forecasts."""
+"""The bounds of a feeder's taps and capacitor steps, shared by the grid's own conditions and by forecasts."""
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, NameArray
-from tdopf.model.circuit import INTERVAL_HOURS, Circuit, DerKind, Ders
+from tdopf.model.circuit import Circuit
 from tdopf.model.grid import GridSettings
 
 DEFAULT_VOLTAGE_MIN_PU = 0.95
 DEFAULT_VOLTAGE_MAX_PU = 1.05
 
 _POSITION_TOLERANCE = 1e-6
-
-
-def compute_der_bounds(ders: Ders, nominal_kw: FloatArray, stored_kwh: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return each DER's minimum and maximum delivered kW over one interval.
-
-    ``nominal_kw`` and ``stored_kwh`` replace the fields of ``ders`` with the same names.
-    """
-    available_kw = np.maximum(np.minimum(nominal_kw, ders.p_cap_kw), 0.0)
-    discharge_kw = np.maximum(stored_kwh - ders.reserve_kwh, 0.0) * ders.discharge_efficiency / INTERVAL_HOURS
-    charge_kw = np.maximum(ders.capacity_kwh - stored_kwh, 0.0) / ders.charge_efficiency / INTERVAL_HOURS
-    is_storage = ders.kind == DerKind.STORAGE
-    return (
-        np.where(is_storage, 0.0 - np.minimum(available_kw, charge_kw), 0.0),
-        np.where(is_storage, np.minimum(available_kw, discharge_kw), available_kw),
-    )
 
 
 def get_device_names(circuit: Circuit) -> NameArray:
@@ -52,7 +37,8 @@ def compute_device_bounds(
 ) -> tuple[FloatArray, FloatArray]:
     """Return the lowest and highest whole setting that each device can reach from ``device_setting`` in one interval.
 
-    Both bounds equal ``device_setting`` where ``is_optimized`` is false or no whole setting is within reach.
+    Both bounds equal ``device_setting`` where ``is_optimized`` is false, the device is locked or no whole setting is
+    within reach.
     """
     first, last, step = get_device_ranges(circuit).T
     device_counts = (len(circuit.regulators), len(circuit.capacitors))
@@ -60,7 +46,8 @@ def compute_device_bounds(
     position = (device_setting - first) / step
     lowest = np.ceil(np.maximum(position - max_moves, 0.0) - _POSITION_TOLERANCE)
     highest = np.floor(np.minimum(position + max_moves, (last - first) / step) + _POSITION_TOLERANCE)
-    is_movable = is_optimized & (lowest < highest) & settings.optimize_discrete_controls
+    is_locked = np.array([device.is_locked for device in circuit.regulators + circuit.capacitors], np.bool_)
+    is_movable = is_optimized & ~is_locked & (lowest < highest) & settings.optimize_discrete_controls
     return (
         np.where(is_movable, first + lowest * step, device_setting),
         np.where(is_movable, first + highest * step, device_setting),

@@ -5,7 +5,8 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.model.conditions import compute_der_bounds, compute_device_bounds
+from tdopf.model.conditions import compute_device_bounds
+from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, TransmissionNetwork
@@ -65,13 +66,11 @@ def _override_conditions(feeder: Feeder, columns: dict[str, FloatArray], setting
     load_columns = _slice_columns(columns, 0, load_count)
     nominal_kw = _override_power(ders.nominal_kw, _slice_columns(columns, load_count, len(ders.name)), "p_mw", 1e3)
     stored_kwh = override_values(ders.stored_kwh, columns.get("stored_kwh"))
-    p_min_kw, p_max_kw = compute_der_bounds(ders, nominal_kw, stored_kwh)
     conditions = replace(
         own,
-        load_kw=_override_power(own.load_kw, load_columns, "p_mw", 1e3),
-        load_kvar=_override_power(own.load_kvar, load_columns, "q_mvar", 1e3),
-        der_p_min_kw=p_min_kw,
-        der_p_max_kw=p_max_kw,
+        load_kw=np.where(circuit.loads.is_open, 0.0, _override_power(own.load_kw, load_columns, "p_mw", 1e3)),
+        load_kvar=np.where(circuit.loads.is_open, 0.0, _override_power(own.load_kvar, load_columns, "q_mvar", 1e3)),
+        **compute_der_bounds(ders, nominal_kw, stored_kwh),
         der_cost_per_mwh=override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")),
         der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),
         voltage_min_pu=override_values(own.voltage_min_pu, columns.get("voltage_min_pu")).item(),

@@ -14,8 +14,12 @@ class FeederConditions:
 
     load_kw: FloatArray  # Nominal power of each load, loadmult included.
     load_kvar: FloatArray
+    der_nominal_kw: FloatArray  # This interval's Ders.nominal_kw and Ders.stored_kwh, from which the bounds follow.
+    der_stored_kwh: FloatArray
     der_p_min_kw: FloatArray  # Delivered power; negative when charging.
     der_p_max_kw: FloatArray
+    der_q_min_kvar: FloatArray
+    der_q_max_kvar: FloatArray
     der_cost_per_mwh: FloatArray
     der_cost_per_mw2h: FloatArray
     voltage_min_pu: float

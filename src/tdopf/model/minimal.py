@@ -14,6 +14,7 @@ from tdopf.model.circuit import (
     Source,
     VoltageLimits,
 )
+from tdopf.model.der_rules import create_neutral_rules
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
 
@@ -23,6 +24,7 @@ def build_minimal_feeder() -> Feeder:
     names, indices, floats, matrices = np.empty(0, "S1"), np.empty(0, np.int32), np.empty(0), np.empty(0, complex)
     zero, one, port = np.zeros(1, np.int32), np.ones(1), np.array([[0, GROUND]], np.int32)
     load_offset = np.array([0, 1], np.int32)
+    der_arrays = (floats, floats, floats, floats, floats, floats, floats, floats, floats, floats)
     circuit = Circuit(
         nodes=Nodes(np.array([b"bus.1"]), zero, one),
         source=Source(zero, np.ones(1, complex), np.ones((1, 1), complex)),
@@ -31,14 +33,25 @@ def build_minimal_feeder() -> Feeder:
             names, zero, indices, matrices, RatedCurrents(indices, matrices, floats, indices, floats > 0)
         ),
         loads=Loads(
-            np.array([b"load.a"]), load_offset, port, zero + 3, 2 * one, one / 4, one / 2, one, np.zeros((1, 7))
+            np.array([b"load.a"]),
+            load_offset,
+            port,
+            zero + 3,
+            2 * one,
+            one / 4,
+            one / 2,
+            one,
+            np.zeros((1, 7)),
+            zero > 0,
         ),
-        ders=Ders(names, zero, port[:0], indices, *[floats] * 10),
+        ders=Ders(names, zero, port[:0], indices, *der_arrays, create_neutral_rules(0)),
         voltage_limits=VoltageLimits(port, np.zeros(1, bool)),
         regulators=(),
         capacitors=(),
     )
-    conditions = FeederConditions(one, one, floats, floats, floats, floats, 0.9, 1.1, 1.0, floats, floats, floats)
+    conditions = FeederConditions(
+        one, one, floats, floats, floats, floats, floats, floats, floats, floats, 0.9, 1.1, 1.0, floats, floats, floats
+    )
     return Feeder("minimal", 1, 1.0, circuit, conditions)
 
 

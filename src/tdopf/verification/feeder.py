@@ -169,7 +169,7 @@ def _check_ders(findings: Findings, circuit: Circuit, conditions: FeederConditio
     names = Elements(ders.name)
     for quantity, value, bounds, unit in (
         ("p", p, (conditions.der_p_min_kw, conditions.der_p_max_kw), "kW"),
-        ("q", q, (ders.q_min_kvar, ders.q_max_kvar), "kvar"),
+        ("q", q, (conditions.der_q_min_kvar, conditions.der_q_max_kvar), "kvar"),
         ("apparent_power", np.hypot(p, q), (None, ders.rating_kva), "kVA"),
     ):
         findings.check_bounds(

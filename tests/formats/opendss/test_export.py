@@ -24,12 +24,10 @@ def create_random_case(name, seed):
     p_scale, q_scale = random.uniform(0.5, 1.2, (2, len(own.load_kw)))
     settings = [regulator.tap + regulator.tap_step * random.integers(-3, 4) for regulator in circuit.regulators]
     settings += [seed % len(capacitor.admittance_by_setting) for capacitor in circuit.capacitors]
-    solution = FeederSolution(
-        imported.voltage_pu,
-        random.uniform(own.der_p_min_kw, own.der_p_max_kw),
-        random.uniform(circuit.ders.q_min_kvar, circuit.ders.q_max_kvar),
-        np.array(settings, float),
-    )
+    p_kw = random.uniform(own.der_p_min_kw, own.der_p_max_kw)
+    q_reach = np.sqrt(circuit.ders.rating_kva**2 - p_kw**2)
+    q_kvar = np.clip(random.uniform(own.der_q_min_kvar, own.der_q_max_kvar), -q_reach, q_reach)
+    solution = FeederSolution(imported.voltage_pu, p_kw, q_kvar, np.array(settings, float))
     conditions = replace(own, load_kw=own.load_kw * p_scale, load_kvar=own.load_kvar * q_scale)
     return Feeder(name, 1, SOURCE_RATIO, circuit, own), conditions, solution
 

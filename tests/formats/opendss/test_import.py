@@ -94,10 +94,10 @@ def test_der_limits_follow_the_model():
     [
         ("PVSystem.x pmpp=100 kva=200 irradiance=1.1 %pmpp=90", (0, 90)),
         ("PVSystem.x pmpp=100 kva=80", (0, 80)),
-        ("PVSystem.x pmpp=100 kva=100 irradiance=0.05", (0, 5)),
-        ("Storage.x kwrated=300 kva=300 kwhrated=100 %stored=30 %reserve=20 %effdischarge=80", (-300, 96)),
-        ("Storage.x kwrated=300 kva=250 kwhrated=100 %stored=94 %effcharge=90", (-80, 250)),
-        ("Storage.x kwrated=300 kva=300 kwhrated=100 %stored=10 %reserve=20", (-300, 0)),
+        ("PVSystem.x pmpp=100 kva=100 irradiance=0.05 %cutin=0 %cutout=0", (0, 5)),
+        ("Storage.x kwrated=300 kva=300 kwhrated=100 %stored=30 %reserve=20 %effdischarge=80", (-300, 93)),
+        ("Storage.x kwrated=300 kva=250 kwhrated=100 %stored=94 %effcharge=90", (-83, 250)),
+        ("Storage.x kwrated=300 kva=300 kwhrated=100 %stored=10 %reserve=20", (-300, -3)),
     ],
 )
 def test_der_power_bounds(tmp_path, der, expected_bounds):

@@ -10,6 +10,7 @@ import numpy as np
 
 from tdopf.model.arrays import expand_counts
 from tdopf.model.circuit import RatedCurrents
+from tdopf.model.der_rules import create_neutral_rules
 
 Fields = dict[str, Any]  # A decoded dataclass, with dictionaries for the dataclasses in it.
 # By the dotted path of each field that version 2 added or changed: a function from the version 1 fields of the
@@ -37,7 +38,15 @@ def _add_rated_terms(circuit: Fields) -> list[Fields]:
     return [regulator | {"rated_terms": regulator["admittance_terms"][:, :0]} for regulator in circuit["regulators"]]
 
 
+def _add_der_conditions(feeder: Fields) -> Fields:
+    ders, names = feeder["circuit"]["ders"], ("nominal_kw", "stored_kwh", "q_min_kvar", "q_max_kvar")
+    return feeder["conditions"] | {f"der_{name}": ders[name] for name in names}
+
+
 ADDED_FEEDER_FIELDS: AddedFields = {
+    "conditions": _add_der_conditions,
+    "circuit.ders.rules": lambda ders: create_neutral_rules(len(ders["name"])),
+    "circuit.loads.is_open": lambda loads: np.zeros(len(loads["name"]), np.bool_),
     "circuit.lines.is_default_rating": lambda lines: np.zeros(len(lines["name"]), np.bool_),
     "circuit.elements": _add_rated_currents,
     "circuit.regulators": _add_rated_terms,

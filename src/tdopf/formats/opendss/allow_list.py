@@ -4,6 +4,8 @@
 
 import re
 
+from tdopf.formats.opendss.treatments import OPTIONS, Treatment, list_names
+
 # These only change the circuit in memory.
 FORWARDED_COMMANDS = frozenset(
     "allocateloads buildy calcvoltagebases clear close disable enable init makebuslist open reconductor remove "
@@ -21,12 +23,9 @@ IGNORED_COMMANDS = frozenset(
     "yearlycurves ysc zsc zsc012 zsc10 zscrefresh".split()
 )
 
-# The engine's other options concern output, plots, parallelism and time series, and are ignored.
-FORWARDED_OPTIONS = frozenset(
-    "%growth %normal algorithm allocationfactors allowduplicates basefrequency cfactors cktmodel controlmode "
-    "defaultbasefrequency earthmodel frequency genmult hour loadmodel loadmult longlinecorrection maxcontroliter "
-    "maxiterations miniterations numallociterations pricesignal sec time tolerance voltagebases year".split()
-)
+# The script reader interprets these options itself.
+_INTERPRETED_OPTIONS = frozenset({"class", "datapath", "element", "object", "seasonrating", "type"})
+FORWARDED_OPTIONS = frozenset(OPTIONS) - frozenset(list_names(OPTIONS, Treatment.NO_EFFECT)) - _INTERPRETED_OPTIONS
 
 # No property of these classes names a file or a library.
 PASSIVE_CLASSES = ("line", "load", "transformer", "linecode", "xfmrcode", "capacitor", "reactor", "fuse")
@@ -53,9 +52,6 @@ SHAPE_CLASSES = frozenset({"loadshape", "tshape", "priceshape", "growthshape", "
 
 # The Action property of any other class writes files, except for a load shape's Normalize.
 SWITCH_CLASSES = frozenset({"fuse", "recloser", "relay", "swtcontrol"})
-
-# Circuit elements that the feeder model cannot represent. They are accepted only if disabled.
-UNSUPPORTED_CLASSES = tuple("fault gicline gicsource gictransformer indmach012 isource upfc vccs vsconverter".split())
 
 FILE_PROPERTIES = frozenset({"csvfile", "sngfile", "dblfile", "pqcsvfile"})
 LIBRARY_PROPERTIES = frozenset({"usermodel", "shaftmodel", "dynadll"})

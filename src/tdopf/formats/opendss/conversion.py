@@ -1,36 +1,26 @@
 """Conversion of a compiled model to a ``Circuit``, checked against the engine's own solution."""
 
-from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from tdopf.formats.opendss import topology
 from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines
+from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
-from tdopf.formats.opendss.injections import (
-    DER_KINDS,
-    LoadData,
-    find_neutral_impedances,
-    read_ders,
-    read_loads,
-    split_energised,
-)
+from tdopf.formats.opendss.import_warnings import list_warnings
+from tdopf.formats.opendss.injections import LoadData, read_loads, split_energised
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
-from tdopf.formats.opendss.reference import ReferenceStatus, find_power_flow_problem, solve_no_load, solve_reference
+from tdopf.formats.opendss.reference import find_power_flow_problem, solve_no_load, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
 from tdopf.model.arrays import ComplexArray, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source, VoltageLimits
-from tdopf.model.conditions import (
-    DEFAULT_VOLTAGE_MAX_PU,
-    DEFAULT_VOLTAGE_MIN_PU,
-    compute_der_bounds,
-    get_device_settings,
-)
+from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU, get_device_settings
+from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
 from tdopf.model.solution import FeederSolution
@@ -38,7 +28,6 @@ from tdopf.verification.loads import compute_port_voltages
 
 _MIN_LOAD_VOLTAGE_PU = 1e-12
 _MIN_DER_VOLTAGE_PU = 0.3
-_MAX_LISTED_NAMES = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,20 +62,21 @@ def _convert_circuit(engine: Engine) -> ImportedCircuit:
     injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
+    der_kva |= dict.fromkeys(status.open_names, 0j)  # The engine can report the currents from before they were zeroed.
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives([engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names)
 
     node_data = _read_nodes(engine, primitives, source, injections)
     node_map = node_data.node_map
     energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
-    warnings = tuple(_list_warnings(status, energised[0], dropped))
-    load_data = read_loads(energised[0], node_map, engine.get_load_multiplier())
-    ders = read_ders(list(energised[1:]), node_map)
+    warnings = tuple(list_warnings(engine, status, energised, dropped))
+    load_data = read_loads(energised[0], node_map, engine.get_load_multiplier(), status.open_names)
+    ders = read_ders(engine, list(energised[1:]), node_map, status.open_names)
     rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
     voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
     problems = _find_open_ports(load_data.loads, voltage_pu, _MIN_LOAD_VOLTAGE_PU)
     if problems := problems + _find_open_ports(ders, node_data.no_load_pu, _MIN_DER_VOLTAGE_PU):
-        raise InputError(*problems)
+        raise InputError(*problems, *warnings)
 
     lines, is_line = build_lines(primitives, node_map)
     elements = build_elements(primitives, node_map, ~is_line)
@@ -100,21 +90,6 @@ def _convert_circuit(engine: Engine) -> ImportedCircuit:
     if problem := find_power_flow_problem(circuit, conditions, solution, source_pu, status.has_converged):
         raise InputError(problem, *warnings)
     return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, warnings)
-
-
-def _list_warnings(status: ReferenceStatus, loads: Batch, dropped: Sequence[Batch]) -> Iterator[str]:
-    if not status.has_settled:
-        yield "the controls did not settle; the devices keep their last settings"
-    names_by_warning = {
-        "loads or DERs have no path to the source and are omitted": [
-            name for batch in dropped for name in batch.get_names()
-        ],
-        "loads set Rneut, which the engine's power flow ignores; use a Reactor": find_neutral_impedances(loads),
-    }
-    for warning, names in names_by_warning.items():
-        if names:
-            listed_names = names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES)
-            yield f"{len(names)} {warning}: {', '.join(listed_names)}"
 
 
 def _read_delivered_kva(batch: Batch, volts: ComplexArray) -> dict[str, complex]:
@@ -177,12 +152,10 @@ def _read_source(source: Batch, node_map: NodeMap) -> Source:
 
 def _create_conditions(circuit: Circuit, load_data: LoadData) -> FeederConditions:
     ders, setting = circuit.ders, get_device_settings(circuit)
-    p_min_kw, p_max_kw = compute_der_bounds(ders, ders.nominal_kw, ders.stored_kwh)
     return FeederConditions(
         load_kw=load_data.load_kw,
         load_kvar=load_data.load_kvar,
-        der_p_min_kw=p_min_kw,
-        der_p_max_kw=p_max_kw,
+        **compute_der_bounds(ders, ders.nominal_kw, ders.stored_kwh),
         der_cost_per_mwh=np.zeros(len(ders.name)),
         der_cost_per_mw2h=np.zeros(len(ders.name)),
         voltage_min_pu=DEFAULT_VOLTAGE_MIN_PU,

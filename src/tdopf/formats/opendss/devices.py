@@ -3,11 +3,11 @@
 import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap, build_elements
-from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, Handle, is_terminal_open
 from tdopf.formats.opendss.primitives import read_primitives
 from tdopf.formats.opendss.setpoints import format_capacitor_commands, format_tap_command
 from tdopf.model.arrays import ComplexArray, IndexArray
-from tdopf.model.circuit import AdmittanceElements, Regulator, SwitchedCapacitor
+from tdopf.model.circuit import INTERVAL_HOURS, AdmittanceElements, Regulator, SwitchedCapacitor
 from tdopf.model.errors import InputError
 
 _SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
@@ -65,7 +65,18 @@ def _read_winding_ports(device: Batch, node_map: NodeMap) -> IndexArray:
 def _read_setting(device: Batch) -> float:
     if device.class_name != "capacitor":
         return float(device.get_float_arrays("taps")[1])
-    return 0 if device.is_first_terminal_open(0) else int(np.count_nonzero(device.get_integer_arrays("states")))
+    return 0 if is_terminal_open(device.handles[0], 1) else int(np.count_nonzero(device.get_integer_arrays("states")))
+
+
+def _find_locked_devices(engine: Engine) -> set[Handle]:
+    """Return the transformers whose tap may not move, and the capacitors that may not close in the next interval."""
+    regulators, capacitors = engine.get_batch("regcontrol"), engine.get_batch("capcontrol")
+    return {
+        *regulators.select_objects(regulators.get_integers("maxtapchange") == 0).get_references("transformer"),
+        *capacitors.select_objects(capacitors.get_floats("deadtime") > 3600 * INTERVAL_HOURS).get_references(
+            "capacitor"
+        ),
+    }
 
 
 def read_devices(
@@ -82,14 +93,16 @@ def read_devices(
     controls = engine.get_batch("regcontrol")
     adjustable = set(controls.select_objects(controls.get_integers("tapwinding") == 2).get_references("transformer"))
     imported = {name: (_read_setting(device), _read_admittance(device, node_map)) for name, device in devices.items()}
+    locked = _find_locked_devices(engine)
     regulators, capacitors = [], []
     for name, samples in _sample_admittances(engine, devices, node_map).items():
         device, (setting, admittance) = devices[name], imported[name]
+        is_locked = device.handles[0] in locked
         if device.class_name == "capacitor":
             if not np.allclose(samples[int(setting)], admittance, rtol=1e-9, atol=1e-7):
                 raise InputError(f"{name}: a controlled capacitor's steps must close in order and on all phases")
             samples[int(setting)] = admittance
-            capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples))
+            capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples, is_locked))
             continue
         engine.run_command(format_tap_command(name, setting))  # This also selects winding 2 for the tap range.
         tap_min, tap_max = float(device.get_floats("mintap")[0]), float(device.get_floats("maxtap")[0])
@@ -101,6 +114,10 @@ def read_devices(
         if device.handles[0] not in adjustable:
             tap_min = tap_max = setting
         ports = _read_winding_ports(device, node_map)
-        matrices = np.split(terms, [terms.shape[2]], axis=1)
-        regulators.append(Regulator(element_index[name], setting, tap_min, tap_max, tap_step, ports, *matrices))
+        node_terms, rated_terms = np.split(terms, [terms.shape[2]], axis=1)
+        regulators.append(
+            Regulator(
+                element_index[name], setting, tap_min, tap_max, tap_step, ports, node_terms, rated_terms, is_locked
+            )
+        )
     return tuple(regulators), tuple(capacitors)

@@ -111,6 +111,20 @@ class Batch:
     def get_integer_arrays(self, name: str) -> IndexArray:
         return self._concatenate_arrays("int32_t", lib.Obj_GetInt32Array, self._get_property_index(name))
 
+    def get_texts(self, name: str) -> list[str]:
+        """Return the lower-case text of the property ``name``."""
+        index, texts = self._get_property_index(name), []
+        for handle in self.handles:
+            pointer = lib.Obj_GetAsString(handle, index)
+            texts.append(_decode_string(pointer).lower())
+            lib.DSS_Dispose_String(pointer)
+        return texts
+
+    def find_assigned(self, name: str) -> BoolArray:
+        """Mark the objects to which the model assigns the property ``name``, directly or through ``like``."""
+        index = self._get_property_index(name)
+        return np.array([lib.Obj_GetPropSeqPtr(handle)[index] > 0 for handle in self.handles], np.bool_)
+
     def get_references(self, name: str) -> list[Handle]:
         index = self._get_property_index(name)
         return [lib.Obj_GetObject(handle, index) for handle in self.handles]
@@ -137,8 +151,19 @@ class Batch:
         """Return the concatenated current into every conductor, in amperes."""
         return self._concatenate_arrays("double", lib.Alt_CE_Get_Currents).view(np.complex128)
 
-    def is_first_terminal_open(self, index: int) -> bool:
-        return bool(lib.Alt_CE_IsOpen(self.handles[index], 1, 0))
+    def count_open_phases(self) -> IndexArray:
+        """Return each element's count of open phase conductors at its first terminal."""
+        counts = np.zeros(len(self), np.int32)
+        for index, handle in enumerate(self.handles):
+            if is_terminal_open(handle, 1):
+                phases = range(1, lib.Alt_CE_Get_NumPhases(handle) + 1)
+                counts[index] = sum(bool(lib.Alt_CE_IsOpen(handle, 1, phase)) for phase in phases)
+        return counts
+
+
+def is_terminal_open(element: Handle, terminal: int) -> bool:
+    """Return whether any conductor is open at ``terminal``, which counts from 1."""
+    return bool(lib.Alt_CE_IsOpen(element, terminal, 0))
 
 
 class Engine:
@@ -194,6 +219,15 @@ class Engine:
 
     def get_load_multiplier(self) -> float:
         return lib.ctx_Solution_Get_LoadMult(self.context)
+
+    def get_generator_multiplier(self) -> float:
+        return lib.ctx_Solution_Get_GenMult(self.context)
+
+    def get_frequency(self) -> float:
+        return lib.ctx_Solution_Get_Frequency(self.context)
+
+    def has_admittance_loads(self) -> bool:
+        return lib.ctx_Solution_Get_LoadModel(self.context) == lib.SolutionLoadModels_Admittance
 
     def get_batch(self, class_name: str) -> Batch:
         """Return the objects of a class, without the disabled ones."""

@@ -7,14 +7,17 @@ import numpy as np
 
 from tdopf.formats.opendss.script import locate_model, read_script
 from tdopf.formats.opendss.setpoints import (
+    CONSTANT_IMPEDANCE_LOADS,
     SOLVE_AS_WRITTEN,
     SOLVE_WITHOUT_CONTROLS,
     format_capacitor_commands,
+    format_constant_power,
+    format_power_command,
     format_tap_command,
 )
 from tdopf.formats.opendss.syntax import quote_text
 from tdopf.model.arrays import ComplexArray, IndexArray, expand_counts
-from tdopf.model.circuit import GROUND, Circuit, Nodes
+from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Nodes
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
@@ -22,6 +25,7 @@ from tdopf.verification.loads import compute_port_powers, compute_port_voltages
 
 _DISCONTINUOUS_MODELS = (3, 4, 6)
 _NEAR_EDGE_PU = 0.02
+_ROUND_UP = 1 + 1e-14  # Keeps a panel that is exactly at its cut-in power on.
 
 
 def format_setpoint_script(
@@ -36,14 +40,16 @@ def format_setpoint_script(
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
         SOLVE_AS_WRITTEN,
-        "set controlmode=off loadmult=1",
+        "set controlmode=off loadmult=1 genmult=1",
         f"batchedit vsource..* pu={float(bus_voltage_pu * feeder.source_ratio)!r}",
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution),
         "! Forecast loads.",
-        *(_format_power(name.decode(), kw, kvar) for name, kw, kvar in loads),
-        "! Each DER becomes one constant-power generator per phase, free of the engine's own dispatch rules.",
-        *_format_ders(circuit, solution),
+        *(format_power_command(name.decode(), kw, kvar) for name, kw, kvar in loads),
+        *(f"edit {quote_text(name.decode())} enabled=no" for name in circuit.loads.name[circuit.loads.is_open]),
+        *([CONSTANT_IMPEDANCE_LOADS] if set(circuit.loads.model.tolist()) == {2} else []),
+        "! DER setpoints.",
+        *_format_ders(circuit, conditions, solution),
         *_format_held_loads(circuit, conditions, solution),
         SOLVE_WITHOUT_CONTROLS,
     ]
@@ -59,10 +65,6 @@ def _format_devices(circuit: Circuit, solution: FeederSolution) -> Iterator[str]
         yield format_tap_command(name, tap)
     for (name, count), capacitor in zip(settings[len(circuit.regulators) :], circuit.capacitors, strict=True):
         yield from format_capacitor_commands(name, round(count), len(capacitor.admittance_by_setting) - 1)
-
-
-def _format_power(name: str, kw: float, kvar: float) -> str:
-    return f"edit {quote_text(name)} kw={float(kw)!r} kvar={float(kvar)!r}"
 
 
 def _format_generators(
@@ -83,13 +85,34 @@ def _format_generators(
     return definitions
 
 
-def _format_ders(circuit: Circuit, solution: FeederSolution) -> Iterator[str]:
-    ders = circuit.ders
-    for index, name in enumerate(ders.name):
+def _format_ders(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> Iterator[str]:
+    """Give each DER its setpoint, or replace it with generators if the engine's device would not deliver that."""
+    ders, names = circuit.ders, [name.decode() for name in circuit.ders.name.tolist()]
+    yield from map(format_constant_power, sorted({name.partition(".")[0] for name in names}))
+    for index, name in enumerate(names):
+        kw, kvar = float(solution.der_p_kw[index]), float(solution.der_q_kvar[index])
+        if ders.rules.accepts_setpoints[index]:
+            yield f"edit {quote_text(name)} {_format_active_power(ders, conditions, index, kw)} kvar={kvar!r}"
+            continue
         ports = ders.port[ders.offset[index] : ders.offset[index + 1]]
-        kva = np.full(len(ports), complex(solution.der_p_kw[index], solution.der_q_kvar[index]) / len(ports))
-        yield f"edit {quote_text(name.decode())} enabled=no"
-        yield from _format_generators(name.decode(), ports, kva, circuit.nodes, solution.voltage_pu).values()
+        kva = np.full(len(ports), complex(kw, kvar) / len(ports))
+        yield f"edit {quote_text(name)} enabled=no"
+        yield from _format_generators(name, ports, kva, circuit.nodes, solution.voltage_pu).values()
+
+
+def _format_active_power(ders: Ders, conditions: FeederConditions, index: int, kw: float) -> str:
+    """Return the properties that give a DER its forecast and ask it for ``kw``."""
+    # A unit changes its state at a bound, so the solver's tolerance must not carry the setpoint past it.
+    kw = min(max(kw, float(conditions.der_p_min_kw[index])), float(conditions.der_p_max_kw[index]))
+    if ders.kind[index] == DerKind.GENERATOR:
+        return f"kw={kw!r}"
+    if ders.kind[index] == DerKind.STORAGE:
+        power = f"kw={kw!r}" if kw else "%discharge=0 state=discharging"  # With kw=0 it would draw its idling loss.
+        return f"kwhstored={float(conditions.der_stored_kwh[index])!r} {power}"
+    rated_kw = float(ders.rules.rated_kw[index])
+    full_sun_kw = rated_kw * float(ders.rules.temperature_factor[index])
+    irradiance = float(conditions.der_nominal_kw[index]) / full_sun_kw * _ROUND_UP
+    return f"irradiance={irradiance!r} %pmpp={100 * kw / rated_kw!r}"
 
 
 def _format_held_loads(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> list[str]:
@@ -113,10 +136,10 @@ def _format_held_loads(circuit: Circuit, conditions: FeederConditions, solution:
     for index in indices.tolist():
         name, ports = loads.name[index].decode(), slice(loads.offset[index], loads.offset[index + 1])
         generators = _format_generators(name, loads.port[ports], delivered_kva[ports], circuit.nodes, voltage_pu)
-        before += [_format_power(name, 0, 0), *generators.values()]
+        before += [format_power_command(name, 0, 0), *generators.values()]
         if index not in below_vlow:
-            after += [_format_power(generator, 0, 0) for generator in generators]
-            after.append(_format_power(name, conditions.load_kw[index], conditions.load_kvar[index]))
+            after += [format_power_command(generator, 0, 0) for generator in generators]
+            after.append(format_power_command(name, conditions.load_kw[index], conditions.load_kvar[index]))
     return [*before, SOLVE_WITHOUT_CONTROLS, *after]
 
 

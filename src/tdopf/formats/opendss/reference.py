@@ -4,10 +4,16 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.formats.opendss.ders import DER_KINDS
 from tdopf.formats.opendss.engine import Engine
-from tdopf.formats.opendss.injections import DER_KINDS
 from tdopf.formats.opendss.session import run_command
-from tdopf.formats.opendss.setpoints import SOLVE_AS_WRITTEN, SOLVE_WITHOUT_CONTROLS
+from tdopf.formats.opendss.setpoints import (
+    CONSTANT_IMPEDANCE_LOADS,
+    SOLVE_AS_WRITTEN,
+    SOLVE_WITHOUT_CONTROLS,
+    format_constant_power,
+)
+from tdopf.formats.opendss.syntax import quote_text
 from tdopf.model.arrays import ComplexArray, compute_offsets
 from tdopf.model.circuit import Circuit, Lines
 from tdopf.model.errors import InputError
@@ -20,12 +26,20 @@ _MAX_VOLTAGE_DIFFERENCE_PU = 1e-6
 _ROUNDING_PER_ADMITTANCE = 1e-15
 _MAX_ROUNDING_PU = 1e-3
 
+_ZERO_POWER = {
+    "load": "kw=0 kvar=0",
+    "generator": "kw=0 kvar=0",
+    "pvsystem": "irradiance=0 kvar=0",
+    "storage": "%idlingkw=0 kw=0 kvar=0",
+}
+
 _DIVERGENCE_PROBLEM = "the engine's power flow does not converge on the model as written"
 
 
 class ReferenceStatus(NamedTuple):
     has_settled: bool  # The controls stopped acting.
     has_converged: bool  # By the engine's own test, which rounding error alone can fail.
+    open_names: tuple[str, ...]  # The loads and DERs whose terminal is open.
 
 
 def solve_reference(engine: Engine) -> ReferenceStatus:
@@ -33,14 +47,34 @@ def solve_reference(engine: Engine) -> ReferenceStatus:
     has_settled = run_command(engine, SOLVE_AS_WRITTEN)
     for class_name in DER_KINDS:
         if engine.get_batch(class_name):
-            inverter_options = "" if class_name == "generator" else "limitcurrent=no"
-            engine.run_command(
-                f"batchedit {class_name}..* model=1 vminpu=0.01 vmaxpu=100 balanced=no {inverter_options}"
-            )
+            engine.run_command(format_constant_power(class_name))
+    if engine.get_batch("load") and engine.has_admittance_loads():
+        engine.run_command(CONSTANT_IMPEDANCE_LOADS)
+    open_names = _zero_open_elements(engine)
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
     if not np.isfinite(engine.get_node_voltages()).all():
         raise InputError(_DIVERGENCE_PROBLEM)
-    return ReferenceStatus(has_settled, engine.has_converged())
+    return ReferenceStatus(has_settled, engine.has_converged(), open_names)
+
+
+def _zero_open_elements(engine: Engine) -> tuple[str, ...]:
+    """Replace each open terminal of a load or DER, which the engine mishandles, with zero power. Return their names."""
+    open_names, problems = [], []
+    for class_name, properties in _ZERO_POWER.items():
+        batch = engine.get_batch(class_name)
+        counts = batch.count_open_phases()
+        batch = batch.select_objects(counts > 0)
+        for name, count, phase_count in zip(
+            batch.get_names(), counts[counts > 0], batch.get_integers("phases"), strict=True
+        ):
+            if count < phase_count:
+                problems.append(f"{name}: {count} of its {phase_count} phases are open; open all of them or none")
+            engine.run_command(f"close {quote_text(name)} 1")
+            engine.run_command(f"edit {quote_text(name)} {properties}")
+            open_names.append(name)
+    if problems:
+        raise InputError(*problems)
+    return tuple(open_names)
 
 
 def solve_no_load(engine: Engine) -> ComplexArray:

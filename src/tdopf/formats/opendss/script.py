@@ -27,6 +27,7 @@ MAX_PROBLEM_COUNT = 50
 
 _NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
 _PARAMETER_NAME = re.compile(r"[\w%-]*")
+_PLAIN_NUMBER = re.compile(r"[\d.eE+-]+")
 _NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
 _ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
 _ARRAY_FILE_OPTIONS = ("column", "header")
@@ -81,6 +82,14 @@ def _format_parameter(parameter: Parameter) -> str:
     if "=" in parameter.value or not _PARAMETER_NAME.fullmatch(parameter.name):
         raise InputError(f"parameter {parameter.name!r} with value {parameter.value!r} is not allowed")
     return f"{parameter.name}={parameter.format_value()}" if parameter.name else parameter.format_value()
+
+
+def _format_curve_points(target: str, parameter: Parameter) -> str:
+    """Write an XYCurve's ``Points`` as two arrays, because that property crashes the engine."""
+    values = parameter.value.replace(",", " ").split()
+    if not values or len(values) % 2 or not all(map(_PLAIN_NUMBER.fullmatch, values)):
+        raise InputError(f"{target}: points={parameter.format_value()} must list pairs of numbers")
+    return f"npts={len(values) // 2} xarray=[{' '.join(values[::2])}] yarray=[{' '.join(values[1::2])}]"
 
 
 class _ScriptReader:
@@ -210,6 +219,8 @@ class _ScriptReader:
         for option in _expand_names(parameters, self._schema.options, "set"):
             if option.name in allow_list.FORWARDED_OPTIONS:
                 yield _format_parameter(option)
+            elif option.name == "seasonrating" and option.value.lower().startswith(("y", "t")):
+                raise InputError("Set SeasonRating=yes is not supported; give the season's ratings as NormAmps")
             elif option.name == "datapath":
                 self._change_directory(option.value)
             elif option.name in ("object", "element"):
@@ -247,7 +258,7 @@ class _ScriptReader:
         try:
             if name in allow_list.FILE_PROPERTIES:
                 return f"{name}={self._add_data_file(value)}"
-            if "=" in value:
+            if "=" in value and name != "points":
                 return f"{name}=({self._translate_array_file(target, value)})"
         except MissingFileError as error:
             if self._active_class not in allow_list.SHAPE_CLASSES:
@@ -256,7 +267,7 @@ class _ScriptReader:
             return None
         if _NAN.search(value) and "bus" not in name:
             raise InputError(f"{target}: {name}={value} is not a number")
-        return _format_parameter(parameter)
+        return _format_curve_points(target, parameter) if name == "points" else _format_parameter(parameter)
 
     def _translate_array_file(self, target: str, value: str) -> str:
         """Translate an array value of the form ``file=NAME [column=N] [header=yes]``."""

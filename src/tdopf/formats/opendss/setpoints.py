@@ -5,6 +5,22 @@ from tdopf.formats.opendss.syntax import quote_text
 # The engine's default of 15 iterations is too few for large feeders, and it reports no error when they run out.
 SOLVE_AS_WRITTEN = "solve maxiterations=200 maxcontroliter=100"
 SOLVE_WITHOUT_CONTROLS = "solve controlmode=off loadmodel=powerflow algorithm=normal tolerance=1e-10 maxiterations=200"
+# The equivalent of Set LoadModel=admittance that leaves the DERs at constant power.
+CONSTANT_IMPEDANCE_LOADS = "batchedit load..* model=2"
+
+
+def format_constant_power(class_name: str) -> str:
+    """Return the command that makes every DER of a class deliver its setpoint at any voltage."""
+    options = {
+        "generator": "forceon=yes",
+        "pvsystem": "limitcurrent=no",
+        "storage": "limitcurrent=no dispmode=external",
+    }
+    return f"batchedit {class_name}..* model=1 vminpu=0.01 vmaxpu=100 {options[class_name]}"
+
+
+def format_power_command(name: str, kw: float, kvar: float) -> str:
+    return f"edit {quote_text(name)} kw={float(kw)!r} kvar={float(kvar)!r}"
 
 
 def format_tap_command(name: str, tap: float) -> str:

@@ -4,11 +4,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from tdopf.formats.opendss import allow_list
+from tdopf.formats.opendss.ders import DER_KINDS, read_curve, read_generator_q_limits, read_generator_ratings
 from tdopf.formats.opendss.engine import Batch, Engine
-from tdopf.formats.opendss.injections import read_generator_q_limits
 from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
 from tdopf.model.arrays import BoolArray
+from tdopf.model.der_bounds import MAX_STORAGE_DC_PU
+from tdopf.model.der_rules import evaluate_curve
 
 _POSITIVE_PROPERTIES = {
     "vsource": ("basekv", "pu"),
@@ -20,23 +22,51 @@ _POSITIVE_PROPERTIES = {
 _NON_NEGATIVE_PROPERTIES = {
     "generator": ("kw",),
     "pvsystem": ("pmpp", "%pmpp", "irradiance", "kva", "kvarmax", "kvarmaxabs"),
-    "storage": ("kwrated", "kva", "kwhrated", "kwhstored", "%reserve", "kvarmax", "kvarmaxabs"),
+    "storage": (
+        "kwrated",
+        "%kwrated",
+        "kva",
+        "kwhrated",
+        "kwhstored",
+        "%reserve",
+        "%idlingkw",
+        "kvarmax",
+        "kvarmaxabs",
+    ),
 }
+_CURRENT_LIMITED_MODEL = 7
+_GRID_FOLLOWING_MODE = 0
 
 
 def find_model_problems(engine: Engine, script: Script) -> list[str]:
     if not engine.has_circuit():
         return ["the model has no 'New Circuit' command"]
-    return [*_find_unsupported_features(engine, script), *_find_invalid_values(engine)]
+    return [
+        *_find_unsupported_features(engine, script),
+        *_find_invalid_values(engine),
+        *_find_unsupported_ders(engine),
+        *_find_invalid_curves(engine),
+    ]
 
 
 def _find_unsupported_features(engine: Engine, script: Script) -> Iterator[str]:
-    for class_name in allow_list.UNSUPPORTED_CLASSES:
+    for class_name in list_names(CLASSES, Treatment.REFUSED):
         for name in engine.get_batch(class_name).get_names():
             yield f"{name}: class {class_name!r} is not supported; remove or disable the element"
     source_names = engine.get_batch("vsource").get_names()
     if len(source_names) != 1:
         yield f"a feeder needs exactly one enabled Vsource, but the model has {source_names}"
+    sources, frequency_hz = engine.get_batch("vsource"), engine.get_frequency()
+    source_hz = sources.get_floats("frequency")
+    yield from _describe_invalid(
+        sources,
+        source_hz == frequency_hz,
+        f"the source is at {{0:g}} Hz but the solution at {frequency_hz:g} Hz, so every voltage is zero; put "
+        "'Set DefaultBaseFrequency={0:g}' before 'New Circuit', and remove any 'Set Frequency'",
+        source_hz,
+    )
+    if not 0 <= (multiplier := engine.get_generator_multiplier()) < np.inf:
+        yield f"Set GenMult={multiplier:g} must be finite and at least 0"
     if engine.is_positive_sequence():
         yield "Set CktModel=positive is not supported; give the multi-phase model"
     if (year := engine.get_year()) not in (0, 1):
@@ -68,6 +98,15 @@ def _find_invalid_values(engine: Engine) -> Iterator[str]:
     yield from _describe_invalid(
         batches["generator"], q_min <= q_max, "minkvar={:g} exceeds maxkvar={:g}", q_min, q_max
     )
+    kva = read_generator_ratings(batches["generator"])
+    yield from _describe_invalid(
+        batches["generator"],
+        (kva > 0) & (q_min <= kva) & (q_max >= -kva),
+        "kva={:g} must be above 0 and leave a Q from minkvar={:g} to maxkvar={:g}",
+        kva,
+        q_min,
+        q_max,
+    )
 
     loads = batches["load"]
     kw, kvar, vmin, vmax = map(loads.get_floats, ("kw", "kvar", "vminpu", "vmaxpu"))
@@ -80,3 +119,42 @@ def _find_invalid_values(engine: Engine) -> Iterator[str]:
     zip_loads = loads.select_objects(loads.get_integers("model") == 8)
     has_coefficients = zip_loads.get_float_arrays("zipv").reshape(-1, 7).any(axis=1)
     yield from _describe_invalid(zip_loads, np.asarray(has_coefficients), "model=8 needs ZIPV")
+
+
+def _find_unsupported_ders(engine: Engine) -> Iterator[str]:
+    for batch in map(engine.get_batch, DER_KINDS):
+        is_balanced = (batch.get_integers("balanced") != 0) & (batch.get_integers("phases") == 3)
+        if batch.class_name == "generator":
+            is_balanced &= batch.get_integers("model") == _CURRENT_LIMITED_MODEL
+        else:
+            is_following = batch.get_integers("controlmode") == _GRID_FOLLOWING_MODE
+            yield from _describe_invalid(batch, is_following, "controlmode=gfm is not supported; use gfl")
+        problem = "balanced=yes is not supported, because a DER's phases share its power equally; use balanced=no"
+        yield from _describe_invalid(batch, ~is_balanced, problem)
+    storage = engine.get_batch("storage")
+    for name in ("%cutin", "%cutout"):
+        percent = storage.get_floats(name)
+        problem = f"{name}={{:g}} leaves a gap in the range of P, which is not supported; use {name}=0"
+        yield from _describe_invalid(storage, percent <= 0, problem, percent)
+
+
+def _find_invalid_curves(engine: Engine) -> Iterator[str]:
+    for class_name, name in (("pvsystem", "effcurve"), ("pvsystem", "p-tcurve"), ("storage", "effcurve")):
+        batch = engine.get_batch(class_name)
+        references = batch.get_references(name)
+        curves = {handle: read_curve(handle) for handle in references if handle}
+        for index, handle in enumerate(references):
+            if handle and (problem := _describe_curve_problem(curves[handle], class_name == "storage")):
+                (element,), (curve,) = batch.select_object(index).get_names(), Batch("xycurve", [handle]).get_names()
+                yield f"{element}: {name}={curve} {problem}"
+        has_curve = np.array([bool(handle) for handle in references], np.bool_) & (name == "effcurve")
+        yield from _describe_invalid(batch, ~has_curve | (batch.get_floats("kva") > 0), "effcurve needs kva above 0")
+
+
+def _describe_curve_problem(points: np.ndarray, is_storage: bool) -> str | None:
+    if not (points.size and np.isfinite(points).all() and (np.diff(points[0]) > 0).all()):
+        return "must have finite points with ascending x"
+    x = np.clip(np.append(points[0], [0, np.inf]), 0, MAX_STORAGE_DC_PU)
+    if is_storage and evaluate_curve(points, x).min() <= 0:
+        return f"must stay above 0 from x=0 to x={MAX_STORAGE_DC_PU:g}, where its end segments are extended"
+    return None

@@ -127,7 +127,13 @@ class Formulation:
         _fill_load_powers(self.compiled.port_load, self._load_share, kw, kvar, load_rows)
         controls = np.zeros(self._control_count, CONTROL)
         limits = np.array(
-            [conditions.der_p_min_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar, ders.rating_kva]
+            [
+                conditions.der_p_min_kw,
+                conditions.der_p_max_kw,
+                conditions.der_q_min_kvar,
+                conditions.der_q_max_kvar,
+                ders.rating_kva,
+            ]
         )
         costs = np.array([conditions.der_cost_per_mwh, conditions.der_cost_per_mw2h])
         _fill_der_controls(limits / 1e3, price_scale * costs, self._der_size_mva, controls)

@@ -1,0 +1,49 @@
+"""What a user should know about a model that is accepted."""
+
+from collections.abc import Iterator, Sequence
+
+from tdopf.formats.opendss.ders import find_q_thresholds
+from tdopf.formats.opendss.engine import Batch, Engine, is_terminal_open
+from tdopf.formats.opendss.injections import find_neutral_impedances
+from tdopf.formats.opendss.reference import ReferenceStatus
+
+_MAX_LISTED_NAMES = 5
+
+
+def list_warnings(
+    engine: Engine, status: ReferenceStatus, energised: Sequence[Batch], dropped: Sequence[Batch]
+) -> Iterator[str]:
+    """``energised`` and ``dropped`` hold the loads and each class of DERs."""
+    if not status.has_settled:
+        yield "the controls did not settle; the devices keep their last settings"
+    by_class = {batch.class_name: batch for batch in energised}
+    storage = by_class["storage"]
+    names_by_warning = {
+        "protective devices are open after the engine's first solution": list(_find_tripped_devices(engine)),
+        "loads or DERs have no path to the source and are omitted": [
+            name for batch in dropped for name in batch.get_names()
+        ],
+        "loads or DERs have an open terminal and exchange no power": list(status.open_names),
+        "loads set Rneut, which the engine's power flow ignores; use a Reactor": find_neutral_impedances(
+            by_class["load"]
+        ),
+        "storage units set %PminNoVars or %PminkvarMax, so their Q stays at 0": storage.select_objects(
+            find_q_thresholds(storage)
+        ).get_names(),
+    }
+    for warning, names in names_by_warning.items():
+        if names:
+            listed_names = names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES)
+            yield f"{len(names)} {warning}: {', '.join(listed_names)}"
+
+
+def _find_tripped_devices(engine: Engine) -> Iterator[str]:
+    """Describe the normally closed devices whose switched terminal is open."""
+    for batch in map(engine.get_batch, ("fuse", "recloser", "relay")):
+        switches = zip(batch.get_references("switchedobj"), batch.get_integers("switchedterm").tolist(), strict=True)
+        for index, (name, normal, switch) in enumerate(
+            zip(batch.get_names(), batch.get_texts("normal"), switches, strict=True)
+        ):
+            if "open" not in normal and switch[0] and is_terminal_open(*switch):
+                is_fuse = batch.class_name == "fuse"
+                yield f"{name} (RatedCurrent={batch.get_floats('ratedcurrent')[index]:g} A)" if is_fuse else name
