@@ -80,7 +80,7 @@ def test_every_configuration_problem_is_listed(tmp_path):
         read_grid_definition,
         tmp_path,
         "grid.toml: the required key 'transmission' is missing",
-        "name = 'a b'",
+        "name = 'a b': expected text of up to 64 letters, digits",
         "did you mean 'voltage_min_pu'",
         "max_tap_moves = -1",
         "voltage_max_pu = nan",

@@ -65,6 +65,8 @@ def parse_with_engine(engine, line):
         f"/* {LINE}\nnot a command\n*/\n// comment\n{BASE_MODEL}".encode(),
         f"{CIRCUIT}\n{LINE}\nn object=Load.a 3 a 12.47\n~ kw=(450 2 *)\nLoad.a.kvar=300".encode(),
         f"var @bus=a @kw=(450 2 *)\n{CIRCUIT}\n{LINE}\nNew Load.a bus1=@bus.1.2.3 kv=12.47 kw=@kw kvar=300".encode(),
+        f"var @half=450 @sum=(1 1 +)\n{BASE_MODEL}Edit Load.a kw=(@half @sum *) kvar={{150 @sum *}}".encode(),
+        f"var @kv=12.47\n{BASE_MODEL}Set VoltageBases=[0.48, @kv]\nCalcVoltageBases ! \x1b\u2028".encode(),
         f"Set DataPath=C:\\Results\n{BASE_MODEL}Buscoords absent.csv\nSolve\nShow Voltages LN\nPlot Circuit".encode(),
         f"{BASE_MODEL}New LoadShape.s npts=24 mult=(file=absent.csv) action=normalize\nLoad.a.daily=s".encode(),
     ],
@@ -103,6 +105,28 @@ def test_data_file_reaches_the_engine(tmp_path):
         import_in_process(path)
     (tmp_path / "data file.csv").write_text("hour,kw\n1,120\n2,340\n")
     assert import_in_process(path).conditions.load_kw.tolist() == [340]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp1252"])
+def test_names_do_not_depend_on_the_encoding(tmp_path, encoding):
+    (tmp_path / "Süd.dss").write_text("New Load.Bäckerei_Œ bus1=a kv=12.47", encoding=encoding)
+    (tmp_path / "master.dss").write_text(f"{BASE_MODEL}Redirect Süd.dss", encoding=encoding)
+    assert import_in_process(tmp_path / "master.dss").circuit.loads.name[1].decode() == "load.bäckerei_œ"
+
+
+@pytest.mark.parametrize(
+    ("commands", "message"),
+    [
+        ("Load.a.kw=(2 @lastfile *)", "variable '@lastfile' is not defined"),
+        ("var @a=(1 1)\n" + "var @a=(@a @a)\n" * 30, "the variables expand to more than"),
+        ("New Load.b\x1b bus1=a", r"control character U\+001B"),
+        ("New Load.b bus1='a\u2028'", r"control character U\+2028"),
+        ("New XYCurve.c points=[1 2 3]", "must list pairs of numbers"),
+    ],
+)
+def test_bad_value_is_refused_with_its_cause(tmp_path, commands, message):
+    with pytest.raises(InputError, match=message):
+        read_script(locate_model(write_model(tmp_path, commands)))
 
 
 def test_every_refused_line_is_listed(tmp_path):

@@ -12,6 +12,8 @@ from tdopf.model.errors import InputError
 
 CONFIGURATION_FILE = "grid.toml"
 
+_NAME_RULE = "expected text of up to 64 letters, digits, '.', '_' and '-' that starts with a letter or a digit"
+
 _MoveCount = Annotated[int, msgspec.Meta(ge=0, le=1_000_000)]
 
 
@@ -59,6 +61,6 @@ def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:
         try:
             values[key] = msgspec.convert(value, fields[key].type)
         except (msgspec.ValidationError, OverflowError) as error:
-            problems.add(f"{key} = {value!r}: {error}")
+            problems.add(f"{key} = {value!r}: {_NAME_RULE if key == 'name' else error}")
     problems.raise_if_any()
     return GridConfiguration(**values)

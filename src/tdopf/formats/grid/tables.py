@@ -11,6 +11,7 @@ import numpy as np
 from tdopf.formats.grid.configuration import GridConfiguration
 from tdopf.formats.grid.feeder_definition import DerCost, FeederParameters
 from tdopf.formats.tables.reader import Column, ColumnKind, Table
+from tdopf.formats.text import CONTROL_CHARACTER
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 
@@ -39,7 +40,7 @@ DER_COST_COLUMNS = (
 GENERATOR_RAMP_COLUMNS = (Column("element", required=True), Column("ramp_mw", ColumnKind.NUMBER, required=True))
 
 # A feeder's name appears in URLs and names a directory in an export.
-_FEEDER_NAME = re.compile(r"(?!\.)[^\x00-\x1f/\\*]{1,100}")
+_FEEDER_NAME = re.compile(r"(?!\.)[^/\\*]{1,100}")
 
 
 def convert_feeder_row(record: Record, configuration: GridConfiguration) -> FeederParameters:
@@ -62,7 +63,7 @@ def convert_feeder_row(record: Record, configuration: GridConfiguration) -> Feed
 
 
 def _find_parameter_problems(parameters: FeederParameters) -> Iterator[str]:
-    if parameters.name and not _FEEDER_NAME.fullmatch(parameters.name):
+    if parameters.name and (not _FEEDER_NAME.fullmatch(parameters.name) or CONTROL_CHARACTER.search(parameters.name)):
         yield "the name must have at most 100 characters, no leading '.', and no '/', '\\', '*' or control character"
     if not 0 < parameters.source_ratio < math.inf:
         yield f"source_ratio {parameters.source_ratio} must be positive and finite"

@@ -17,13 +17,15 @@ from tdopf.formats.codec import encode_value
 from tdopf.formats.file_tree import FileTree, MissingFileError
 from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import get_schema
-from tdopf.formats.opendss.syntax import Parameter, find_name_index, parse_parameters, quote_text
+from tdopf.formats.opendss.syntax import Parameter, enclose_value, find_name_index, parse_parameters, quote_text
+from tdopf.formats.text import CONTROL_CHARACTER
 from tdopf.model.errors import InputError
 
 MAX_REDIRECT_DEPTH = 32
 MAX_MODEL_BYTES = 1 << 30  # A file counts each time that it is referenced.
 MAX_FILE_REFERENCES = 100_000
 MAX_PROBLEM_COUNT = 50
+MAX_EXPANSION_LENGTH = 1 << 20  # Of the variables in one command, in characters.
 
 _NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
 _PARAMETER_NAME = re.compile(r"[\w%-]*")
@@ -31,6 +33,18 @@ _PLAIN_NUMBER = re.compile(r"[\d.eE+-]+")
 _NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
 _ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
 _ARRAY_FILE_OPTIONS = ("column", "header")
+_VARIABLE_IN_LIST = re.compile(r"(?<![^ \t,|])@[^ \t,|]*")
+
+# OpenDSS on Windows saves its scripts in the system's code page.
+_WINDOWS_1252_HANDLER = "tdopf.windows-1252"
+
+
+def _decode_windows_1252(error: UnicodeError) -> tuple[str, int]:
+    assert isinstance(error, UnicodeDecodeError)
+    return error.object[error.start : error.end].decode("cp1252", errors="backslashreplace"), error.end
+
+
+codecs.register_error(_WINDOWS_1252_HANDLER, _decode_windows_1252)
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,8 +91,9 @@ def _expand_names(parameters: list[Parameter], names: tuple[str, ...], owner: st
 
 
 def _format_parameter(parameter: Parameter) -> str:
-    if parameter.value.startswith("@"):  # The engine would substitute its built-in variables after the screening.
-        raise InputError(f"variable {parameter.value!r} is not defined")
+    # The engine would substitute its built-in variables after the screening.
+    if "@" in parameter.value and (variable := _VARIABLE_IN_LIST.search(parameter.value)):
+        raise InputError(f"variable {variable[0]!r} is not defined")
     if "=" in parameter.value or not _PARAMETER_NAME.fullmatch(parameter.name):
         raise InputError(f"parameter {parameter.name!r} with value {parameter.value!r} is not allowed")
     return f"{parameter.name}={parameter.format_value()}" if parameter.name else parameter.format_value()
@@ -122,7 +137,7 @@ class _ScriptReader:
         data = self._read_source(path)
         if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise InputError(f"{path} is encoded as UTF-16; save it as UTF-8")
-        text = data.decode("utf-8-sig", errors="backslashreplace").replace("\0", " ")
+        text = data.decode("utf-8-sig", errors=_WINDOWS_1252_HANDLER).replace("\0", " ")
         self._directory = str(Path(path).parent)
         self._open_paths.append(path)
         is_in_block_comment = False
@@ -150,7 +165,9 @@ class _ScriptReader:
         parameters = parse_parameters(line)
         if not parameters:
             return None
-        first, *rest = map(self._substitute_variable, parameters) if "@" in line else parameters
+        if control := CONTROL_CHARACTER.search("".join(value.replace("\t", " ") for _, value, _ in parameters)):
+            raise InputError(f"the control character U+{ord(control[0]):04X} is not allowed outside a comment")
+        first, *rest = self._substitute_variables(parameters) if "@" in line else parameters
         if first.name:  # [[class.]name.]property=value
             target, _, name = first.name.rpartition(".")
             if target:
@@ -190,6 +207,24 @@ class _ScriptReader:
             case _ if command not in allow_list.IGNORED_COMMANDS:
                 raise InputError(f"command {command!r} is not allowed in a feeder model")
         return None
+
+    def _substitute_variables(self, parameters: list[Parameter]) -> Iterator[Parameter]:
+        """Replace each variable that is a whole value, or an item of an expression or an array."""
+        expansion_length = 0
+
+        def expand_item(item: re.Match[str]) -> str:
+            nonlocal expansion_length
+            value = self._substitute_variable(Parameter("", item[0])).value
+            if (expansion_length := expansion_length + len(value)) > MAX_EXPANSION_LENGTH:
+                raise InputError(f"the variables expand to more than {MAX_EXPANSION_LENGTH} characters")
+            return value
+
+        for parameter in parameters:
+            if parameter.quote and not _VARIABLE_IN_LIST.fullmatch(parameter.value):
+                value = _VARIABLE_IN_LIST.sub(expand_item, parameter.value)
+                yield enclose_value(parameter.name, value)  # It can now contain its former closing quote.
+            else:
+                yield self._substitute_variable(parameter)
 
     def _substitute_variable(self, parameter: Parameter) -> Parameter:
         name, separator, suffix = parameter.value.partition(".")

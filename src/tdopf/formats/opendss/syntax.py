@@ -56,7 +56,12 @@ def quote_text(text: str) -> str:
     """Return ``text`` as a single token."""
     if _PLAIN_TOKEN.fullmatch(text) or parse_parameters(text) == [Parameter("", text)]:
         return text
+    return enclose_value("", text).format_value()
+
+
+def enclose_value(name: str, value: str) -> Parameter:
+    """Return the parameter with the first kind of quote that ``value`` does not close."""
     for opening, closing in _CLOSING_QUOTES.items():
-        if closing not in text:
-            return f"{opening}{text}{closing}"
-    raise ValueError(f"{text!r} contains every kind of closing quote")
+        if closing not in value:
+            return Parameter(name, value, opening)
+    raise ValueError(f"{value!r} contains every kind of closing quote")
