@@ -134,7 +134,7 @@ def test_available_power_and_stored_energy_set_der_bounds():
         "radial,storage.battery,,,,785",
     )
     assert get_radial_ders(forecast, "der_p_max_kw") == [900, 300, 400]
-    assert get_radial_ders(forecast, "der_p_min_kw") == pytest.approx([0, 0, -15 * 12 / 0.9])
+    assert get_radial_ders(forecast, "der_p_min_kw") == pytest.approx([0, 0, -15 * 12 / 0.9 - 4])  # 4 kW idle.
 
 
 def test_offer_replaces_the_cost_and_does_not_hide_a_class_scale():
