@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -43,3 +45,20 @@ def test_restarted_mark_store_syncs_the_existing_file_entry(tmp_path, fsync_call
     fsync_calls.clear()
     assert MarkStore(tmp_path / "marks").is_persisted
     assert fsync_calls == [(".", {"marks"})]
+
+
+def test_directory_under_an_unreadable_parent_is_accepted(tmp_path):
+    (tmp_path / "data").mkdir()
+    tmp_path.chmod(0o111)
+    script = """
+import os, pathlib
+from tdopf.filesystem.durability import create_directory
+if os.geteuid() == 0:  # Root can read any directory.
+    os.setuid(65534)
+os.sync = lambda: print("synced")
+create_directory(pathlib.Path("data"))
+"""
+    try:
+        assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True) == "synced\n"
+    finally:
+        tmp_path.chmod(0o700)

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from tdopf.filesystem.cache_directory import get_user_cache_directory
+
 MAX_CACHE_BYTES = 2 << 30
 
 _logger = logging.getLogger(__name__)
@@ -50,10 +52,6 @@ def _compute_checksum(key: str, value: bytes) -> bytes:
     return blake3(key.encode()).update(value).digest()
 
 
-def get_user_cache_directory() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tdopf"
-
-
 def open_user_cache(name: str) -> DiskCache | None:
     """Return the cache ``name`` of this user, or None with a warning if it has no directory that is private."""
     try:
@@ -62,7 +60,7 @@ def open_user_cache(name: str) -> DiskCache | None:
         status = directory.stat()
         if status.st_uid != os.geteuid() or status.st_mode & 0o077:
             raise PermissionError(f"{directory} must belong to this user and have mode 700")
-    except (OSError, RuntimeError) as error:
+    except OSError as error:
         _logger.warning("the cache is not used: %s", error)
         return None
     return DiskCache(str(directory))

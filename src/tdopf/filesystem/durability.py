@@ -21,7 +21,10 @@ def create_directory(directory: Path) -> None:
     if not directory.parent.is_dir():
         create_directory(directory.parent)
     directory.mkdir(mode=0o700, exist_ok=True)
-    sync_path(directory.parent)
+    try:
+        sync_path(directory.parent)
+    except PermissionError:  # Only a readable directory can be opened for fsync; one of mode 0711 is not.
+        os.sync()
 
 
 def remove_durably(path: Path) -> None:

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
-from tdopf.filesystem.disk_cache import get_user_cache_directory
+from tdopf.filesystem.cache_directory import get_user_cache_directory
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)

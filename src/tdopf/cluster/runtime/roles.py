@@ -15,3 +15,5 @@ ENTRY_POINTS = {
 }
 # These roles start once the supervisor has given them cluster time.
 ROLES_WITH_CLOCK = (Role.COORDINATOR, Role.GATEWAY)
+# The roles of each fork server. Storage nodes have their own, so that they serve while the solver is compiled.
+FORK_GROUPS = ((Role.STORAGE,), (Role.COORDINATOR, Role.GATEWAY, Role.RELAY, Role.WORKER))

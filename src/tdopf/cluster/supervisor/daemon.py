@@ -22,6 +22,7 @@ from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
 from tdopf.cluster.supervisor.host import Supervisor
 from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
+from tdopf.filesystem.cache_directory import ensure_cache_home
 from tdopf.filesystem.durability import create_directory
 from tdopf.model.errors import InputError
 
@@ -47,6 +48,7 @@ def run_supervisor(directory: ClusterDirectory) -> None:
         except OSError as error:
             raise InputError(f"a supervisor is already running on {directory.path}") from error
         directory.upgrade_format_version()
+        ensure_cache_home(directory.path)
         create_directory(directory.log_directory)
         directory.secrets_directory.chmod(0o700)  # Copying a directory to a host may have widened its mode.
         configure_logging(SUPERVISOR_NAME)

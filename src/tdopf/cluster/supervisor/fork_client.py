@@ -4,12 +4,14 @@ import asyncio
 import os
 import signal
 import sys
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.process import ALLOCATOR_ENVIRONMENT, ProcessState
 from tdopf.cluster.supervisor.messages import ForkEvent
 from tdopf.cpu import SINGLE_THREAD_ENVIRONMENT
@@ -33,8 +35,9 @@ class _Child:
 class ForkClient:
     """Starts the fork server on demand. If it dies, the kernel kills its children and each is reported as exited."""
 
-    def __init__(self, directory: ClusterDirectory) -> None:
+    def __init__(self, directory: ClusterDirectory, roles: Sequence[Role]) -> None:
         self._directory = directory
+        self._roles = roles
         self._server: asyncio.subprocess.Process | None = None
         self._event_reader: asyncio.Task[None] | None = None
         self._start_lock = asyncio.Lock()
@@ -69,6 +72,7 @@ class ForkClient:
             if self._server is None:
                 self._server = await asyncio.create_subprocess_exec(
                     *(sys.executable, "-P", "-m", "tdopf.cluster.supervisor.fork_server", self._directory.path),
+                    *self._roles,
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                     env=ALLOCATOR_ENVIRONMENT | os.environ | SINGLE_THREAD_ENVIRONMENT,

@@ -1,4 +1,4 @@
-"""The process from which every Python node of a host is forked.
+"""The process from which a host's nodes of some roles are forked.
 
 It imports the roles and loads their kernels once, then freezes the garbage collector, so the nodes share those pages
 and start in milliseconds. It reads one node name per line and writes one ``ForkEvent`` per line.
@@ -13,6 +13,7 @@ import pkgutil
 import select
 import signal
 import sys
+from collections.abc import Collection
 from pathlib import Path
 from typing import NoReturn
 
@@ -32,10 +33,10 @@ from tdopf.prctl import exit_with_parent, set_process_name
 logger = logging.getLogger("tdopf.cluster.supervisor.fork_server")
 
 
-def preload_roles(directory: ClusterDirectory) -> None:
+def preload_roles(directory: ClusterDirectory, served_roles: Collection[str]) -> None:
     roles = {node.role for node in directory.read_config().get_host_nodes(directory.read_host_name())}
     for role, entry_point in ENTRY_POINTS.items():
-        if role in roles:
+        if role in roles and role in served_roles:
             module = importlib.import_module(entry_point.partition(":")[0])
             if hasattr(module, "preload"):
                 module.preload()
@@ -127,7 +128,7 @@ def main() -> None:
     configure_logging("fork-server")
     directory = ClusterDirectory(Path(sys.argv[1]))
     server = ForkServer(directory)
-    preload_roles(directory)
+    preload_roles(directory, sys.argv[2:])
     server.serve()
 
 

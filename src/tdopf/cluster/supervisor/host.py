@@ -11,6 +11,7 @@ from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, C
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
+from tdopf.cluster.runtime.roles import FORK_GROUPS
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_exchange import adopt_config, pull_config
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
@@ -30,7 +31,7 @@ class Supervisor:
         self._context = context
         self._directory = context.directory
         self._host_name = context.directory.read_host_name()
-        self._fork_client = ForkClient(context.directory)
+        self._fork_clients = {roles: ForkClient(context.directory, roles) for roles in FORK_GROUPS}
         self._clock = ClockKeeper(context, self._host_name)
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
         self._states: dict[str, ProcessState] = {}
@@ -58,7 +59,7 @@ class Supervisor:
             # etcd stops last, so that the other nodes can release their leases.
             await cancel_tasks(task for node, task in self._tasks.items() if node.role is not Role.ETCD)
             await cancel_tasks(self._tasks.values())
-            await self._fork_client.close()
+            await asyncio.gather(*(client.close() for client in self._fork_clients.values()))
             logger.info("supervisor stopped")
 
     def _get_handlers(self) -> Handlers:
@@ -109,7 +110,8 @@ class Supervisor:
                 if node.role is Role.ETCD:
                     await self._etcd_members.run_member(node, state)
                 else:
-                    state.record_exit(await self._fork_client.run_node(state))
+                    (roles,) = (roles for roles in FORK_GROUPS if node.role in roles)
+                    state.record_exit(await self._fork_clients[roles].run_node(state))
             except Exception as error:
                 state.record_failure(f"cannot start: {error}")
             await backoff.wait()
