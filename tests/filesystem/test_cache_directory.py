@@ -41,6 +41,7 @@ def test_data_directory_replaces_the_temporary_cache(temporary_directory):
     assert get_user_cache_directory().parents[1] == temporary_directory
     (data_directory := temporary_directory / "data").mkdir()
     ensure_cache_home(data_directory)
+    ensure_cache_home()  # As each process that the supervisor starts does.
     assert get_user_cache_directory().parents[1] == data_directory
 
 

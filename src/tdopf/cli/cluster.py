@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from tdopf.cli.backup import BACKUP_COMMANDS
 from tdopf.cli.cluster_options import (
     MAX_WORKER_COUNT,
     data_directory_option,
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
 _MAX_LISTED_WORKERS = 8
 
 
-@click.group("cluster", commands=DEPLOYMENT_COMMANDS)
+@click.group("cluster", commands=DEPLOYMENT_COMMANDS + BACKUP_COMMANDS)
 def command() -> None:
     """Run a cluster on this machine (up, status, down), or deploy one on several hosts (init)."""
 

@@ -19,7 +19,7 @@ def get_user_cache_directory() -> Path:
 def ensure_cache_home(parent: Path | None = None) -> None:
     """Unless the user's own cache is writable, use a private directory in ``parent``, by default the temporary one."""
     home = _get_cache_home()
-    if _is_writable(home) and home.name != _SUBSTITUTE_NAME:
+    if _is_writable(home) and (parent is None or home.name != _SUBSTITUTE_NAME):
         return
     import tempfile  # It is slow to import, and most users never get here.
 

@@ -61,6 +61,14 @@ def encode_blob(value: Page | ArchiveIndex) -> bytes:
     return zlib.compress(json.encode(value), 1)
 
 
+def decode_index(data: bytes) -> ArchiveIndex:
+    return json.decode(zlib.decompress(data), type=ArchiveIndex)
+
+
+def decode_page(data: bytes) -> Records:
+    return json.decode(zlib.decompress(data), type=Page).records
+
+
 class CaseArchive:
     def __init__(self, etcd: EtcdClient, blobs: BlobClient) -> None:
         self._etcd = etcd
@@ -69,10 +77,10 @@ class CaseArchive:
         self._read_page = alru_cache(maxsize=16)(self.fetch_page)
 
     async def fetch_index(self, ref: BlobRef | None) -> ArchiveIndex:
-        return json.decode(zlib.decompress(await self._blobs.get(ref)), type=ArchiveIndex) if ref else ArchiveIndex()
+        return decode_index(await self._blobs.get(ref)) if ref else ArchiveIndex()
 
     async def fetch_page(self, ref: BlobRef) -> Records:
-        return json.decode(zlib.decompress(await self._blobs.get(ref)), type=Page).records
+        return decode_page(await self._blobs.get(ref))
 
     async def find_case(self, index: ArchiveIndex, key: str) -> CaseRecord | None:
         pages = index.pages[index.find_page_index(key) :][:1]

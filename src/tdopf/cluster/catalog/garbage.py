@@ -9,11 +9,12 @@ from msgspec import json
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.case_sweep import CaseSweep
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.references import iterate_case_blobs, iterate_model_blobs
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, TimeRange
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.formats.result.files import NODES_FILE
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,8 @@ async def collect_garbage(context: ClusterContext, catalog: Catalog, grace_secon
         return TimeRange(measured.earliest, measured.latest + time.monotonic() - start_time)
 
     async def list_live_digests() -> set[str]:
+        if await context.etcd.get(keys.RESTORATION):
+            raise ConflictError("a backup is being restored, and no record names its blobs yet")
         marks = await catalog.store.refresh_marks()
         names = marks.keys() | {grid.name for grid in await catalog.store.read_all_grids()}
         return {
@@ -60,15 +63,11 @@ async def _list_live_blobs(
     yield grid.latest.warm_state if grid.latest else None
     async for case in sweep.iterate_cases():
         models.add(case.model)
-        if not case.result_expired:
-            for ref in (case.forecast, case.initial_state, case.result, case.tables):
-                yield ref
-        if case.result and not case.nodes_expired:
-            for ref in (await catalog.read_result_manifest(case)).files[NODES_FILE].blobs:
-                yield ref
-    for ref in (sweep.root.index, *(page.blob for page in sweep.index.pages)):
-        yield ref
+        async for ref in iterate_case_blobs(case, context.blobs.get):
+            yield ref
+    yield sweep.root.index
+    for page in sweep.index.pages:
+        yield page.blob
     for model in models | sweep.index.models:
-        manifest = await catalog.read_model_manifest(model)
-        for ref in (model.manifest, manifest.header, manifest.index, *(feeder.blob for feeder in manifest.feeders)):
+        async for ref in iterate_model_blobs(model, context.blobs.get):
             yield ref

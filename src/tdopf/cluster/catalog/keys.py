@@ -6,6 +6,7 @@ Case keys sort newest first, because etcd answers a descending range by loading 
 from datetime import UTC, datetime, timedelta
 
 from tdopf.cluster.catalog.records import CaseKind, CaseRecord
+from tdopf.cluster.etcd.messages import get_prefix_end
 
 ROOT = "tdopf/v1/"
 
@@ -16,6 +17,7 @@ PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
+RESTORATION = ROOT + "restoration"  # Exists, under a lease, while a backup is being restored
 
 STUDY_ID_PREFIX = "study-"
 
@@ -45,6 +47,13 @@ def format_list_key(case: CaseRecord) -> str:
         return format_case_key(case.grid, case.case_id)
     order = _format_descending(datetime.fromtimestamp(case.received_at, UTC))
     return f"{format_list_prefix(case.grid, studies=True)}{order}/{case.case_id}"
+
+
+def list_grid_ranges(grid: str) -> list[tuple[str, str]]:
+    """Return the [start, end) ranges of the keys that, with its GridRecord, are a grid's durable state."""
+    prefixes = [format_list_prefix(grid, studies=studies) for studies in (False, True)]
+    prefixes += [format_case_key(grid, STUDY_ID_PREFIX), format_model_prefix(grid)]
+    return [*((prefix, get_prefix_end(prefix)) for prefix in prefixes), (ARCHIVES + grid, f"{ARCHIVES}{grid}\0")]
 
 
 def _format_descending(time: datetime) -> str:

@@ -86,9 +86,12 @@ class Get:
     key: str
     end: str | None = None
     limit: int = 0
+    revision: int = 0  # An earlier revision to read at; 0 is the current one.
 
     def to_json(self) -> Json:
-        return {"request_range": encode_key_range(self.key, self.end) | {"limit": self.limit}}
+        return {
+            "request_range": encode_key_range(self.key, self.end) | {"limit": self.limit, "revision": self.revision}
+        }
 
 
 @dataclass(frozen=True, slots=True)

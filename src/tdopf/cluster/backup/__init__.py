@@ -1,0 +1,1 @@
+"""Backups of a serving cluster, and their restoration into another one."""
