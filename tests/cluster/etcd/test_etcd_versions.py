@@ -54,10 +54,11 @@ def test_renamed_option_follows_the_version(create_identity, minor, prefix):
     assert [name for name in options if "skip" in name] == [f"{prefix}peer-skip-client-san-verification"]
 
 
-def test_version_of_data_without_a_record_comes_from_its_database(tmp_path):
+def test_version_of_data_without_a_valid_record_comes_from_its_database(tmp_path):
     with tarfile.open(ARCHIVE_DIRECTORY / "version-1.tar.xz") as archive:
         archive.extractall(tmp_path, [item for item in archive if item.name.endswith("/db")], filter="data")
     nodes_directory = ClusterDirectory(tmp_path / "cluster").nodes_directory
+    (nodes_directory / "etcd-0" / "data" / "etcd-version").write_bytes(b"\xff corrupt")
     assert {read_data_version(path) for path in nodes_directory.glob("etcd-*/data")} == {(3, 4, 0)}
 
 

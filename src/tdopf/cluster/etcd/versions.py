@@ -2,6 +2,7 @@
 
 import mmap
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -47,7 +48,7 @@ def record_data_version(data_directory: Path, version: EtcdVersion) -> None:
 def read_data_version(data_directory: Path) -> EtcdVersion | None:
     """Return the version that last served from ``data_directory``, or None if it holds no data."""
     record_path, database_path = data_directory / _VERSION_FILE_NAME, data_directory / "member" / "snap" / "db"
-    if record_path.exists():
+    with suppress(FileNotFoundError, ValueError):  # A corrupt record must not keep the member from rejoining.
         return EtcdVersion.parse(record_path.read_text())
     if not database_path.exists() or not database_path.stat().st_size:
         return None
