@@ -151,6 +151,7 @@ class Summary(Struct, frozen=True):
     warm_started: bool
     format_version: int
     secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
+    warnings: tuple[str, ...] = ()
 
 
 class LatestSummary(Summary, frozen=True, kw_only=True):

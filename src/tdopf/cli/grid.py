@@ -54,14 +54,17 @@ def check_directory(grid_directory: Path, process_count: int | None, uses_cache:
     from tdopf.local.check import check_grid
     from tdopf.solver.interface import SolveError
 
-    grid, _ = read_grid(grid_directory, process_count, uses_cache)
+    warnings: list[str] = []
+    grid, _ = read_grid(grid_directory, process_count, uses_cache, warnings)
     try:
         with show_progress("Checking feeders"):
             findings = check_grid(grid, process_count)
     except SolveError as error:
         raise click.ClickException(str(error)) from error
     if as_json:
-        print_json({"grid": grid.header.name, "feeder_count": len(grid.feeders), "findings": findings})
+        print_json(
+            {"grid": grid.header.name, "feeder_count": len(grid.feeders), "findings": findings, "warnings": warnings}
+        )
     elif findings:
         for finding in findings:
             click.echo(f"{finding.feeder}: {finding.reason}")

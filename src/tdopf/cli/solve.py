@@ -29,26 +29,41 @@ _forecast_option = click.option(
 )
 
 
-def read_grid(grid_directory: Path, process_count: int | None, uses_cache: bool) -> tuple["Grid", str]:
-    """Return the grid and its model digest."""
+def read_grid(
+    grid_directory: Path, process_count: int | None, uses_cache: bool, warnings: list[str] | None = None
+) -> tuple["Grid", str]:
+    """Return the grid and its model digest. The import's warnings are printed, and appended to ``warnings``."""
     from tdopf.filesystem.disk_cache import open_user_cache
     from tdopf.formats.grid.directory import import_grid_directory
 
     disk_cache = open_user_cache("feeders") if uses_cache else None
-    with show_progress("Importing feeders") as report_progress:
-        return import_grid_directory(
-            grid_directory, process_count=process_count, disk_cache=disk_cache, report_progress=report_progress
-        )
+    warnings = [] if warnings is None else warnings
+    try:
+        with show_progress("Importing feeders") as report_progress:
+            return import_grid_directory(
+                grid_directory,
+                process_count=process_count,
+                disk_cache=disk_cache,
+                report_progress=report_progress,
+                report_warning=warnings.append,
+            )
+    finally:
+        for warning in warnings:
+            click.echo(f"Warning: {warning}", err=True)
 
 
-def _load_initial_state(path: Path, grid: "Grid") -> bytes | None:
+def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> bytes | None:
     from tdopf.formats.forecast.initial_state import read_initial_state
+    from tdopf.formats.result.decoding import decode_summary
     from tdopf.formats.result.files import read_result_directory
-    from tdopf.results.lifecycle import derive_initial_state
+    from tdopf.model.forecast_time import parse_time
+    from tdopf.results.lifecycle import derive_initial_state, scale_ramp_limits
 
-    if path.is_dir():
-        return derive_initial_state(grid.header.settings, read_result_directory(path))
-    return read_initial_state(path)
+    if not path.is_dir():
+        return read_initial_state(path)
+    files, settings = read_result_directory(path), grid.header.settings
+    origin, end = (parse_time(t) if t else None for t in (decode_summary(files).get("forecast_time"), forecast_time))
+    return scale_ramp_limits(settings, derive_initial_state(settings, files), origin, end)
 
 
 @click.command("solve")
@@ -95,7 +110,7 @@ def solve_locally(
 
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
-    initial_state = _load_initial_state(initial_state_path, grid) if initial_state_path else None
+    initial_state = _load_initial_state(initial_state_path, grid, forecast_time) if initial_state_path else None
     try:
         with show_progress("Solving, iteration") as report_progress:
             files = solve_grid(

@@ -21,6 +21,7 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
         "Limit violation": f"{summary.max_limit_violation_pu:.1e} pu",
         "KKT residual": f"{summary.kkt_residual:.1e}",
         "Digest": summary.digest,
+        "Warnings": "; ".join(summary.warnings) or None,
     }
     print_fields({**fields, **{label.capitalize(): value for label, value in other_fields.items()}})
 

@@ -3,14 +3,16 @@
 import itertools
 import time
 from collections.abc import Callable
+from datetime import datetime
 from functools import cached_property
 from typing import Any
 
 from tdopf.local.pool import LocalPool
 from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, create_empty_forecast
+from tdopf.model.forecast_time import parse_time
 from tdopf.model.grid import Grid
-from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state
+from tdopf.results.lifecycle import CaseIdentity, create_case, derive_initial_state, scale_ramp_limits
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.interface import IterationReport
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
@@ -35,6 +37,7 @@ class LocalSolver(LocalPool):
         self._solve_ids = itertools.count(1)
         self.warm_start: bytes | None = None  # Set it to None to make the next solve cold.
         self.initial_state = initial_state  # Set it to None to make the next case independent of the last result.
+        self._origin_time: datetime | None = None  # The forecast time of the last result.
 
     @cached_property
     def index(self) -> GridIndex:
@@ -52,7 +55,9 @@ class LocalSolver(LocalPool):
         """Return the verified result's files, or raise ``SolveError`` and leave the next case unaffected."""
         header, solve_id = self._grid.header, next(self._solve_ids)
         identity = CaseIdentity(model_digest, forecast_digest, forecast_time)
-        case = create_case(self.index, forecast or create_empty_forecast(header), self.initial_state, identity)
+        case_time = parse_time(forecast_time) if forecast_time else None
+        initial_state = scale_ramp_limits(header.settings, self.initial_state, self._origin_time, case_time)
+        case = create_case(self.index, forecast or create_empty_forecast(header), initial_state, identity)
         start_time = time.perf_counter()
         self.call_shards("begin_case", case.forecast.feeders)
         master = case.solve_master(self, self.warm_start, observe_iteration, self.options)
@@ -62,6 +67,7 @@ class LocalSolver(LocalPool):
         result = case.assemble_result(master, [feeder_result for feeder_result, _ in finalized], solve_seconds)
         self.broadcast_call("adopt_warm_starts", solve_id)
         self.warm_start, self.initial_state = master.warm_start, derive_initial_state(header.settings, result.files)
+        self._origin_time = case_time
         return result.join_files(node_part for _, node_part in finalized)
 
 

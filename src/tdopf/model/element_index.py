@@ -65,6 +65,10 @@ class GridIndex:
     device_range: FloatArray
     voltage_limits_pu: FloatArray
 
+    def list_generator_targets(self) -> IntegerArray:
+        network = self.header.transmission
+        return self.transmission_start + len(network.buses.number) + np.arange(len(network.generators.bus_index))
+
     def list_targets(self, section: int) -> IntegerArray:
         """Return every feeder's targets in the given column of ``sections``."""
         start, end = self.sections[:, section], self.sections[:, section + 1]

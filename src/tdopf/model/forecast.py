@@ -28,6 +28,9 @@ class FeederOverrides:
 class Forecast:
     transmission: TransmissionNetwork
     feeders: tuple[FeederOverrides, ...]  # In the order of GridHeader.feeder_names.
+    measured_mw: FloatArray | None = None  # Per generator; NaN without a measurement.
+    generators_without_ramps: Generators | None = None  # Set once ramp limits narrow those of transmission.
+    warnings: tuple[str, ...] = ()  # For the result's summary.
 
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
@@ -129,20 +132,3 @@ def _override_generators(generators: Generators, columns: dict[str, FloatArray])
         segment_slope=generators.segment_slope[is_kept],
         segment_intercept=generators.segment_intercept[is_kept],
     )
-
-
-def apply_ramp_limits(
-    network: TransmissionNetwork, previous_mw: FloatArray, ramp_mw: FloatArray
-) -> TransmissionNetwork:
-    """Narrow each generator's range to ``ramp_mw`` around ``previous_mw``, which is NaN if unknown.
-
-    The range takes precedence: a generator that cannot reach it in one interval is fixed at its nearer end.
-    """
-    generators = network.generators
-    lowest, highest = generators.p_min_mw, generators.p_max_mw
-    generators = replace(
-        generators,
-        p_min_mw=override_values(lowest, np.clip(previous_mw - ramp_mw, lowest, highest)),
-        p_max_mw=override_values(highest, np.clip(previous_mw + ramp_mw, lowest, highest)),
-    )
-    return replace(network, generators=generators)

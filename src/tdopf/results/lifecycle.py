@@ -9,17 +9,26 @@
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from datetime import datetime
 
-from tdopf.formats.forecast.initial_state import apply_initial_state, encode_initial_state, needs_initial_state
+from tdopf.formats.forecast.initial_state import (
+    apply_initial_state,
+    encode_initial_state,
+    needs_initial_state,
+    set_interval_count,
+)
 from tdopf.model.arrays import FloatArray
+from tdopf.model.circuit import INTERVAL_HOURS
 from tdopf.model.element_index import GridIndex
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
 from tdopf.model.grid import Feeder, GridHeader, GridSettings
+from tdopf.model.ramps import describe_ramp_limits
 from tdopf.model.transmission import find_bus_indices
 from tdopf.results.pipeline import AssembledResult, FeederFinalizer, FeederResult, assemble_result
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.interface import FeederPool, IterationReport, MasterResult
+from tdopf.solver.interface import FeederPool, InfeasibleError, IterationReport, MasterResult
+from tdopf.solver.master.feasibility import is_feasible
 from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
@@ -70,15 +79,25 @@ class Case:
         options: SolverOptions = DEFAULT_OPTIONS,
     ) -> MasterResult:
         """Return the optimum, or raise ``SolveError``. Every feeder of ``pool`` must have begun this case."""
-        return solve_two_stage(
-            self.forecast.transmission,
-            self.header.feeder_names,
-            self.header.feeder_bus_numbers,
-            pool,
-            warm_start=warm_start,
-            options=options,
-            observe_iteration=observe_iteration,
-        )
+        try:
+            return solve_two_stage(
+                self.forecast.transmission,
+                self.header.feeder_names,
+                self.header.feeder_bus_numbers,
+                pool,
+                warm_start=warm_start,
+                options=options,
+                observe_iteration=observe_iteration,
+            )
+        except InfeasibleError as error:
+            limits, generators = describe_ramp_limits(self.forecast), self.forecast.generators_without_ramps
+            if limits is None or generators is None:
+                raise
+            network = replace(self.forecast.transmission, generators=generators)
+            if not is_feasible(network, self.header.feeder_bus_numbers, pool, options):
+                raise
+            cause = f"infeasible: the generator ramp limits are the cause: {limits}; "
+            raise InfeasibleError(cause + str(error).removeprefix("infeasible: ")) from error
 
     def get_bus_voltages(self, master: MasterResult) -> FloatArray:
         """Return the voltage magnitude of each feeder's transmission bus, at which the feeder is verified."""
@@ -100,12 +119,27 @@ class Case:
             forecast_time=self.identity.forecast_time,
             solve_seconds=solve_seconds,
             initial_state=self.initial_state,
+            warnings=self.forecast.warnings,
         )
 
 
 def derive_initial_state(settings: GridSettings, previous_files: Mapping[str, bytes]) -> bytes | None:
     """Return the initial state of the case after the result ``previous_files``; None if ``settings`` need none."""
     return encode_initial_state(settings, previous_files) if needs_initial_state(settings) else None
+
+
+def scale_ramp_limits(
+    settings: GridSettings,
+    initial_state: bytes | None,
+    origin_time: datetime | None,
+    forecast_time: datetime | None,
+    interval_seconds: float = 3600 * INTERVAL_HOURS,
+) -> bytes | None:
+    """Record in a derived ``initial_state`` how long generators have to ramp; one interval if that is unknown."""
+    if initial_state is None or settings.generator_ramp_mw is None or origin_time is None or forecast_time is None:
+        return initial_state
+    interval_count = (forecast_time - origin_time).total_seconds() / interval_seconds
+    return set_interval_count(initial_state, interval_count) if 0 < interval_count != 1 else initial_state
 
 
 def create_case(index: GridIndex, forecast: Forecast, initial_state: bytes | None, identity: CaseIdentity) -> Case:

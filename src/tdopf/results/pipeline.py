@@ -44,6 +44,7 @@ from tdopf.model.result import (
 )
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.results.warnings import list_result_warnings
 from tdopf.solver.interface import SolveError
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
@@ -133,6 +134,7 @@ def assemble_result(
     forecast_time: str | None,
     solve_seconds: float,
     initial_state: bytes | None = None,
+    warnings: Sequence[str] = (),
 ) -> AssembledResult:
     """Complete the release check and encode the files, or raise ``VerificationError``.
 
@@ -184,6 +186,7 @@ def assemble_result(
         "kkt_residual": kkt_residual,
         "model_digest": model_digest,
         "forecast_digest": forecast_digest,
+        "warnings": [*warnings, *list_result_warnings(network, solution)],
     }
     summary["digest"] = compute_result_digest(summary, tables, (result.digest for result in feeder_results))
     files[SUMMARY_FILE] = msgspec.json.format(msgspec.json.encode(summary), indent=2) + b"\n"

@@ -79,7 +79,7 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
     model_digest = compute_model_digest(hashlib.sha256(header_blob).hexdigest(), (entry.digest for entry in entries))
     bus_count = len(header.transmission.buses.number)
     manifest = ModelManifest(grid, model_digest, header_ref, index_ref, bus_count, entries, MODEL_FORMAT_VERSION)
-    return StoredModel(manifest, len(imported), tuple(warnings))
+    return StoredModel(manifest, len(imported), (*definition.warnings, *warnings))
 
 
 async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str, StoredFeeder]:

@@ -2,6 +2,7 @@
 
 import hashlib
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -29,8 +30,9 @@ from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_overrides, override_values
 from tdopf.model.grid import Grid
-from tdopf.model.islands import resolve_islands
+from tdopf.model.islands import resolve_islands, shut_down_unloaded_islands
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
+from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
 
@@ -64,7 +66,14 @@ def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> F
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem."""
     network, values = validate_forecast(data, index, source)
     network = add_generator_costs(network, index.header.settings.secondary_cost_scale)
-    return Forecast(network, _split_by_feeder(values, index))
+    header, warnings = index.header, list[str]()
+    if "in_service" in values:
+        network, warnings = shut_down_unloaded_islands(network, source, header.feeder_bus_numbers)
+    forecast = Forecast(network, _split_by_feeder(values, index), warnings=tuple(warnings))
+    if "measured_p_mw" not in values:
+        return forecast
+    measured_mw = values["measured_p_mw"][index.list_generator_targets()]
+    return apply_ramp_limits(replace(forecast, measured_mw=measured_mw), header, measured_mw)
 
 
 def validate_forecast(data: bytes, index: GridIndex, source: str) -> tuple[TransmissionNetwork, dict[str, FloatArray]]:

@@ -36,6 +36,7 @@ VALUE_COLUMNS = {
     "scale": ValueColumn("power", _LOADS + _SOURCES),
     "p_mw": ValueColumn("power", _LOADS + _SOURCES, non_negative_classes=_DERS),
     "q_mvar": ValueColumn("power", _LOADS, non_negative_classes=()),
+    "measured_p_mw": ValueColumn("measured_p_mw", (ElementClass.GEN,), non_negative_classes=()),
     "in_service": ValueColumn("in_service", (ElementClass.GEN, ElementClass.BRANCH), kind=ColumnKind.BOOLEAN),
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
@@ -108,6 +109,7 @@ def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIn
     is_absolute = is_given["p_mw"] | is_given["q_mvar"]
     yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
     yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
+    yield is_given["measured_p_mw"] & is_class, "measured_p_mw needs a named generator"
     yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"
     has_value = np.logical_or.reduce([is_absolute, *(is_given[name] for name in cells)])
     yield ~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}"

@@ -14,10 +14,11 @@ from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_conf
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
 from tdopf.formats.grid.tables import Record
-from tdopf.formats.matpower.reader import parse_matpower
+from tdopf.formats.matpower.reader import import_matpower
 from tdopf.formats.tables.reader import Column, Table, parse_table
 from tdopf.model.errors import InputError
 from tdopf.model.grid import GridHeader, GridSettings
+from tdopf.model.islands import describe_unserved_load
 from tdopf.model.transmission import TransmissionNetwork
 
 T = TypeVar("T")
@@ -31,6 +32,7 @@ class GridDefinition:
     feeders: tuple[FeederDefinition, ...]
     configuration_path: str
     source_paths: frozenset[str]  # Every file that was read, which excludes the models.
+    warnings: tuple[str, ...]  # About those files.
 
 
 def raise_problems(problems: list[str]) -> None:
@@ -59,6 +61,7 @@ class _DefinitionReader:
         self._configuration = parse_grid_configuration(tree.read_bytes(configuration_path), configuration_path)
         self._source_paths = {configuration_path}
         self._problems: list[str] = []
+        self._warnings: list[str] = []
 
     def read_definition(self) -> GridDefinition:
         configuration = self._configuration
@@ -102,7 +105,8 @@ class _DefinitionReader:
             )
             for parameters, path in models
         )
-        return GridDefinition(header, feeders, self._configuration_path, frozenset(self._source_paths))
+        source_paths = frozenset(self._source_paths)
+        return GridDefinition(header, feeders, self._configuration_path, source_paths, tuple(self._warnings))
 
     @contextmanager
     def _collect_problems(self, prefix: str = "") -> Iterator[None]:
@@ -129,7 +133,9 @@ class _DefinitionReader:
     def _read_transmission(self) -> TransmissionNetwork | None:
         with self._collect_problems():
             path = self._add_source(self._configuration.transmission)
-            return parse_matpower(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+            network, warnings = import_matpower(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+            self._warnings += [*warnings, *(f"{path}: {warning}" for warning in describe_unserved_load(network))]
+            return network
         return None
 
     def _read_feeder_rows(self) -> dict[str, Record]:

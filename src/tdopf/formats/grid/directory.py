@@ -69,16 +69,19 @@ def import_grid_directory(
     process_count: int | None = None,
     disk_cache: DiskCache | None = None,
     report_progress: Callable[[int, int], None] | None = None,
+    report_warning: Callable[[str], None] = _logger.warning,
 ) -> tuple[Grid, str]:
     """Return the grid at ``path`` and its model digest. ``report_progress`` gets the done and total feeder counts."""
     definition = read_grid_definition(path)
+    for warning in definition.warnings:
+        report_warning(warning)
     feeders, feeder_digests = [], []
     for blob in stream_feeder_blobs(definition, process_count=process_count, disk_cache=disk_cache):
         assert blob.data is not None
         feeders.append(decode_feeder(blob.data))
         feeder_digests.append(blob.digest)
         for warning in blob.warnings:
-            _logger.warning("feeder %r: %s", blob.name, warning)
+            report_warning(f"feeder {blob.name!r}: {warning}")
         if report_progress:
             report_progress(blob.index + 1, len(definition.feeders))
     header_digest = hashlib.sha256(encode_header(definition.header)).hexdigest()

@@ -1,0 +1,53 @@
+"""Generator ramp limits."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.model.capability import compute_active_power_range
+from tdopf.model.forecast import Forecast, override_values
+from tdopf.model.grid import GridHeader
+from tdopf.model.islands import find_unloaded_islands
+
+
+def apply_ramp_limits(
+    forecast: Forecast, header: GridHeader, origin_mw: FloatArray, interval_count: FloatArray | float = 1.0
+) -> Forecast:
+    """Narrow each generator's range to what it can reach from ``origin_mw``, NaN if unknown, in ``interval_count``.
+
+    The range takes precedence: a generator that cannot reach it is fixed at its nearer end. A generator that has lost
+    its island's load has no ramp limit, since its output has already dropped.
+    """
+    if header.settings.generator_ramp_mw is None:
+        return forecast
+    network, generators = forecast.transmission, forecast.transmission.generators
+    is_unloaded = find_unloaded_islands(network, header.feeder_bus_numbers)[generators.bus_index] >= 0
+    origin_mw = np.where(is_unloaded, np.nan, origin_mw)
+    reach_mw = header.settings.generator_ramp_mw * interval_count
+    power_range = compute_active_power_range(generators)
+    ramped = replace(
+        generators,
+        p_min_mw=override_values(generators.p_min_mw, np.clip(origin_mw - reach_mw, *power_range)),
+        p_max_mw=override_values(generators.p_max_mw, np.clip(origin_mw + reach_mw, *power_range)),
+    )
+    return replace(
+        forecast,
+        transmission=replace(network, generators=ramped),
+        generators_without_ramps=forecast.generators_without_ramps or generators,
+    )
+
+
+def describe_ramp_limits(forecast: Forecast) -> str | None:
+    """Return the total range that the ramp limits leave, or None if they narrow no generator in service."""
+    ramped, own = forecast.transmission.generators, forecast.generators_without_ramps
+    if own is None:
+        return None
+    rows = np.flatnonzero(ramped.in_service & ((ramped.p_min_mw > own.p_min_mw) | (ramped.p_max_mw < own.p_max_mw)))
+    if not len(rows):
+        return None
+    subject = f"gen.{rows[0] + 1}" if len(rows) == 1 else f"{len(rows)} generators"
+    return (
+        f"they limit {subject} to {ramped.p_min_mw[rows].sum():.6g} to {ramped.p_max_mw[rows].sum():.6g} MW, "
+        f"out of {own.p_min_mw[rows].sum():.6g} to {own.p_max_mw[rows].sum():.6g} MW"
+    )
