@@ -14,7 +14,8 @@ from typing import NamedTuple
 
 import aiohttp
 
-from benchmarks.cluster_job import GridJob, summarize_values
+from benchmarks.cluster_job import GridJob
+from benchmarks.measurement import summarize_values
 
 _START_TIMEOUT_SECONDS = 60.0
 _READ_TIMEOUT_SECONDS = 5.0

@@ -6,8 +6,8 @@ python -m benchmarks.couplings [--grid DIRECTORY] [--repeats 3]
 from collections import defaultdict
 
 from benchmarks import local_job
-from benchmarks.cluster_job import print_report
 from benchmarks.local_job import Workload, summarize_samples, time_forecasts
+from benchmarks.measurement import print_report
 from tdopf.solver.interface import Coupling
 from tdopf.solver.master.strategy import create_options
 

@@ -26,7 +26,8 @@ import psutil
 from benchmarks import cluster_job
 from benchmarks.alternatives.checkpoint_standbys import CHECKPOINT_SWITCH, install_checkpoints
 from benchmarks.background_readers import run_readers, summarize_reads
-from benchmarks.cluster_job import GridJob, Sample, summarize_values
+from benchmarks.cluster_job import GridJob, Sample
+from benchmarks.measurement import print_report, summarize_values
 from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
 from testbed.patching import activate_switch, patch_nodes
@@ -197,7 +198,7 @@ def main() -> None:
         report[f"{prefix} fault-free, core-s"] = summarize_values(sample.core_seconds for _, sample in fault_free)
         report |= {f"{prefix} {fault}, added s": summarize_fault(pairs) for fault, pairs in by_fault.items()}
     report["reads of latest, ms"] = summarize_reads(reads)
-    cluster_job.print_report(report, samples, options.json)
+    print_report(report, samples, options.json)
     sys.exit(not all(row.get("objective_error", 0.0) <= OBJECTIVE_TOLERANCE for row in report.values()))
 
 

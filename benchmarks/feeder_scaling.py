@@ -12,8 +12,9 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.cluster_job import print_report, repeat_in_background
+from benchmarks.cluster_job import repeat_in_background
 from benchmarks.local_job import Workload, create_parser, open_grid_directory, time_solve
+from benchmarks.measurement import print_report
 from tdopf.local.solve import LocalSolver
 
 

@@ -23,6 +23,7 @@ import httpx
 
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob
+from benchmarks.measurement import print_report, summarize_values
 from tdopf.formats.result.files import RESULT_FILES
 from tdopf.synthetic.forecasts import ForecastSeries
 from testbed.cluster import RunningCluster
@@ -171,8 +172,8 @@ def main() -> None:
     with cluster_job.open_work_directory(options) as work_directory:
         directory = measure_local_commands(options, work_directory, timings)
         measure_cluster(options, directory, work_directory, timings)
-    report = {name: cluster_job.summarize_values(seconds) for name, seconds in timings.items()}
-    cluster_job.print_report(report, timings, options.json)
+    report = {name: summarize_values(seconds) for name, seconds in timings.items()}
+    print_report(report, timings, options.json)
 
 
 if __name__ == "__main__":

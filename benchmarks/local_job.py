@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from benchmarks.cluster_job import summarize_values
+from benchmarks.measurement import summarize_values
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import SUMMARY_FILE

@@ -15,7 +15,8 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks import cluster_job
-from benchmarks.cluster_job import GridJob, Sample, summarize_values
+from benchmarks.cluster_job import GridJob, Sample
+from benchmarks.measurement import print_report, sum_cpu_seconds, sum_memory_gib, summarize_values
 from tdopf.synthetic.forecasts import ForecastSchedule
 from testbed.cluster import RunningCluster
 from testbed.solving_cluster import wait_until_replicated
@@ -44,9 +45,9 @@ def measure_grid(
         for phase, seconds in sample.phase_seconds.items():
             values[f"warm phase: {phase}, s"].append(seconds)
 
-    initial_cpu_seconds = cluster_job.sum_cpu_seconds(cluster)
+    initial_cpu_seconds = sum_cpu_seconds(cluster)
     time.sleep(options.idle_seconds)
-    idle_cores = (cluster_job.sum_cpu_seconds(cluster) - initial_cpu_seconds) / options.idle_seconds
+    idle_cores = (sum_cpu_seconds(cluster) - initial_cpu_seconds) / options.idle_seconds
     values["idle load, cores"].append(idle_cores)
     values["core-seconds per warm solve"] += [sample.core_seconds for sample in warm]
     values["core-seconds per interval"] += [
@@ -54,7 +55,7 @@ def measure_grid(
     ]
 
     # Reading a process's memory map stalls it, so memory is sampled during one further forecast that is not timed.
-    with cluster_job.repeat_in_background(partial(cluster_job.sum_memory_gib, cluster)) as memory_gib:
+    with cluster_job.repeat_in_background(partial(sum_memory_gib, cluster)) as memory_gib:
         samples.append(job.measure_forecast())
     values["peak memory (PSS), GiB"].append(max(memory_gib))
 
@@ -89,7 +90,7 @@ def main() -> None:
     published_count = sum(sample.status == "published" for sample in samples)
     report = {"forecasts": {"submitted": len(samples), "published": published_count}}
     report |= {name: summarize_values(group) for name, group in values.items()}
-    cluster_job.print_report(report, samples, options.json)
+    print_report(report, samples, options.json)
     sys.exit(published_count < len(samples))
 
 

@@ -25,7 +25,8 @@ import tomli_w
 
 from benchmarks import cluster_job
 from benchmarks.background_readers import run_readers
-from benchmarks.cluster_job import GridJob, Sample, summarize_values
+from benchmarks.cluster_job import GridJob, Sample
+from benchmarks.measurement import print_report, summarize_values
 from testbed.cluster import RunningCluster
 from testbed.solving_cluster import wait_until_replicated
 
@@ -118,7 +119,7 @@ def main() -> None:
         values["priority latency alone, s"].append(alone)
         values["priority latency under load, s"].append(loaded)
         values["slowdown of a forecast, %"].append(100 * (loaded / alone - 1))
-    cluster_job.print_report({name: summarize_values(group) for name, group in values.items()}, values, options.json)
+    print_report({name: summarize_values(group) for name, group in values.items()}, values, options.json)
 
 
 if __name__ == "__main__":

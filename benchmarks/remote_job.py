@@ -10,7 +10,8 @@ import argparse
 import sys
 from pathlib import Path
 
-from benchmarks.cluster_job import GridJob, print_report, summarize_values
+from benchmarks.cluster_job import GridJob
+from benchmarks.measurement import print_report, summarize_values
 from testbed.cluster import wait_until
 
 

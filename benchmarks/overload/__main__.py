@@ -19,7 +19,8 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from benchmarks import cluster_job
-from benchmarks.cluster_job import GridJob, summarize_values
+from benchmarks.cluster_job import GridJob
+from benchmarks.measurement import print_report, summarize_values
 from benchmarks.overload.clients import FeederController, RepeatingClient, Response, run_clients
 from benchmarks.overload.floods import FLOODS, Floods
 from tdopf.api.errors import UnavailableError
@@ -185,7 +186,7 @@ def main() -> None:
             report |= benchmark.measure_flood(name) if name in FLOODS else getattr(benchmark, f"measure_{name}")()
         terms = sum(cluster.read_log(node).count("leading a grid") for node in cluster.get_node_names())
         report["leadership"] = {"grids": options.grids + 1, "terms": terms}
-    cluster_job.print_report(report, None, options.json)
+    print_report(report, None, options.json)
 
 
 if __name__ == "__main__":
