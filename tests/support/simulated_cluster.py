@@ -9,7 +9,7 @@ import itertools
 import random
 import selectors
 import zlib
-from functools import partial
+from functools import partial, wraps
 from types import SimpleNamespace
 
 import numpy as np
@@ -17,6 +17,7 @@ import numpy as np
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
+from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
@@ -268,6 +269,7 @@ class SimulatedLeader:
         """
         errors = WorkerErrors()
         pool = ClusterFeederPool(await self._create_attempt(errors), lambda: self._create_attempt(errors))
+        monitor = self.tasks.start(monitor_domains(self.membership, self.cluster))
         try:
             pool.attempts[0].scatter_setups()
             with self.replicator.hold_placement():
@@ -277,6 +279,7 @@ class SimulatedLeader:
                 batches = await pool.finalize_feeders(Finalize(100.0, keeps_warm_start=True), np.ones(len(replies)))
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
         finally:
+            monitor.cancel()
             pool.close()
             if not errors.confirmed_error:
                 self.membership.demote_faulty_workers(errors.faulty_workers, 100.0)
@@ -318,3 +321,27 @@ class SimulatedLeader:
         assert replies[:, 1].tolist() == list(map(hash_state, states, rows)), "a reply came from another state"
         assert previous is None or (replies[:, 0] == previous[:, 0]).all(), "a reply came from another warm start"
         return replies
+
+
+def simulate(test):
+    return wraps(test)(lambda **arguments: run_in_virtual_time(test(**arguments)))
+
+
+async def start_warm_cluster(**options):
+    """Return a cluster, its leader, and the outcome of a first case whose warm starts have been replicated."""
+    cluster = SimulatedCluster(**options)
+    leader = SimulatedLeader(cluster)
+    await leader.wait_until_settled()
+    first = await leader.solve_case()
+    health = await leader.wait_until_settled()
+    assert health.replicated_feeder_count == health.feeder_count
+    return cluster, leader, first
+
+
+def run_at_round(round_index, *actions):
+    async def run_actions(index):
+        for action in actions if index == round_index else ():
+            if asyncio.iscoroutine(outcome := action()):
+                await outcome
+
+    return run_actions

@@ -26,8 +26,10 @@ from testbed.cluster import start_cluster, wait_until
 from testbed.patching import activate_switch, patch_nodes
 from testbed.solving_cluster import (
     copy_grid,
+    find_processes,
     get_leader,
     suspend_nodes,
+    suspend_processes,
     update_settings,
     wait_until_replicated,
 )
@@ -188,6 +190,28 @@ def test_standby_coordinator_takes_over_and_the_woken_leader_changes_nothing(gri
     assert grid.wait_for_result(next_case).info.counters["cold_feeders"] == 0
     assert grid.client.get_result(grid.name, case.case_id).info == taken_over.info
     assert grid.client.get_latest(grid.name).forecast_time == next_case.forecast_time
+
+
+def test_standby_coordinator_replaces_a_leader_whose_machine_is_silent_without_waiting_for_its_lease(grid):
+    cluster = grid.cluster
+    grid.publish_and_replicate(0)
+    expected = grid.wait_for_result(grid.submit_study(1))
+    old_leader = cluster.config.get_node(get_leader(cluster, grid.name))
+    (successor,) = set(cluster.get_node_names(Role.COORDINATOR)) - {old_leader.name}
+    # The gateway is not probed, and the client needs it.
+    lost = set(cluster.get_node_names(failure_domain=old_leader.failure_domain)) - {
+        *cluster.get_node_names(Role.GATEWAY)
+    }
+    lost_processes, log_length = find_processes(cluster, lost), len(cluster.read_log(successor))
+    with ExitStack() as machine_loss:
+        with suspend_nodes(cluster, set(cluster.get_node_names(Role.WORKER)) - lost):
+            case = grid.submit_forecast(1)
+            wait_until(lambda: grid.get_status(case) == "solving")
+            machine_loss.enter_context(suspend_processes(lost_processes))
+        result = grid.wait_for_result(case)
+    assert "replacing a silent leader" in cluster.read_log(successor)[log_length:]
+    assert result.info.summary.digest == expected.info.summary.digest
+    assert grid.publish_and_replicate(2).info.counters["cold_feeders"] == 0
 
 
 def test_nothing_is_published_without_a_storage_majority(grid):

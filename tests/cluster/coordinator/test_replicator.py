@@ -23,6 +23,7 @@ class FakeMembership:
             for index in range(worker_count)
         }
         self.reachable_workers = set(self.workers)
+        self.silent_workers = frozenset()
         self.changed_at = 0.0
         self.change_events = set()
         self.loading_count = self.max_loading_count = 0

@@ -1,8 +1,8 @@
 """Scripted and random faults against the coordinator's and the workers' protocol code, in virtual time."""
 
 import asyncio
+from collections import defaultdict
 from contextlib import suppress
-from functools import wraps
 from unittest import mock
 
 import numpy as np
@@ -25,37 +25,16 @@ from tests.support.simulated_cluster import (
     SimulatedCluster,
     SimulatedLeader,
     replace_numerics,
+    run_at_round,
     run_in_virtual_time,
+    simulate,
+    start_warm_cluster,
 )
 
 
 @pytest.fixture(autouse=True)
 def use_hashing_solver(monkeypatch):
     replace_numerics(monkeypatch)
-
-
-def simulate(test):
-    return wraps(test)(lambda **arguments: run_in_virtual_time(test(**arguments)))
-
-
-async def start_warm_cluster(**options):
-    """Return a cluster, its leader, and the outcome of a first case whose warm starts have been replicated."""
-    cluster = SimulatedCluster(**options)
-    leader = SimulatedLeader(cluster)
-    await leader.wait_until_settled()
-    first = await leader.solve_case()
-    health = await leader.wait_until_settled()
-    assert health.replicated_feeder_count == health.feeder_count
-    return cluster, leader, first
-
-
-def run_at_round(round_index, *actions):
-    async def run_actions(index):
-        for action in actions if index == round_index else ():
-            if asyncio.iscoroutine(outcome := action()):
-                await outcome
-
-    return run_actions
 
 
 @simulate
@@ -156,6 +135,32 @@ async def test_replication_is_restored_before_the_next_loss():
         cluster.start_worker(name)
         assert (await leader.wait_until_settled()).replicated_feeder_count == 24
     assert ((await leader.solve_case()).origins == first.states).all()
+
+
+@pytest.mark.parametrize("seed", range(20))
+@simulate
+async def test_every_feeder_keeps_two_copies_while_a_returning_domain_is_filled(seed):
+    cluster, leader, _ = await start_warm_cluster(seed=seed, worker_count=16, domain_count=4, feeder_count=160)
+    returning, get_many = cluster.names[::4], cluster.blobs.get_many
+    for name in returning:
+        await cluster.kill_worker(name)
+    await leader.wait_until_settled()
+
+    async def read_slowly(refs):
+        await asyncio.sleep(cluster.random.uniform(0, 2))
+        return await get_many(refs)
+
+    cluster.blobs.get_many = read_slowly
+    for name in returning:
+        cluster.loop.call_later(cluster.random.uniform(0, 6), cluster.start_worker, name)
+    for _ in range(200):
+        await asyncio.sleep(0.1)
+        domains = defaultdict(set)
+        for name, node in cluster.workers.items():
+            for grid in node.worker._grids.values():
+                for key in grid.replicas.warm_starts.adopted:
+                    domains[key].add(cluster.config.get_node(name).failure_domain)
+        assert min(len(domains[key]) for key in cluster.model.blobs) >= 2
 
 
 @simulate

@@ -5,7 +5,8 @@ import resource
 import pytest
 
 from tdopf.cluster.storage.digest import CHUNK_BYTES, compute_blob_ref
-from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.messages import PART_BYTES, REPAIR_BLOB, BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from testbed.cluster import start_cluster, wait_until, wait_until_async
 
 pytestmark = pytest.mark.anyio
@@ -43,6 +44,18 @@ async def test_blobs_and_ranges_are_read_back_identically(context):
         assert await context.blobs.get_range(refs[-1], offset, length) == blobs[-1][offset : offset + length]
     with pytest.raises(ValueError, match="outside a blob of 1 bytes"):
         await context.blobs.get_range(refs[1], 1, 1)
+
+
+async def test_repair_waits_while_background_work_is_paused(cluster, context):
+    data, ref = await put_everywhere(cluster, context, size=2 * PART_BYTES + 1)
+    address = cluster.config.get_node("storage-0").address
+    await context.rpc.call(address, PAUSE_BACKGROUND_WORK, 600.0, timeout=60)
+    cluster.get_blob_path("storage-0", ref).unlink()
+    await context.rpc.call(address, REPAIR_BLOB, ref, timeout=60)
+    await asyncio.sleep(1.5)
+    assert list_holders(cluster, data) == REPLICAS[1:]
+    await context.rpc.call(address, PAUSE_BACKGROUND_WORK, 0.0, timeout=60)
+    await wait_for_replication(cluster, data)
 
 
 async def test_paused_replica_blocks_neither_writes_nor_reads(cluster, context):

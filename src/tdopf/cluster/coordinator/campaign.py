@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import aclosing, suppress
@@ -9,9 +11,11 @@ from contextlib import aclosing, suppress
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.grid_store import Leadership, acquire_leadership
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.priority import is_priority_case
 from tdopf.cluster.coordinator.grid_leader import lead_grid
+from tdopf.cluster.coordinator.readiness import InputPreloader
 from tdopf.cluster.coordinator.services import Services
-from tdopf.cluster.etcd.messages import Delete, EtcdError, KeyValue
+from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, KeyValue
 from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
 
 logger = logging.getLogger(__name__)
@@ -24,14 +28,19 @@ _CAMPAIGN_DELAY_SECONDS = 0.2
 _RESIGNATION_SECONDS = 1.0
 # During an upgrade, a coordinator whose build more workers run has this long to win the grid.
 _MINORITY_BUILD_DELAY_SECONDS = 5.0
+# Two coordinators that cannot reach each other would otherwise keep replacing each other, and finish no case.
+_PREEMPTION_INTERVAL_SECONDS = 120.0
 
 
 class Campaign:
-    def __init__(self, services: Services) -> None:
+    def __init__(self, services: Services, preloader: InputPreloader) -> None:
         self._services = services
+        self._preloader = preloader
+        self._preempted_at: dict[str, float] = {}
         self._leader_keys: dict[str, KeyValue] = {}
         self._leader_changes: dict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self.led_grids: dict[str, CaseInputs] = {}
+        services.membership.silence_listeners[self._wake_campaigns] = None
 
     async def watch_leaders(self) -> None:
         async for snapshot in self._services.etcd.watch_prefix(keys.LEADERS):
@@ -73,27 +82,56 @@ class Campaign:
     async def _campaign_for_grid(self, grid: str, lease: int) -> None:
         last_epoch = 0
         while True:
-            # The lease outlives a term, so a failed resignation or a delayed acquisition can leave a key under it.
-            await self._wait_for_leader_key(grid, lambda item: item is None or item.lease == lease)
-            # The coordinator that leads the fewest grids campaigns first.
-            await asyncio.sleep(_CAMPAIGN_DELAY_SECONDS * min(len(self.led_grids), 4))
-            if self._services.membership.find_better_coordinator():
-                await asyncio.sleep(_MINORITY_BUILD_DELAY_SECONDS)
+            silent_leader_key = await self._wait_for_vacancy(grid, lease)
             try:
+                if silent_leader_key:
+                    await self._end_term(grid, silent_leader_key.create_revision)
                 if leadership := await acquire_leadership(self._services.etcd, grid, self._services.node_name, lease):
                     if leadership.epoch > last_epoch:  # A second term in one epoch would repeat its attempt numbers.
                         last_epoch = leadership.epoch
                         await self._serve_term(leadership)
-                    resignation = [Delete(keys.LEADERS + grid), Delete(keys.HEALTH + grid)]
-                    await self._services.etcd.transact([leadership.fence], resignation)
+                    await self._end_term(grid, leadership.epoch)
             except EtcdError as error:
                 logger.warning("campaign failed", extra={"grid": grid, "error": str(error)})
             await asyncio.sleep(_RESIGNATION_SECONDS)
 
+    async def _wait_for_vacancy(self, grid: str, lease: int) -> KeyValue | None:
+        """Return None once ``grid`` has no leader, or the key of one that seems lost during a priority forecast."""
+        # The lease outlives a term, so a failed resignation or a delayed acquisition can leave a key under it.
+        while (item := self._leader_keys.get(grid)) and item.lease != lease:
+            if self._may_preempt(grid, item.value.decode()):
+                logger.warning("replacing a silent leader", extra={"grid": grid, "leader": item.value.decode()})
+                self._preempted_at[grid] = time.monotonic()
+                return item
+            await self._leader_changes[grid].wait()
+        # The coordinator that leads the fewest grids campaigns first.
+        await asyncio.sleep(_CAMPAIGN_DELAY_SECONDS * min(len(self.led_grids), 4))
+        if self._services.membership.find_better_coordinator():
+            await asyncio.sleep(_MINORITY_BUILD_DELAY_SECONDS)
+        return None
+
+    def _may_preempt(self, grid: str, leader: str) -> bool:
+        membership, record = self._services.membership, self._services.catalog.watched_grids.get(grid)
+        return (
+            membership.is_node_silent(leader)
+            and time.monotonic() > self._preempted_at.get(grid, -math.inf) + _PREEMPTION_INTERVAL_SECONDS
+            and record is not None
+            and any(is_priority_case(record, case) for case in record.pending)
+        )
+
+    def _wake_campaigns(self) -> None:
+        while self._leader_changes:
+            self._leader_changes.popitem()[1].set()
+
+    async def _end_term(self, grid: str, epoch: int) -> None:
+        """Delete the leader's keys unless a later term has begun. The ended term's writes then fail their fence."""
+        fence = Compare.create_revision(keys.LEADERS + grid, epoch)
+        await self._services.etcd.transact([fence], [Delete(keys.LEADERS + grid), Delete(keys.HEALTH + grid)])
+
     async def _serve_term(self, leadership: Leadership) -> None:
         services, grid = self._services, leadership.grid
         logger.info("leading a grid", extra={"grid": grid, "epoch": leadership.epoch})
-        inputs = self.led_grids[grid] = CaseInputs(services.catalog, services.blobs, services.parsers)
+        inputs = self.led_grids[grid] = self._preloader.get_inputs(grid)
         try:
             await run_until_first_completes(lead_grid(services, leadership, inputs), self._wait_for_end(leadership))
         except Exception:

@@ -43,10 +43,11 @@ async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInpu
     grid = await services.catalog.get_grid(leadership.grid)
     replicator = Replicator(leadership, services.membership, await _load_target(inputs, grid))
     leader = _GridLeader(services, leadership, inputs, replicator)
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(replicator.replicate_forever())
-        tasks.create_task(leader.report_health())
-        tasks.create_task(leader.run_cases())
+    with services.background_control.control_replicator(replicator):
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(replicator.replicate_forever())
+            tasks.create_task(leader.report_health())
+            tasks.create_task(leader.run_cases())
 
 
 class _GridLeader:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 from weakref import WeakSet
 
@@ -21,7 +22,7 @@ _MAX_HEARTBEATS_PER_SECOND = 50
 _EARLY_PROBES_PER_INTERVAL = 20
 _HEARTBEAT_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.5
-_PROBED_ROLES = (Role.WORKER, Role.RELAY, Role.COORDINATOR)
+_PROBED_ROLES = (Role.WORKER, Role.RELAY, Role.COORDINATOR, Role.STORAGE)
 _SLOW_SOLVES_BEFORE_DEMOTION = 2
 # If a larger fraction of the workers is slow, or raises errors, the cause is not in the workers.
 _MAX_SLOW_FRACTION = 0.25
@@ -63,6 +64,10 @@ class Membership:
         self.reachable_relays: dict[str, str] = {}  # The relay of each failure domain.
         self.changed_at = self._loop.time()
         self.change_events: WeakSet[asyncio.Event] = WeakSet()  # Each is set whenever changed_at is.
+        # The failure domains that seem lost although their heartbeats have not timed out yet, and their workers.
+        self.silent_domains: set[str] = set()
+        self.silent_workers: frozenset[str] = frozenset()
+        self.silence_listeners: dict[Callable[[], None], None] = {}  # An ordered set. Each is called after a change.
 
     async def monitor_nodes(self) -> None:
         """Run until cancelled: follow the configuration, and probe the nodes that take part in solves."""
@@ -112,6 +117,23 @@ class Membership:
     def get_incarnation(self, worker: str) -> str | None:
         """Return a value that changes when ``worker`` restarts, and so loses its state."""
         return self._members[worker].incarnation
+
+    def list_live_nodes(self) -> list[NodeConfig]:
+        """Return the nodes that answered their last heartbeat, whatever their build."""
+        return [member.node for member in self._members.values() if member.build]
+
+    def is_node_silent(self, name: str) -> bool:
+        return name in self._members and self._members[name].node.failure_domain in self.silent_domains
+
+    def set_silent_domains(self, domains: set[str]) -> None:
+        if domains == self.silent_domains:
+            return
+        if new_domains := domains - self.silent_domains:
+            logger.warning("failure domains are silent", extra={"domains": sorted(new_domains)})
+        self.silent_domains = domains
+        self.silent_workers = frozenset(filter(self.is_node_silent, self.workers))
+        for listener in list(self.silence_listeners):
+            listener()
 
     def find_better_coordinator(self) -> str | None:
         """Return a live coordinator whose build more workers run than this one, as happens during an upgrade."""

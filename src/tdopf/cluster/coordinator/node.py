@@ -12,11 +12,14 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.garbage import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
+from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
+from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
+from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.model.errors import InputError
@@ -82,14 +85,19 @@ async def run_coordinator(context: NodeContext) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     services = Services(context)
-    campaign = Campaign(services)
+    preloader = InputPreloader(services)
+    campaign = Campaign(services, preloader)
+    handlers: Handlers = {EXPECT_FORECAST: lambda _: services.background_control.expect_forecast()}
     coordinator = _Coordinator(services, campaign)
     try:
         await run_until_first_completes(
-            context.serve({}, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
+            context.serve(handlers, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
             services.catalog.follow_grids(),
             services.membership.monitor_nodes(),
             services.parsers.monitor_launcher(),
+            services.background_control.pause_for_forecasts(),
+            follow_priority_cases(services),
+            preloader.preload_inputs(),
             campaign.watch_leaders(),
             campaign.campaign_forever(),
             coordinator.prefetch_forecasts(),

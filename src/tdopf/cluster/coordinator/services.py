@@ -1,6 +1,7 @@
 """What the grids led by one coordinator process share."""
 
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.coordinator.background_control import BackgroundControl
 from tdopf.cluster.coordinator.cases.slots import create_case_slots
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds.audit import AuditLog
@@ -14,12 +15,14 @@ class Services:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self.node_name = context.node.name
+        self.rpc = context.rpc
         self.etcd = context.etcd
         self.blobs = context.blobs
         self.catalog = Catalog(context.etcd, context.blobs)
         self.parsers = ParserPool()
         self.case_slots = create_case_slots()
         self.membership = Membership(context)
+        self.background_control = BackgroundControl(context)
         self.audit_log = AuditLog(context.data_directory)
         self.background = BackgroundTasks()
 

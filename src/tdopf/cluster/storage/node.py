@@ -17,6 +17,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore
 from tdopf.cluster.storage.marks import MarkStore
 from tdopf.cluster.storage.repair import Repairer
+from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers
 
@@ -50,6 +51,7 @@ class StorageNode:
             messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
             messages.REPAIR_BLOB: self._repairer.request_repair,
+            PAUSE_BACKGROUND_WORK: self._repairer.gate.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
             messages.GET_BUCKET_CHECKSUMS: self._get_bucket_checksums,
             messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.list_bucket, bucket),

@@ -16,11 +16,13 @@ from tdopf.cluster.storage.messages import (
     GET_BUCKET_CHECKSUMS,
     GET_LOCAL_MARKS,
     LIST_BUCKET,
+    PART_BYTES,
     REQUEST_TIMEOUT_SECONDS,
     BlobNotFoundError,
     StorageError,
     merge_marks,
 )
+from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import map_concurrently, wait_for_event
@@ -53,6 +55,7 @@ class Repairer:
         self._get_peers = get_peers
         self._peer_blobs = BlobClient(get_peers, rpc)
         self._is_requested = asyncio.Event()
+        self.gate = BackgroundGate()
         self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
         self.summaries: list[BucketSummary] = []
         self.repaired_count = 0
@@ -80,6 +83,7 @@ class Repairer:
 
     async def run_anti_entropy(self, interval_seconds: float) -> None:
         while True:
+            await self.gate.wait_until_open()
             self._is_requested.clear()
             try:
                 await asyncio.to_thread(self._store.remove_abandoned_uploads)
@@ -100,6 +104,7 @@ class Repairer:
         while True:
             for bucket in random.sample(range(BUCKET_COUNT), BUCKET_COUNT):
                 for ref in await asyncio.to_thread(self._store.list_bucket, bucket):
+                    await self.gate.wait_until_open()
                     if not await asyncio.to_thread(self._store.is_intact, ref) and self._store.get_path(ref).exists():
                         logger.warning("scrub found a corrupt blob", extra={"digest": ref.digest})
                         self.request_repair(ref)
@@ -115,11 +120,20 @@ class Repairer:
                     own_refs = await asyncio.to_thread(self._store.list_bucket, bucket)
                     self.suspect_blobs.update(set(refs).difference(own_refs))
 
+    async def _fetch_blob(self, ref: BlobRef) -> bytes:
+        """Fetch one part at a time, so that a pause takes effect within a large blob."""
+        parts = []
+        for offset in range(0, max(ref.size, 1), PART_BYTES):
+            parts.append(await self._peer_blobs.get_range(ref, offset, min(PART_BYTES, ref.size - offset)))
+            await self.gate.wait_until_open()
+        return b"".join(parts)
+
     async def _repair_blob(self, ref: BlobRef) -> None:
+        await self.gate.wait_until_open()
         if not await asyncio.to_thread(self._store.is_intact, ref):
             try:
                 await asyncio.to_thread(self._store.check_free_space, ref)
-                await asyncio.to_thread(self._store.write_blob, ref, await self._peer_blobs.get(ref))
+                await asyncio.to_thread(self._store.write_blob, ref, await self._fetch_blob(ref))
                 self.repaired_count += 1
             except BlobNotFoundError:
                 # With no local file either, the blob has been garbage collected.

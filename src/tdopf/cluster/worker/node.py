@@ -23,6 +23,7 @@ from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, GET_ROUND_CPU_SECONDS, FencedError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK, BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.worker.replicas import ReplicaStore
@@ -58,6 +59,7 @@ class Worker:
         self._rpc = rpc
         self._blobs = blobs
         self._scheduler = Scheduler()
+        self._gate = BackgroundGate()
         self._grids: dict[str, _GridState] = {}
         self._incarnation = uuid.uuid4().hex
 
@@ -66,6 +68,7 @@ class Worker:
             GET_INVENTORY: lambda version: self._enter_version(version).replicas.get_inventory(),
             ASSIGN_FEEDERS: self._assign_feeders,
             FETCH_WARM_STARTS: self._export_warm_starts,
+            PAUSE_BACKGROUND_WORK: self._gate.pause_work,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
             GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
             END_ATTEMPT: lambda tag: self._enter_session(tag).close(),
@@ -77,7 +80,7 @@ class Worker:
 
     def _enter_epoch(self, grid_name: str, epoch: int) -> _GridState:
         if grid_name not in self._grids:
-            self._grids[grid_name] = _GridState(ReplicaStore(self._rpc, self._blobs, self._scheduler))
+            self._grids[grid_name] = _GridState(ReplicaStore(self._rpc, self._blobs, self._scheduler, self._gate))
         grid = self._grids[grid_name]
         if epoch < grid.epoch:
             raise FencedError(f"epoch {epoch} of grid {grid_name!r} has been replaced by epoch {grid.epoch}")

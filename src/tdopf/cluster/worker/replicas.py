@@ -16,6 +16,7 @@ from tdopf.cluster.protocol.work import MissingStateError, wrap_feeder_error
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BULK_CHANNEL
+from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import map_concurrently
@@ -25,13 +26,16 @@ from tdopf.model.arrays import FloatArray
 from tdopf.results.lifecycle import LoadedFeeder
 from tdopf.results.warm_starts import COLD_START, WarmStart, WarmStartStore
 
-_TRANSFER_BATCH_SIZE = 16
-_CONCURRENT_FETCHES = 4
+_MODEL_BATCH_SIZE = 16
+# These bound the background transfers that are in flight when a pause begins, and which still delay the forecast.
+_BACKGROUND_BATCH_SIZE = 4
+_CONCURRENT_FETCHES = 2
 _FETCH_TIMEOUT_SECONDS = 5.0
 
 
 class ReplicaStore:
-    def __init__(self, rpc: RpcClient, blobs: BlobClient, scheduler: Scheduler) -> None:
+    def __init__(self, rpc: RpcClient, blobs: BlobClient, scheduler: Scheduler, gate: BackgroundGate) -> None:
+        self._gate = gate
         self._rpc = rpc
         self._blobs = blobs
         self._scheduler = scheduler
@@ -59,12 +63,12 @@ class ReplicaStore:
         self.drop_unassigned_models()
         replicas = sorted(self.assigned.values(), key=lambda replica: not replica.is_primary)
         models = [replica.model for replica in replicas if replica.model]
-        await asyncio.gather(self._fetch_warm_starts(assignment), self.load_models(models, Priority.BACKGROUND))
+        await asyncio.gather(self._fetch_warm_starts(assignment), self._preload_models(models))
 
     async def load_models(self, refs: Sequence[BlobRef], priority: Priority) -> list[LoadedFeeder]:
         loaded: dict[BlobRef, LoadedFeeder] = {}
-        for start in range(0, len(refs), _TRANSFER_BATCH_SIZE):
-            batch = refs[start : start + _TRANSFER_BATCH_SIZE]
+        for start in range(0, len(refs), _MODEL_BATCH_SIZE):
+            batch = refs[start : start + _MODEL_BATCH_SIZE]
             loaded |= {ref: self._models[ref] for ref in batch if ref in self._models}
             if missing := [ref for ref in batch if ref not in loaded]:
                 blobs = await self._blobs.get_many(missing)
@@ -96,6 +100,12 @@ class ReplicaStore:
                 raise wrap_feeder_error(feeder.name, error) from error
         return self._models[ref]
 
+    async def _preload_models(self, refs: list[BlobRef]) -> None:
+        missing = [ref for ref in refs if ref not in self._models]
+        for start in range(0, len(missing), _BACKGROUND_BATCH_SIZE):
+            await self._gate.wait_until_open()
+            await self.load_models(missing[start : start + _BACKGROUND_BATCH_SIZE], Priority.BACKGROUND)
+
     async def _fetch_warm_starts(self, assignment: Assignment) -> None:
         keys_by_source: dict[Address, list[str]] = defaultdict(list)
         for key, source in assignment.warm_sources.items():
@@ -103,8 +113,9 @@ class ReplicaStore:
 
         async def fetch_from_source(source: Address) -> None:
             keys = keys_by_source[source]
-            for start in range(0, len(keys), _TRANSFER_BATCH_SIZE):
-                request = WarmStartRequest(assignment.version, keys[start : start + _TRANSFER_BATCH_SIZE])
+            for start in range(0, len(keys), _BACKGROUND_BATCH_SIZE):
+                await self._gate.wait_until_open()
+                request = WarmStartRequest(assignment.version, keys[start : start + _BACKGROUND_BATCH_SIZE])
                 try:
                     fetched = await self._rpc.call(
                         source, FETCH_WARM_STARTS, request, timeout=_FETCH_TIMEOUT_SECONDS, channel=BULK_CHANNEL

@@ -13,8 +13,10 @@ from msgspec import Meta
 from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
+from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_time
@@ -30,6 +32,7 @@ from tdopf.service.views import describe_case
 ROUTES = RouteTable("Cases")
 
 _TABLE_MEDIA_TYPES = (CSV_MEDIA_TYPE, PARQUET_MEDIA_TYPE)
+_NOTICE_TIMEOUT_SECONDS = 1.0
 _SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types": _TABLE_MEDIA_TYPES}
 
 ForecastTime = Annotated[str, Meta(description="The forecast time (RFC 3339).")]
@@ -61,6 +64,8 @@ async def submit_forecast(
     record, existing = await asyncio.gather(
         gateway.catalog.get_grid(grid), gateway.catalog.store.read_case(grid, case_id)
     )
+    if record.policy.is_priority and not existing:
+        _pause_background_work(gateway)
     async with _receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
         if existing:  # It is not validated again, because the model may have changed since it was accepted.
             if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
@@ -191,6 +196,12 @@ async def list_studies(
     """List a grid's studies and replays, newest first."""
     cases = await gateway.catalog.list_cases(grid, studies=True, before=before and parse_case_id(before), limit=limit)
     return list(map(describe_case, cases))
+
+
+def _pause_background_work(gateway: Gateway) -> None:
+    """Have the coordinators free the network for the table's upload. Nothing depends on their replies."""
+    for coordinator in gateway.context.config.get_nodes(Role.COORDINATOR):
+        gateway.context.rpc.call(coordinator.address, EXPECT_FORECAST, None, timeout=_NOTICE_TIMEOUT_SECONDS)
 
 
 @asynccontextmanager

@@ -34,7 +34,8 @@ class CaseInputs(InputLoader):
 
     async def store_initial_state(self, grid: GridRecord, case: CaseRecord) -> BlobRef | None:
         """Return the generator outputs and device settings that ``case`` moves from, or None if it is free of them."""
-        if case.kind is CaseKind.REPLAY:
+        # Nothing is published between two starts of a forecast, so a new leader keeps its initial state.
+        if case.kind is CaseKind.REPLAY or (case.kind is CaseKind.FORECAST and case.initial_state):
             return case.initial_state
         settings = (await self.load_model(case.model)).header.settings
         if grid.latest is None or not needs_initial_state(settings):

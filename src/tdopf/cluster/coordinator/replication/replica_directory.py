@@ -31,6 +31,7 @@ class ReplicaDirectory:
     def __init__(self) -> None:
         self.inventories: dict[str, Inventory] = {}
         self.placement: dict[str, Replicas] = {}
+        self._costs: Mapping[str, float] = {}
         # Invariant: _holders[key][worker] is inventories[worker][key].
         self._holders: dict[str, dict[str, Replica]] = defaultdict(dict)
 
@@ -46,6 +47,7 @@ class ReplicaDirectory:
 
     def update_placement(self, costs: Mapping[str, float], failure_domains: Mapping[str, str]) -> None:
         previous = {key: self.placement.get(key) or self._infer_replicas(key) for key in costs}
+        self._costs = costs
         self.placement = plan_placement(costs, previous, failure_domains)
 
     def plan_inventories(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> dict[str, WorkerPlan]:
@@ -71,14 +73,31 @@ class ReplicaDirectory:
                     plans[worker].replicas[key] = Replica(held.model, False, warm_id)
         return plans
 
-    def choose_route(self, key: str, model: BlobRef, reachable: Set[str]) -> Route:
-        """Prefer the newest warm start, then a loaded model, then the placement. ``reachable`` must not be empty."""
-        holders = self._get_holders(key, reachable)
-        warm_id = max([replica.warm_id for replica in holders.values()], default=COLD_START)
-        primary = self.placement.get(key, _UNPLACED).primary
-        if primary and (held := holders.get(primary)) and held.warm_id == warm_id and held.model == model:
-            return Route(primary, warm_id)
-        return Route(self.list_replicas(key, model, warm_id, reachable)[0], warm_id)
+    def choose_routes(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> list[Route]:
+        """Return each feeder's route, with the newest warm start. ``reachable`` must not be empty.
+
+        A feeder whose primary is not ready goes to the least loaded worker that is, or else to one that can fetch its
+        model.
+        """
+        routes: dict[str, Route] = {}
+        displaced: dict[str, list[Route]] = {}
+        loads: dict[str, float] = defaultdict(float)
+        for key, model in models.items():
+            holders = self._get_holders(key, reachable)
+            warm_id = max([replica.warm_id for replica in holders.values()], default=COLD_START)
+            ready = [worker for worker, held in holders.items() if held.warm_id == warm_id and held.model == model]
+            primary = self.placement.get(key, _UNPLACED).primary
+            workers = [worker for worker in ready if worker == primary] or ready
+            workers = workers or self.list_replicas(key, model, warm_id, reachable)[:1]
+            if len(workers) == 1:
+                routes[key] = Route(workers[0], warm_id)
+                loads[workers[0]] += self._costs.get(key, 0.0)
+            else:
+                displaced[key] = [Route(worker, warm_id) for worker in sorted(workers)]
+        for key in sorted(displaced, key=lambda key: -self._costs.get(key, 0.0)):
+            routes[key] = min(displaced[key], key=lambda route: loads[route.worker])
+            loads[routes[key].worker] += self._costs.get(key, 0.0)
+        return [routes[key] for key in models]
 
     def list_replicas(self, key: str, model: BlobRef, warm_id: int, reachable: Set[str]) -> list[str]:
         """Return, best first, the ``reachable`` workers that can solve a feeder from the warm start ``warm_id``."""

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import GridHealth
+from tdopf.cluster.config.schema import Address
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory, WorkerPlan
 from tdopf.cluster.inputs.loader import LoadedModel
@@ -30,6 +31,7 @@ _INVENTORY_TIMEOUT_SECONDS = 5.0
 # How long a case waits for the last inventories, once half have arrived.
 _INVENTORY_STRAGGLER_SECONDS = 0.3
 _RETRY_SECONDS = 0.5
+_OUTDATED = -1  # Replaces the solve ID in the stamp of an inventory that must be queried again.
 # A thousand workers that fetch their models at once queue on the storage nodes until their reads time out.
 _MAX_CONCURRENT_ASSIGNMENTS = 64
 # While assignments are queued, a case waits until it has to make its workers fetch at most this many models.
@@ -62,6 +64,7 @@ class Replicator:
         self._sequence_numbers = itertools.count()
         self._last_inventory_at = 0.0
         self._placement_inputs: tuple[Hashable, Hashable] = (None, None)  # The last placement's target and workers.
+        self._is_paused = False
         self._held_until = 0.0
         self._has_postponed_placement = False
         self._plan_inputs: Hashable = None
@@ -106,6 +109,23 @@ class Replicator:
         finally:
             self._held_until = 0.0
 
+    def pause_assignments(self) -> list[Address]:
+        """Send no assignment until ``resume_assignments``, and return the workers that are still loading one.
+
+        Their inventories are queried, so that the next case can use the feeders that they have loaded so far.
+        """
+        self._is_paused = True
+        workers = [worker for worker, call in self._calls.items() if call.plan]
+        if not workers or self._is_loading_grid():
+            return []
+        for worker in workers:
+            self._invalidate_inventory(worker)
+        self._query_inventories()
+        return list(map(self._membership.get_address, workers))
+
+    def resume_assignments(self) -> None:
+        self._is_paused = False
+
     async def wait_until_routable(self) -> None:
         """Return when the directory is current enough to route a case: it then knows who has the warm starts."""
         while not (self._has_inventories() and self.directory.placement.keys() == self._model.blobs.keys()):
@@ -114,7 +134,7 @@ class Replicator:
 
     async def wait_for_bulk_load(self) -> None:
         """Return when a case can fetch the models that are still missing without overloading the storage nodes."""
-        while self._has_queued_assignments and self.directory.count_unloaded(self._model.blobs) > _MAX_UNLOADED_FEEDERS:
+        while self._has_queued_assignments and self._is_loading_grid():
             await asyncio.sleep(_POLL_SECONDS)
 
     def get_health(self, leader: str) -> GridHealth:
@@ -150,6 +170,10 @@ class Replicator:
             await self._is_reconciled.wait()
         return revision
 
+    def _is_loading_grid(self) -> bool:
+        """Return whether so many feeders are loaded nowhere that a case depends on the assignments."""
+        return self.directory.count_unloaded(self._model.blobs) > _MAX_UNLOADED_FEEDERS
+
     def _get_plan_inputs(self) -> Hashable:
         target = (self._model.version, self._version)
         placement = (self._placement_inputs, self._has_postponed_placement)
@@ -157,7 +181,9 @@ class Replicator:
 
     def _reconcile(self) -> None:
         self._query_inventories()
-        if not (self._has_inventories() and self._is_membership_settled()):
+        # A new leader finds the feeders loaded, and needs their placement to route a case.
+        is_taking_over = not self.directory.placement and any(self.directory.inventories.values())
+        if not (self._has_inventories() and (is_taking_over or self._is_membership_settled())):
             return
         failure_domains = self._select_workers()
         target = (self._model.version, self._version)
@@ -168,7 +194,8 @@ class Replicator:
             self._placement_inputs = placement_inputs
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
             self.directory.update_placement(costs, failure_domains)
-        if (plan_inputs := self._get_plan_inputs()) != self._plan_inputs:
+        plan_inputs = self._get_plan_inputs()
+        if plan_inputs != self._plan_inputs and (not self._is_paused or self._is_loading_grid()):
             self._plan_inputs = plan_inputs
             plans = self.directory.plan_inventories(self._model.blobs, self._membership.reachable_workers)
             self._has_queued_assignments = False
@@ -198,7 +225,7 @@ class Replicator:
         return now > self._last_settled_at + _MAX_SETTLE_SECONDS
 
     def _has_inventories(self) -> bool:
-        reachable = self._membership.reachable_workers
+        reachable = self._membership.reachable_workers - self._membership.silent_workers
         current_count = sum(map(self._is_inventory_current, reachable))
         has_waited = self._loop.time() > self._last_inventory_at + _INVENTORY_STRAGGLER_SECONDS
         return current_count > 0 and current_count >= len(reachable) / (2 if has_waited else 1)
@@ -208,6 +235,10 @@ class Replicator:
 
     def _is_inventory_current(self, worker: str) -> bool:
         return self._inventory_stamps.get(worker) == self._get_stamp(worker)
+
+    def _invalidate_inventory(self, worker: str) -> None:
+        if stamp := self._inventory_stamps.get(worker):
+            self._inventory_stamps[worker] = (stamp[0], _OUTDATED)
 
     def _query_inventories(self) -> None:
         for worker in sorted(self._membership.reachable_workers):
@@ -229,6 +260,9 @@ class Replicator:
         assignment = Assignment(self._version, next(self._sequence_numbers), plan.replicas, sources)
         future = self._membership.call_node(worker, ASSIGN_FEEDERS, assignment, WORK_TIMEOUT_SECONDS)
         self._track_call(worker, _Call(future, plan))
+        # The worker drops the omitted feeders at once, but replies only when it has loaded the others.
+        inventory = self.directory.inventories[worker]
+        self.directory.record_inventory(worker, {key: held for key, held in inventory.items() if key in plan.replicas})
 
     def _track_call(self, worker: str, call: _Call) -> None:
         if worker in self._calls:
@@ -243,6 +277,7 @@ class Replicator:
             return
         if error := future.exception():
             logger.warning("replication call failed", extra={"worker": worker, "error": str(error)})
+            self._invalidate_inventory(worker)
             self._loop.call_later(_RETRY_SECONDS, self._remove_call, worker, call)
             return
         self.directory.record_inventory(worker, future.result())

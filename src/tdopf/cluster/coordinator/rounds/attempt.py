@@ -27,6 +27,7 @@ from tdopf.cluster.coordinator.rounds.round import (
     Round,
     RoundRules,
     SendRequest,
+    SilenceChanged,
     TimerFired,
 )
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
@@ -98,7 +99,7 @@ class Attempt:
         workers = self._get_usable_workers()
         if model.blobs and not workers:
             raise WorkersUnavailableError("every reachable worker has raised an error in this case")
-        routes = [directory.choose_route(key, blob, workers) for key, blob in model.blobs.items()]
+        routes = directory.choose_routes(model.blobs, (workers - membership.silent_workers) or workers)
         self.home_batches = group_feeders({index: route.worker for index, route in enumerate(routes)})
         self.cold_feeder_count = sum(route.warm_id == COLD_START for route in routes)
         self._setups = [
@@ -139,12 +140,16 @@ class Attempt:
         active = self._round = _ActiveRound(logic, task, rows, audit, self._loop.create_future())
         mirrored = batches.keys() if self._settings.standby_mode is StandbyMode.MIRROR else self._lagging_workers
         self._lagging_workers = set(batches)
+        if silent_workers := self._membership.silent_workers:
+            logic.handle_event(SilenceChanged(silent_workers, started))
+        self._membership.silence_listeners[self._handle_silence] = None
         try:
             excluded = batches.keys() - self._get_usable_workers()
             actions = logic.start_requests(mirrored if isinstance(task, Exchange) else (), started, excluded)
             self._execute_actions(active, actions)
             await active.finished
         finally:
+            self._membership.silence_listeners.pop(self._handle_silence, None)
             if active.timer:
                 active.timer.cancel()
         if isinstance(task, Exchange):
@@ -179,7 +184,8 @@ class Attempt:
 
     def _list_replicas(self, feeder_index: int) -> list[str]:
         setup = self._setups[feeder_index]
-        return self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._get_usable_workers())
+        replicas = self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._get_usable_workers())
+        return sorted(replicas, key=self._membership.silent_workers.__contains__)
 
     def _execute_actions(self, active: _ActiveRound, actions: list[Action]) -> None:
         if sends := [action for action in actions if isinstance(action, SendRequest)]:
@@ -205,6 +211,11 @@ class Attempt:
 
         call = self._membership.call_node(request.worker, GET_ROUND_CPU_SECONDS, logic.tag, WORK_TIMEOUT_SECONDS)
         call.add_done_callback(report_cpu_time)
+
+    def _handle_silence(self) -> None:
+        if (active := self._round) and not active.finished.done():
+            event = SilenceChanged(self._membership.silent_workers, self._loop.time())
+            self._execute_actions(active, active.logic.handle_event(event))
 
     def _handle_timer(self, active: _ActiveRound) -> None:
         if not active.finished.done():

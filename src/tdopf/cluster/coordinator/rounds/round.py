@@ -83,7 +83,15 @@ class TimerFired:
     now: float
 
 
-Event = ReplyReceived | RequestFailed | CpuTimeReported | TimerFired
+@dataclass(frozen=True, slots=True)
+class SilenceChanged:
+    """The machines of ``workers`` seem lost, so their requests are late from now on."""
+
+    workers: frozenset[str]
+    now: float
+
+
+Event = ReplyReceived | RequestFailed | CpuTimeReported | TimerFired | SilenceChanged
 Action = SendRequest | QueryCpuTime | AcceptReply | DiscardReply | AbandonRound
 
 
@@ -125,6 +133,7 @@ class Round:
         # For each standby that is busy with its own request, the late feeders that wait for it.
         self._queued_hedges: dict[str, list[int]] = defaultdict(list)
         self._failed: list[SendRequest] = []
+        self._silent_workers: frozenset[str] = frozenset()
         self._is_waiting = np.zeros(feeder_count, np.bool_)
         for indices in batches.values():
             self._is_waiting[indices] = True
@@ -145,8 +154,12 @@ class Round:
         for request in self._failed:
             del self._outstanding[request]
         requests = list(self._outstanding)
-        self._replies_until_median = (len(requests) + 1) // 2
-        mirrored = [request for request in requests if request.worker in mirrored_workers]
+        self._replies_until_median = (sum(request.worker not in self._silent_workers for request in requests) + 1) // 2
+        mirrored = [
+            request
+            for request in requests
+            if request.worker in mirrored_workers or request.worker in self._silent_workers
+        ]
         return [*requests, *self._hedge_feeders(self._mark_feeders(mirrored + self._failed), (), now)]
 
     def handle_event(self, event: Event) -> list[Action]:
@@ -164,6 +177,10 @@ class Round:
                 self._cpu_seconds[request] = min(cpu_seconds, self._max_cpu_seconds)
                 if self._compute_late_time(request) > previous_late_at:
                     del self._query_deadlines[request]
+            case SilenceChanged(workers, now):
+                self._silent_workers = workers
+                self._queued_hedges.clear()
+                self.timer_at = now
             case TimerFired(now):
                 self.timer_at = now + max(_MIN_RECHECK_SECONDS, self._late_after_seconds / 8)
                 queries = self._query_cpu_times(now)
@@ -234,6 +251,8 @@ class Round:
                 self._requests_by_feeder[index].append(request)
 
     def _is_late(self, request: SendRequest, now: float) -> bool:
+        if request.worker in self._silent_workers:
+            return True
         return now >= max(self._compute_late_time(request), self._query_deadlines.get(request, now))
 
     def _compute_late_time(self, request: SendRequest) -> float:
@@ -262,7 +281,7 @@ class Round:
             if worker is None and not pending_workers[index]:
                 lost.append(index)
             elif worker is not None:
-                is_queued = bool(pending_workers[index]) and worker in busy_workers
+                is_queued = worker in busy_workers and not pending_workers[index] <= self._silent_workers
                 (self._queued_hedges if is_queued else batches)[worker].append(index)
         if lost:
             return [AbandonRound(lost)]
