@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import logging
-import time
 from contextlib import suppress
 from functools import partial
 
@@ -19,6 +18,7 @@ from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, 
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.model.errors import InputError
@@ -113,7 +113,7 @@ class _GridLeader:
             logger.exception("unexpected error in a case", extra={"grid": grid.name, "case": case.case_id})
             reason = f"internal error: {type(error).__name__}: {error}"
         logger.warning("case failed", extra={"grid": grid.name, "case": case.case_id, "reason": reason})
-        fail_case = partial(transitions.fail_case, case_id=case.case_id, reason=reason, now=time.time())
+        fail_case = partial(transitions.fail_case, case_id=case.case_id, reason=reason, now=CLUSTER_CLOCK.get_time())
         with suppress(CaseEndedError):
             await self._catalog.store.update_grid(grid.name, fail_case, self._leadership)
 
