@@ -3,6 +3,7 @@ from collections import Counter
 
 import msgspec
 import pytest
+from cryptography import x509
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -94,6 +95,11 @@ def test_secrets_are_private_and_the_authority_key_stays_with_the_administrator(
     assert list(directory.path.rglob("ca.key")) == [directory.authority_key_path]
     assert len({path.read_bytes() for path in directory.path.rglob("host.key")}) == 5
     assert len(set(msgspec.structs.astuple(directory.read_tokens()))) == 3
+
+
+def test_certificates_are_valid_on_a_host_whose_clock_was_reset(directory):
+    for path in (directory.authority_certificate_path, directory.certificate_path):
+        assert x509.load_pem_x509_certificate(path.read_bytes()).not_valid_before_utc.timestamp() == 0
 
 
 def test_initialization_never_overwrites_a_cluster(directory):

@@ -15,8 +15,8 @@ from tdopf.filesystem.durability import write_durably
 from tdopf.model.errors import InputError
 
 _VALIDITY = timedelta(days=3650)
-# A host whose clock is behind must still accept a new certificate.
-_BACKDATING = timedelta(days=365)
+# A host whose clock has been reset must still connect, so that the others can give it the time.
+_VALIDITY_START = datetime.fromtimestamp(0, UTC)
 
 
 def create_authority(directory: ClusterDirectory, cluster_id: str) -> None:
@@ -81,15 +81,14 @@ def _build_alternative_name(hostname: str) -> x509.GeneralName:
 
 
 def _begin_certificate(name: x509.Name, key: ec.EllipticCurvePrivateKey, issuer: x509.Name) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(name)
         .issuer_name(issuer)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - _BACKDATING)
-        .not_valid_after(now + _VALIDITY)
+        .not_valid_before(_VALIDITY_START)
+        .not_valid_after(datetime.now(UTC) + _VALIDITY)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
     )
 
