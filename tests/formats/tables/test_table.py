@@ -16,7 +16,7 @@ from tests.support.fuzzing import fuzz_settings, mutate_bytes
 COLUMNS = (
     Column("feeder", required=True),
     Column("bus", ColumnKind.INTEGER, required=True),
-    Column("source_ratio", ColumnKind.NUMBER),
+    Column("source_ratio", ColumnKind.RATIO),
     Column("hold", ColumnKind.BOOLEAN),
 )
 TEXT = "feeder,bus,source_ratio,hold\n007,1,1.025,true\nNA,20,,\n"
@@ -76,13 +76,66 @@ def test_header_alone_is_an_empty_table(text):
         ("feeder,bus\na,1.5", "bus is 1.5; expected an integer"),
         ("feeder,bus,hold\na,1,maybe", "hold is 'maybe'; expected true or false"),
         ("feeder,bus\nsüd,1".encode("cp1252"), "UTF-8"),
-        (TEXT.encode("utf-16"), "UTF-8"),
+        (TEXT.encode("utf-16"), "the file is encoded as UTF-16; save the table as UTF-8 CSV"),
+        (b"PK\x03\x04\x14\0", "the file is an Excel or OpenDocument workbook"),
         (b"PAR1 truncated", "Parquet"),
     ],
 )
 def test_bad_table_names_the_cause(data, message):
     with pytest.raises(InputError, match=f"table.csv: .*{re.escape(message)}"):
         parse_records(data)
+
+
+def parse_prices(text):
+    columns = (Column("price", ColumnKind.NUMBER, required=True), Column("scale", ColumnKind.RATIO))
+    return [record["price"] for record in parse_table(text.encode(), "table.csv", columns).to_records()]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name;price\na;1.250\nb;900",
+        'name;price\r\n"a, b";"-12.500"\r\n',
+        "name\tprice\na\t1.250\nb\t900",
+        "name\tprice\na\t1,250\nb\t900",
+        "price;scale\n1.250;1,025",
+        "name;price\n" + "a;900\n" * 20_000 + "b;1.250",
+    ],
+    ids=range(6),
+)
+def test_separator_that_could_mark_thousands_is_refused(text):
+    with pytest.raises(InputError, match="its separator could mark decimals or thousands"):
+        parse_prices(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name,price\na,1.250",
+        "name;price\na;1,250",
+        "name;price\na;1.2500",
+        "name;price\na;1.250\nb;0.5",
+        "price;scale\n1.250;1.025",
+        "price\tscale\n1,250\t1,025",
+    ],
+)
+def test_separator_that_the_table_shows_to_be_decimal_is_read(text):
+    assert parse_prices(text)[0] == 1.25
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "feeder," + ",".join(f"column{index}" for index in range(100_000)) + "\n",
+        "feeder,bus," + ",".join(f"column{index}" for index in range(100_000)) + "\na,1\n",
+        "feeder,bus\na," + "x" * 100_000,
+    ],
+    ids=["missing column", "wide header", "long cell"],
+)
+def test_error_about_a_huge_row_is_short(text):
+    with pytest.raises(InputError, match=r"header must end within|expected a number") as raised:
+        parse_records(text)
+    assert len(str(raised.value)) < 1000
 
 
 @pytest.mark.parametrize("cell", ["-1,240.5", "-1.240,5", "-1\u00a0240,5", "\u22121240.5", "-1240,5"])

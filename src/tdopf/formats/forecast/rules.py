@@ -33,7 +33,7 @@ class ValueColumn:
 
 
 VALUE_COLUMNS = {
-    "scale": ValueColumn("power", _LOADS + _SOURCES),
+    "scale": ValueColumn("power", _LOADS + _SOURCES, kind=ColumnKind.RATIO),
     "p_mw": ValueColumn("power", _LOADS + _SOURCES, non_negative_classes=_DERS),
     "q_mvar": ValueColumn("power", _LOADS, non_negative_classes=()),
     "measured_p_mw": ValueColumn("measured_p_mw", (ElementClass.GEN,), non_negative_classes=()),
@@ -41,11 +41,11 @@ VALUE_COLUMNS = {
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
     "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE,)),
-    "setting": ValueColumn("setting", _DEVICES, non_negative_classes=()),
+    "setting": ValueColumn("setting", _DEVICES, non_negative_classes=(), kind=ColumnKind.RATIO),
     "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
-    "voltage_min_pu": ValueColumn("voltage_min_pu", (ElementClass.LIMITS,)),
-    "voltage_max_pu": ValueColumn("voltage_max_pu", (ElementClass.LIMITS,)),
-    "ampacity_scale": ValueColumn("ampacity_scale", (ElementClass.LIMITS,)),
+    "voltage_min_pu": ValueColumn("voltage_min_pu", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
+    "voltage_max_pu": ValueColumn("voltage_max_pu", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
+    "ampacity_scale": ValueColumn("ampacity_scale", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
 }
 
 

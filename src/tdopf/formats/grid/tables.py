@@ -26,10 +26,10 @@ FEEDER_COLUMNS = (
     Column("feeder", required=True),
     Column("bus", ColumnKind.INTEGER, required=True),
     Column("model", required=True),
-    Column("source_ratio", ColumnKind.NUMBER),
-    Column("voltage_min_pu", ColumnKind.NUMBER),
-    Column("voltage_max_pu", ColumnKind.NUMBER),
-    Column("ampacity_scale", ColumnKind.NUMBER),
+    Column("source_ratio", ColumnKind.RATIO),
+    Column("voltage_min_pu", ColumnKind.RATIO),
+    Column("voltage_max_pu", ColumnKind.RATIO),
+    Column("ampacity_scale", ColumnKind.RATIO),
 )
 HELD_DEVICE_COLUMNS = (Column("feeder", required=True), Column("element", required=True))
 DER_COST_COLUMNS = (

@@ -7,6 +7,9 @@ import pyarrow.compute as pc
 
 from tdopf.formats.tables.problems import ProblemList
 
+# Spreadsheets write these where the comma marks decimals and the point thousands.
+DECIMAL_COMMA_DELIMITERS = ";\t"
+
 _NUMBER_PATTERN = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|inf|infinity)$"
 _AMBIGUOUS_PATTERN = r"^[-+]?[1-9]\d?\d?[{marks}]\d\d\d$"
 # A thousands separator has one to three digits before it, not a lone zero, and exactly three after it.
@@ -16,6 +19,7 @@ _GROUPED_PATTERNS = {
     ".": r"^[-+]?[1-9]\d?\d?(\.\d\d\d)+,\d+$",
     " ": r"^[-+]?[1-9]\d?\d?( \d\d\d)+([.,]\d+)?$",
 }
+_MAX_QUOTED_LENGTH = 200
 _TRUE_WORDS = ("true", "yes", "y", "t", "on", "1", "1.0", "1,0")
 _FALSE_WORDS = ("false", "no", "n", "f", "off", "0", "0.0", "0,0")
 
@@ -33,17 +37,27 @@ def trim_text(values: pa.ChunkedArray) -> pa.ChunkedArray:
     return pc.if_else(pc.equal(text, ""), None, text)
 
 
-def find_decimal_mark(number_columns: Iterable[pa.ChunkedArray], delimiter: str) -> str | None:
-    """Return the table's decimal mark, or None if it uses both. Without evidence, a semicolon implies the comma."""
-    texts = [trim_text(values) for values in number_columns if not pa.types.is_primitive(values.type)]
+def find_decimal_mark(
+    number_columns: Iterable[pa.ChunkedArray], ratio_columns: Iterable[pa.ChunkedArray], delimiter: str
+) -> str | None:
+    """Return the table's decimal mark, or None if it uses both or nothing shows which it uses.
 
-    def has_match(pattern: str) -> bool:
+    A cell such as 0,5 is evidence. Without one, a separator in ``ratio_columns`` is, and then the delimiter.
+    """
+    numbers, ratios = (
+        [trim_text(values) for values in columns if not pa.types.is_primitive(values.type)]
+        for columns in (number_columns, ratio_columns)
+    )
+
+    def has_match(texts: list[pa.ChunkedArray], pattern: str) -> bool:
         return any(pc.any(pc.match_substring_regex(text, pattern)).as_py() for text in texts)
 
-    has_point, has_comma = (has_match(_DECIMAL_EVIDENCE_PATTERN.format(mark=mark)) for mark in ".,")
-    if has_point:
-        return None if has_comma else "."
-    return "," if has_comma or (delimiter == ";" and has_match(",")) else "."
+    marks = [mark for mark in ".," if has_match(numbers, _DECIMAL_EVIDENCE_PATTERN.format(mark=mark))]
+    if not marks and delimiter in DECIMAL_COMMA_DELIMITERS:
+        marks = [mark for mark in ".," if has_match(ratios, f"[{mark}]")]
+        if not marks:
+            return "," if delimiter == ";" else None
+    return None if len(marks) > 1 else (marks or ["."])[0]
 
 
 def convert_numbers(
@@ -59,7 +73,8 @@ def convert_numbers(
     is_ambiguous = pc.match_substring_regex(
         plain, _AMBIGUOUS_PATTERN.format(marks=".,".replace(decimal_mark or "", ""))
     )
-    _report_cells(is_ambiguous, text, name, "its separator could mark decimals or thousands", problems)
+    explanation = "its separator could mark decimals or thousands; omit the separator, or add a fourth decimal"
+    _report_cells(is_ambiguous, text, name, explanation, problems)
     for separator, pattern in _GROUPED_PATTERNS.items():
         plain = pc.if_else(pc.match_substring_regex(plain, pattern), pc.replace_substring(plain, separator, ""), plain)
     plain = pc.replace_substring(plain, ",", ".")
@@ -94,5 +109,7 @@ def _report_cells(
     if pc.any(is_invalid).as_py():
         problems.add_where(
             is_invalid.fill_null(False).to_numpy(),
-            lambda row: f"data row {row + 1}: {name} is {values[row].as_py()!r}; {explanation}",
+            lambda row: (
+                f"data row {row + 1}: {name} is {repr(values[row].as_py())[:_MAX_QUOTED_LENGTH]}; {explanation}"
+            ),
         )

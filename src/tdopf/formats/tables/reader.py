@@ -4,6 +4,7 @@ The caller declares the columns. The result has exactly those, with empty cells 
 blank rows. Column names ignore letter case, and a space or a hyphen equals an underscore.
 """
 
+import codecs
 import csv
 import difflib
 import io
@@ -11,7 +12,7 @@ import re
 import textwrap
 from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import Enum
+from enum import Enum, auto
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 
 from tdopf.formats.tables.cells import (
+    DECIMAL_COMMA_DELIMITERS,
     convert_booleans,
     convert_integers,
     convert_numbers,
@@ -38,16 +40,25 @@ _CSV_BLOCK_BYTES = 4 << 20
 _MAX_QUOTED_LENGTH = 500
 _MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
 _HEADER_SEARCH_BYTES = 1 << 16
+_THREE_DECIMALS = re.compile(rb"\.\d\d\d(?![\deE])")
+# Files that people send in place of a table, by their first bytes.
+_OTHER_FORMATS = {
+    (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "encoded as UTF-16",
+    (b"PK\x03\x04",): "an Excel or OpenDocument workbook, or a ZIP archive",
+    (b"\xd0\xcf\x11\xe0",): "an Excel 97-2003 workbook",
+    (b"\x1f\x8b",): "compressed with gzip",
+}
 
 
 class ColumnKind(Enum):
-    TEXT = pa.string()
-    NUMBER = pa.float64()
-    INTEGER = pa.int64()
-    BOOLEAN = pa.bool_()
+    TEXT = auto()
+    NUMBER = auto()
+    RATIO = auto()  # A number near 1, so that 1.025 does not mean 1025.
+    INTEGER = auto()
+    BOOLEAN = auto()
 
 
-_NUMERIC_KINDS = (ColumnKind.NUMBER, ColumnKind.INTEGER)
+_NUMERIC_KINDS = (ColumnKind.NUMBER, ColumnKind.RATIO, ColumnKind.INTEGER)
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,8 +100,11 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
             cells, delimiter = _read_parquet(data, source, columns), ","
         else:
             cells, delimiter = _read_csv(data, source, columns)
-        numeric_names = {column.name for column in columns if column.kind in _NUMERIC_KINDS}
-        decimal_mark = find_decimal_mark(map(cells.column, numeric_names.intersection(cells.column_names)), delimiter)
+        numbers, ratios = (
+            [cells[column.name] for column in columns if column.kind in kinds and column.name in cells.column_names]
+            for kinds in (_NUMERIC_KINDS, (ColumnKind.RATIO,))
+        )
+        decimal_mark = find_decimal_mark(numbers, ratios, delimiter)
         converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
     except MemoryError:
         raise
@@ -117,6 +131,8 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
         return pa.schema(text_types).empty_table(), delimiter
     body = copy_to_arrow(data).slice(body_offset)
     number_types = {column.name: pa.float64() for column in matched.values() if column.kind in _NUMERIC_KINDS}
+    if delimiter in DECIMAL_COMMA_DELIMITERS and _THREE_DECIMALS.search(data, body_offset):
+        number_types = {}  # Arrow would read 1.250 as a fraction, whatever the other cells suggest.
     has_decimal_comma = delimiter == ";" and b"," in data[body_offset : body_offset + _HEADER_SEARCH_BYTES]
     read_options = arrow_csv.ReadOptions(column_names=names, block_size=_CSV_BLOCK_BYTES)
     parse_options = arrow_csv.ParseOptions(delimiter=delimiter, newlines_in_values=b'"' in data)
@@ -139,6 +155,9 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
 
 def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[list[str], str, int]:
     """Return the cells, delimiter and end offset of the first line that has every required column."""
+    for signatures, description in _OTHER_FORMATS.items():
+        if data.startswith(signatures):
+            raise InputError(f"{source}: the file is {description}; save the table as UTF-8 CSV or Parquet")
     known = {column.name for column in columns}
     required = {column.name for column in columns if column.required}
     best_count, best_candidate, offset = 0, None, 0
@@ -148,6 +167,8 @@ def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[l
         for delimiter in sorted(_DELIMITERS, key=text.count, reverse=True):
             cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
             found = known.intersection(map(_normalize_name, cells))
+            if found and offset == _HEADER_SEARCH_BYTES < len(data) and not line.endswith((b"\n", b"\r")):
+                raise InputError(f"{source}: the header must end within the first {_HEADER_SEARCH_BYTES} bytes")
             if found and required <= found:
                 return cells, delimiter, offset
             if len(found) > best_count:
