@@ -129,6 +129,29 @@ def test_bad_value_is_refused_with_its_cause(tmp_path, commands, message):
         read_script(locate_model(write_model(tmp_path, commands)))
 
 
+def test_shape_file_is_read_only_if_a_snapshot_needs_it(tmp_path):
+    (tmp_path / "day.csv").write_text("1\n2\n")
+    shape = "New LoadShape.s npts=2 mult=(file=day.csv) useactual=no action=normalize\n"
+    location = locate_model(write_model(tmp_path, shape))
+    assert read_script(location).source_paths == {location.path}
+    assert read_script(location, reads_shapes=True).data_files
+    for command in ("BatchEdit LoadShape..* useactual=yes", "New CapControl.c controlsignal=s"):
+        assert read_script(locate_model(write_model(tmp_path, shape + command))).data_files
+
+
+@settings(fuzz_settings, max_examples=2000)
+@given(
+    start=st.sampled_from(["new line.", "new line.x ", "new line.x 1\n~ "]),
+    fragments=st.lists(st.sampled_from([*" ,=()[]/!:*|1", "//", "r1=", "file="]), max_size=8),
+)
+def test_line_that_skips_parsing_has_the_same_parameters_and_no_file(engine, start, fragments):
+    line = (start + "".join(fragments)).split("\n")[-1]
+    if match := allow_list.PLAIN_DEFINITION.fullmatch(line) or allow_list.PLAIN_CONTINUATION.fullmatch(line):
+        parameters = parse_with_engine(engine, line[: match.start("comment")])
+        assert parameters == parse_with_engine(engine, line)
+        assert not any("=" in value for _, value in parameters)
+
+
 def test_every_refused_line_is_listed(tmp_path):
     (tmp_path / "part.dss").write_text("")
     (tmp_path / "PART.dss").write_text("")

@@ -32,22 +32,29 @@ PASSIVE_CLASSES = ("line", "load", "transformer", "linecode", "xfmrcode", "capac
 
 _PLAIN_DER_PROPERTIES = (
     "bus1|phases|conn|kv|kw|kvar|kva|pf|model|vminpu|vmaxpu|minkvar|maxkvar|kvarmax|kvarmaxabs|pmpp|irradiance|%cutin|"
-    "%cutout|kwrated|kwhrated|%stored|%reserve|%idlingkw"
+    "%cutout|kwrated|kwhrated|%stored|%reserve|%idlingkw|%pmpp|%effcharge|%effdischarge"
 )
-# A lower-case line that reaches the engine unchanged, which is the bulk of a model. A passive class can open a file
-# only through a quoted value that contains "=", and a DER only through a property that is not listed above.
+# A lower-case line that reaches the engine unchanged but for its comment, which is the bulk of a model. A passive class
+# can open a file only through a quoted value that contains "=", and a DER only through a property that is not listed
+# above. Here every bracket closes before the next "=" or quote, whether it starts a value or is part of a name.
+_QUOTED_TEXT = r"[a-z0-9_ \t.,|:+*-]*+"
+_PASSIVE_PROPERTIES = rf"(?!=) (?: [a-z0-9_ \t.,=%:+-]++ | /(?!/) | \[{_QUOTED_TEXT}\] | \({_QUOTED_TEXT}\) )*+"
+_COMMENT = r"(?P<comment> (?:!|//).* | )"
 PLAIN_DEFINITION = re.compile(
     rf"""new\ (?: (?P<passive_class>{"|".join(PASSIVE_CLASSES)}) | (?P<der_class>pvsystem|generator|storage) )
-    \. (?P<name>[a-z0-9_.-]++)
+    \. (?P<name> (?: [a-z0-9_.:-]++ | /(?!/) | \([a-z0-9_.:-]*+\) )++ )
     (?(passive_class)
-        [ \t]++ (?!=) (?: [a-z0-9_ \t.,=%+-]++ | \[[a-z0-9_ \t.,|+-]*+\] | \([a-z0-9_ \t.,|+-]*+\) )*+
+        [ \t]++ {_PASSIVE_PROPERTIES}
     |
-        (?: \ ++ (?:{_PLAIN_DER_PROPERTIES}) = [a-z0-9_.+-]++ )*+
-    )""",
+        (?: \ ++ (?:{_PLAIN_DER_PROPERTIES}) = [a-z0-9_.+-]++ )*+ \ *+
+    )
+    {_COMMENT}""",
     re.VERBOSE,
 )
+# The same for a line that continues the definition of a passive element.
+PLAIN_CONTINUATION = re.compile(rf"~ [ \t]++ {_PASSIVE_PROPERTIES} {_COMMENT}", re.VERBOSE)
 
-# A snapshot does not need their data files, unless a load shape sets UseActual.
+# A snapshot does not need their data files, unless a load shape sets UseActual or is a CapControl's ControlSignal.
 SHAPE_CLASSES = frozenset({"loadshape", "tshape", "priceshape", "growthshape", "spectrum"})
 
 # The Action property of any other class writes files, except for a load shape's Normalize.

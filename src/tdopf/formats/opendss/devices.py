@@ -10,6 +10,7 @@ from tdopf.model.arrays import ComplexArray, IndexArray
 from tdopf.model.circuit import INTERVAL_HOURS, AdmittanceElements, Regulator, SwitchedCapacitor
 from tdopf.model.errors import InputError
 
+_DEVICE_CLASSES = ("transformer", "capacitor")
 _SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
 
 
@@ -22,13 +23,24 @@ def select_controlled(engine: Engine, class_name: str) -> Batch:
     return Batch(class_name, [handle for handle in engine.get_batch(class_name).handles if handle in controlled])
 
 
-def _read_admittance(device: Batch, node_map: NodeMap) -> ComplexArray:
-    """Return the rows of the device's nodes, then those of its rated currents."""
-    primitives = read_primitives(
-        [device], frozenset(device.get_names()) if device.class_name == "capacitor" else frozenset()
-    )
-    element = build_elements(primitives, node_map, np.ones(1, np.bool_))
-    return np.append(element.admittance, element.rated.admittance).reshape(-1, len(element.node))
+def _read_admittances(devices: dict[str, Batch], node_map: NodeMap) -> dict[str, ComplexArray]:
+    """Return, for each device, the rows of its nodes and then those of its rated currents."""
+    if not devices:
+        return {}
+    batches = [
+        Batch(class_name, [device.handles[0] for device in devices.values() if device.class_name == class_name])
+        for class_name in _DEVICE_CLASSES
+    ]
+    primitives = read_primitives([batch for batch in batches if batch], frozenset(batches[1].get_names()))
+    elements = build_elements(primitives, node_map, np.ones(len(devices), np.bool_))
+    sizes = np.diff(elements.offset)
+    rated_lengths = np.bincount(elements.rated.element_index, minlength=len(sizes)) * sizes
+    node_rows = np.split(elements.admittance, np.cumsum(sizes**2)[:-1])
+    rated_rows = np.split(elements.rated.admittance, np.cumsum(rated_lengths)[:-1])
+    return {
+        name.decode(): np.append(*rows).reshape(-1, size)
+        for name, size, *rows in zip(elements.name.tolist(), sizes, node_rows, rated_rows, strict=True)
+    }
 
 
 def _list_sample_commands(name: str, device: Batch) -> list[list[str]]:
@@ -48,8 +60,8 @@ def _sample_admittances(engine: Engine, devices: dict[str, Batch], node_map: Nod
             for command in commands[name][sample_index]:
                 engine.run_command(command)
         engine.build_admittances()
-        for name in names:
-            samples[name].append(_read_admittance(devices[name], node_map))
+        for name, matrix in _read_admittances({name: devices[name] for name in names}, node_map).items():
+            samples[name].append(matrix)
     return {name: np.array(matrices) for name, matrices in samples.items()}
 
 
@@ -86,13 +98,15 @@ def read_devices(
     element_index = {name.decode(): index for index, name in enumerate(elements.name.tolist())}
     devices = {
         name: batch.select_object(index)
-        for batch in (select_controlled(engine, class_name) for class_name in ("transformer", "capacitor"))
+        for batch in (select_controlled(engine, class_name) for class_name in _DEVICE_CLASSES)
         for index, name in enumerate(batch.get_names())
         if name in element_index
     }
     controls = engine.get_batch("regcontrol")
     adjustable = set(controls.select_objects(controls.get_integers("tapwinding") == 2).get_references("transformer"))
-    imported = {name: (_read_setting(device), _read_admittance(device, node_map)) for name, device in devices.items()}
+    imported = {
+        name: (_read_setting(devices[name]), rows) for name, rows in _read_admittances(devices, node_map).items()
+    }
     locked = _find_locked_devices(engine)
     regulators, capacitors = [], []
     for name, samples in _sample_admittances(engine, devices, node_map).items():

@@ -108,10 +108,12 @@ def _format_curve_points(target: str, parameter: Parameter) -> str:
 
 
 class _ScriptReader:
-    def __init__(self, tree: FileTree) -> None:
+    def __init__(self, tree: FileTree, reads_shapes: bool) -> None:
         self.script = Script()
         self.problems: list[str] = []
+        self.needs_shapes = False  # A shape's data can affect a snapshot.
         self._tree = tree
+        self._reads_shapes = reads_shapes
         self._schema = get_schema()
         self._directory = "/"
         self._open_paths: list[str] = []
@@ -158,10 +160,10 @@ class _ScriptReader:
 
     def _translate_line(self, line: str) -> str | None:
         """Return the command that the engine runs for ``line``, if any."""
-        lower_line = line.lower()
-        if line.isascii() and "nan" not in lower_line and (match := allow_list.PLAIN_DEFINITION.fullmatch(lower_line)):
-            self._active_class, self._active_name = match["passive_class"] or match["der_class"], match["name"]
-            return line
+        if not line or line.startswith(("!", "//")):
+            return None
+        if command := self._translate_plain_line(line):
+            return command
         parameters = parse_parameters(line)
         if not parameters:
             return None
@@ -177,6 +179,20 @@ class _ScriptReader:
         if index is None:
             raise InputError(f"unknown command {first.value[:80]!r}")
         return self._translate_command(self._schema.commands[index], rest)
+
+    def _translate_plain_line(self, line: str) -> str | None:
+        """Return the command for a line that needs no parsing."""
+        lower_line = line.lower()
+        if not line.isascii() or "nan" in lower_line:
+            return None
+        if match := allow_list.PLAIN_DEFINITION.fullmatch(lower_line):
+            self._active_class, self._active_name = match["passive_class"] or match["der_class"], match["name"]
+            return line[: match.start("comment")].rstrip()
+        is_passive = self._active_name and self._active_class in allow_list.PASSIVE_CLASSES
+        if is_passive and (match := allow_list.PLAIN_CONTINUATION.fullmatch(lower_line)):
+            target = quote_text(f"{self._active_class}.{self._active_name}")
+            return f"edit {target}{line[1 : match.start('comment')].rstrip()}"
+        return None
 
     def _translate_command(self, command: str, parameters: list[Parameter]) -> str | None:
         if command in ("new", "edit", "batchedit", "select", "redirect", "compile", "cd") and not parameters:
@@ -290,6 +306,11 @@ class _ScriptReader:
         if name == "action" and self._active_class not in allow_list.SWITCH_CLASSES:
             is_normalize = self._active_class == "loadshape" and value.lower().startswith("n")
             return "action=normalize" if is_normalize and target not in self.script.missing_shape_files else None
+        self.needs_shapes |= name == "controlsignal" or (name == "useactual" and value.lower()[0] not in "nf")
+        is_file = name in allow_list.FILE_PROPERTIES or "=" in value
+        if is_file and not self._reads_shapes and self._active_class in allow_list.SHAPE_CLASSES:
+            self.script.missing_shape_files[target] = f"{target}: its file was not read"
+            return None
         try:
             if name in allow_list.FILE_PROPERTIES:
                 return f"{name}={self._add_data_file(value)}"
@@ -325,16 +346,19 @@ def locate_model(path: Path | str) -> ModelLocation:
     return ModelLocation(tree, tree.resolve_reference(str(Path.cwd()), str(path)))
 
 
-def read_script(location: ModelLocation) -> Script:
-    """Flatten the model at ``location``. The ``InputError`` lists every refused line."""
-    reader = _ScriptReader(location.tree)
+def read_script(location: ModelLocation, reads_shapes: bool = False) -> Script:
+    """Flatten the model at ``location``. The ``InputError`` lists every refused line.
+
+    Unless ``reads_shapes`` is set, the data files of shapes are read only if they can affect a snapshot.
+    """
+    reader = _ScriptReader(location.tree, reads_shapes)
     try:
         reader.read_file(location.path)
     except _LimitExceededError as error:
         reader.problems.append(str(error))
     if reader.problems:
         raise InputError(*reader.problems)
-    return reader.script
+    return read_script(location, reads_shapes=True) if reader.needs_shapes and not reads_shapes else reader.script
 
 
 def list_source_paths(location: ModelLocation) -> frozenset[str]:
