@@ -17,6 +17,7 @@ text converters, which accept or report each cell.
 |---|---|
 | Mutated Parquet bytes made PyArrow 27 abort the process in `RowGroupMetaData.column()`. One bad submission would have killed a gateway. | The reader no longer reads column metadata. It had used it to choose dictionary decoding. |
 | The decimal mark was decided per column, so `2.500` beside a column with `0,5` was read as 2.5. | It is decided per table, and such a cell is refused as ambiguous. |
+| `1.250` alone in a semicolon table was read as 1.25, because Arrow's fast path parsed it before any rule saw it, and because no evidence meant the point. | Such a file takes the text path, and the cell is refused. Tabs have the same ambiguity. Refusing every `d.ddd` would refuse an ordinary `source_ratio` of `1.025`, so columns of ratios count as evidence. |
 | `1,240.5`, `1.240,5`, `2 500` and the Unicode minus were refused, though unambiguous. | Accepted. |
 | NaN in Parquet was refused, but tables built from NumPy arrays use it for an empty cell. | It is an empty cell. A forecast row with no other value is still refused. |
 

@@ -66,7 +66,7 @@ def test_offers_replace_generator_and_der_costs(base, run_study):
 def test_storage_at_its_reserve_does_not_discharge(base, run_study):
     result = run_study(b"feeder,element,stored_kwh\nradial,storage.battery,160\n")
     assert get_der_kw(base, "storage.battery") > 300
-    assert get_der_kw(result, "storage.battery") == pytest.approx(0, abs=0.1)
+    assert get_der_kw(result, "storage.battery") == pytest.approx(-4, abs=0.1)  # Its idling loss.
 
 
 def test_observed_tap_and_feeder_limits_apply_to_one_case(base, run_study):

@@ -44,7 +44,7 @@ def needs_initial_state(settings: GridSettings) -> bool:
 
 def encode_initial_state(settings: GridSettings, previous_files: Mapping[str, bytes]) -> bytes:
     """Extract what ``settings`` carry over from the previous result's generators, ders and devices tables."""
-    parts = [pa.schema({column.name: column.kind.value for column in _COLUMNS}).empty_table()]
+    parts = [pa.schema({column.name: column.kind.arrow_type for column in _COLUMNS}).empty_table()]
     if settings.generator_ramp_mw is not None or settings.secondary_cost_scale:
         generators = decode_table(previous_files["generators.parquet"])
         names = pa.array([f"gen.{number}" for number in generators["gen"].to_pylist()], pa.string())

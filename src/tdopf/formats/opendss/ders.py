@@ -31,7 +31,7 @@ def read_curve(handle: Handle) -> FloatArray:
     """Return the [2, point] array of an XYCurve. Its shifts and scales do not apply to the DERs that use it."""
     curve = Batch("xycurve", [handle])
     xs, ys = curve.get_float_arrays("xarray"), curve.get_float_arrays("yarray")
-    is_complete = len(xs) == len(ys) and curve.find_assigned("xarray") == curve.find_assigned("yarray")
+    is_complete = len(xs) == len(ys) and curve.get_edit_order("xarray").any() == curve.get_edit_order("yarray").any()
     return np.array([xs, ys]) if is_complete else np.empty((2, 0))
 
 
@@ -44,7 +44,7 @@ def read_generator_q_limits(batch: Batch) -> tuple[FloatArray, FloatArray]:
 
 def read_generator_ratings(batch: Batch) -> FloatArray:
     """Return the kVA that the model states. The engine's default of 1.2 x kW is no rating."""
-    return np.where(batch.find_assigned("kva") | batch.find_assigned("mva"), batch.get_floats("kva"), np.inf)
+    return np.where(batch.get_edit_order("kva") + batch.get_edit_order("mva") > 0, batch.get_floats("kva"), np.inf)
 
 
 def find_q_thresholds(batch: Batch) -> BoolArray:

@@ -120,11 +120,6 @@ class Batch:
             lib.DSS_Dispose_String(pointer)
         return texts
 
-    def find_assigned(self, name: str) -> BoolArray:
-        """Mark the objects to which the model assigns the property ``name``, directly or through ``like``."""
-        index = self._get_property_index(name)
-        return np.array([lib.Obj_GetPropSeqPtr(handle)[index] > 0 for handle in self.handles], np.bool_)
-
     def get_references(self, name: str) -> list[Handle]:
         index = self._get_property_index(name)
         return [lib.Obj_GetObject(handle, index) for handle in self.handles]

@@ -57,6 +57,11 @@ class ColumnKind(Enum):
     INTEGER = auto()
     BOOLEAN = auto()
 
+    @property
+    def arrow_type(self) -> pa.DataType:
+        types = {ColumnKind.TEXT: pa.string(), ColumnKind.INTEGER: pa.int64(), ColumnKind.BOOLEAN: pa.bool_()}
+        return types.get(self, pa.float64())
+
 
 _NUMERIC_KINDS = (ColumnKind.NUMBER, ColumnKind.RATIO, ColumnKind.INTEGER)
 
