@@ -38,7 +38,7 @@ def _read_admittances(devices: dict[str, Batch], node_map: NodeMap) -> dict[str,
     node_rows = np.split(elements.admittance, np.cumsum(sizes**2)[:-1])
     rated_rows = np.split(elements.rated.admittance, np.cumsum(rated_lengths)[:-1])
     return {
-        name.decode(): np.append(*rows).reshape(-1, size)
+        name.decode(): np.concatenate(rows).reshape(-1, size)
         for name, size, *rows in zip(elements.name.tolist(), sizes, node_rows, rated_rows, strict=True)
     }
 
