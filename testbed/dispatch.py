@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from tdopf.model.circuit import compute_base_ratios
 from tdopf.verification.power_flow import solve_power_flow
 
 
@@ -22,6 +23,7 @@ def solve_dispatch(feeder, conditions, solution, source_pu):
         if flow.voltage_error_pu.max() < 1e-7:
             lines = feeder.circuit.lines
             limit = np.tile(np.repeat(lines.current_max_pu, np.diff(lines.offset)), 2) * conditions.ampacity_scale
+            limit[len(lines.from_node) :] *= np.repeat(compute_base_ratios(feeder.circuit), np.diff(lines.offset))
             loading = (np.abs(flow.terminal_current_pu[: len(limit)]) / limit).max()
             rated_limit = feeder.circuit.elements.rated.max_amps * conditions.ampacity_scale
             loading = (np.abs(flow.rated_current_amps) / rated_limit).max(initial=loading)

@@ -106,5 +106,6 @@ def write_itd_grid(case, directory):
         voltage_min_pu=0.9,
         voltage_max_pu=1.1,
         ampacity_scale=1.5,
+        secondary_cost_scale=0,
         powermodels_itd={"boundary": str(case.boundary), "models": [model.name for model in case.models]},
     )

@@ -32,14 +32,16 @@ class FeederModel:
         lines, source = circuit.lines, circuit.source
         end_admittance = _assemble_blocks(lines.offset, lines.end_admittance)
         element_admittance = _assemble_blocks(circuit.elements.offset, _apply_device_settings(circuit, conditions))
+        ratio = circuit.nodes.base_kv[lines.to_node] / circuit.nodes.base_kv[lines.from_node]
+        to_voltage = scale_rows(ratio, self.voltage[lines.to_node])
         line_limit = np.repeat(lines.current_max_pu, np.diff(lines.offset))
         # Without shunt admittance both ends carry one current, and a repeated constraint would be degenerate.
-        to_end_limit = np.where(abs(end_admittance).sum(axis=1) > 0, line_limit, np.inf)
+        to_end_limit = np.where(abs(end_admittance).sum(axis=1) > 0, ratio * line_limit, np.inf)
         terminal_node = np.concatenate([lines.from_node, lines.to_node, circuit.elements.node])
         terminal_current = sparse.vstack(
             [
                 end_admittance @ self.voltage[lines.from_node] + series_current,
-                end_admittance @ self.voltage[lines.to_node] - series_current,
+                scale_rows(ratio, end_admittance @ to_voltage - series_current),
                 element_admittance @ self.voltage[circuit.elements.node],
             ],
             format="csr",
@@ -50,7 +52,7 @@ class FeederModel:
         source_drop = sparse.csr_array(source.impedance) @ source_current
         voltage_laws = sparse.vstack(
             [
-                self.voltage[lines.to_node] + line_drop - self.voltage[lines.from_node],
+                to_voltage + line_drop - self.voltage[lines.from_node],
                 self.voltage[source.node] + source_drop - sparse.csr_array(source.phasor[:, None]) @ magnitude,
             ]
         )

@@ -42,10 +42,11 @@ class Source:
 
 @dataclass(frozen=True, slots=True)
 class Lines:
-    """Pi sections between two different buses of equal base voltage. No conductor is open or ends at ``GROUND``.
+    """Lines and series reactors as pi sections, per unit at the from end. No conductor is open or ends at ``GROUND``.
 
-    With series current ``i``: ``v[from_node] - v[to_node] = impedance @ i``, and the terminal currents are
-    ``i + end_admittance @ v[from_node]`` and ``-i + end_admittance @ v[to_node]``.
+    With series current ``i``, the ``ratio`` of ``compute_base_ratios`` and ``u = ratio * v[to_node]``:
+    ``v[from_node] - u = impedance @ i``, and the terminal currents are ``i + end_admittance @ v[from_node]`` and
+    ``ratio * (-i + end_admittance @ u)``.
     """
 
     name: NameArray  # b"line.650632"
@@ -75,7 +76,7 @@ class RatedCurrents:
 
 @dataclass(frozen=True, slots=True)
 class AdmittanceElements:
-    """Transformers, capacitors, reactors and the lines that do not fit ``Lines``, at the imported device settings.
+    """Transformers, capacitors, and the lines and reactors that do not fit ``Lines``, at the imported settings.
 
     The currents into an element are ``admittance @ v[node]``. Its nodes are distinct and never ``GROUND``.
     """
@@ -174,3 +175,9 @@ class Circuit:
     voltage_limits: VoltageLimits
     regulators: tuple[Regulator, ...]
     capacitors: tuple[SwitchedCapacitor, ...]
+
+
+def compute_base_ratios(circuit: Circuit) -> FloatArray:
+    """Return each line's base voltage at its to end over that at its from end: 1 unless the model's bases differ."""
+    base_kv, lines = circuit.nodes.base_kv, circuit.lines
+    return base_kv[lines.to_node[lines.offset[:-1]]] / base_kv[lines.from_node[lines.offset[:-1]]]

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.circuit import GROUND, Circuit, compute_base_ratios
 from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.ratings import describe_rating
@@ -132,7 +132,9 @@ def _check_voltage_limits(
 def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederConditions, flow: PowerFlow) -> None:
     """Check the conductor ends that are near their limit; an element is reported once, by its most loaded end."""
     lines, rated = circuit.lines, circuit.elements.rated
-    line_max = np.tile(np.repeat(lines.current_max_pu, np.diff(lines.offset)), 2)
+    line_max = np.repeat(
+        [lines.current_max_pu, lines.current_max_pu * compute_base_ratios(circuit)], np.diff(lines.offset), axis=1
+    ).ravel()
     loading = np.concatenate(
         (np.abs(flow.terminal_current_pu[: len(line_max)]) / line_max, np.abs(flow.rated_current_amps) / rated.max_amps)
     )
@@ -146,7 +148,7 @@ def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederCond
     owner, first = np.unique(np.append(line, line_count + rated.element_index)[terminal], return_index=True)
     terminal = terminal[first]
     rating_index = np.append(line, line_count + np.arange(len(rated.max_amps)))[terminal]
-    line_max_amps = line_max * 1e3 / np.tile(circuit.nodes.base_kv[lines.from_node], 2)
+    line_max_amps = line_max * 1e3 / circuit.nodes.base_kv[np.append(lines.from_node, lines.to_node)]
     limit_a = np.append(line_max_amps, rated.max_amps)[terminal] * conditions.ampacity_scale
     findings.check_bounds(
         Elements(np.concatenate((lines.name, circuit.elements.name)), key_index=owner),

@@ -58,9 +58,10 @@ def fit_edge_powers(
     """
     unknown_port = np.repeat(port, 2, axis=0)
     unknown_power = np.column_stack((jump.real, 1j * jump.imag))
-    current = np.conj(unknown_power / port_voltage[:, None]).ravel()
+    base_kv = circuit.nodes.base_kv  # Currents are in kA, because a stiff line may join two bases.
+    current = np.conj(unknown_power / (port_voltage * base_kv[port[:, 0]])[:, None]).ravel()
     fraction = np.zeros(len(current))
-    node_residual = np.append(residual, 0)
+    node_residual = np.append(residual / base_kv, 0)
     _fit_fractions(unknown_port, current, node_residual, fraction)
 
     lines, source = circuit.lines, circuit.source

@@ -8,7 +8,7 @@ import numpy as np
 from numba import njit
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import Circuit
+from tdopf.model.circuit import Circuit, compute_base_ratios
 
 # Through a larger admittance, an acceptable voltage error of 1e-7 pu alone drives 1e-4 MVA, a whole power tolerance.
 STIFF_ADMITTANCE_PU = 1e3
@@ -84,6 +84,7 @@ def _compute_line_currents(
     offset: IndexArray,
     from_node: IndexArray,
     to_node: IndexArray,
+    base_ratio: FloatArray,
     series_admittance: ComplexArray,
     end_admittance: ComplexArray,
     voltage: ComplexArray,
@@ -95,12 +96,12 @@ def _compute_line_currents(
         for i in range(offset[line], offset[line + 1]):
             series = from_shunt = to_shunt = 0j
             for j in range(offset[line], offset[line + 1]):
-                from_voltage, to_voltage = voltage[from_node[j]], voltage[to_node[j]]
+                from_voltage, to_voltage = voltage[from_node[j]], base_ratio[line] * voltage[to_node[j]]
                 series += series_admittance[entry] * (from_voltage - to_voltage)
                 from_shunt += end_admittance[entry] * from_voltage
                 to_shunt += end_admittance[entry] * to_voltage
                 entry += 1
-            current[i], current[len(from_node) + i] = from_shunt + series, to_shunt - series
+            current[i], current[len(from_node) + i] = from_shunt + series, base_ratio[line] * (to_shunt - series)
     return current
 
 
@@ -156,7 +157,7 @@ class PassiveNetwork:
 
     def __init__(self, circuit: Circuit, device_setting: FloatArray) -> None:
         lines, elements, source = circuit.lines, circuit.elements, circuit.source
-        self._circuit = circuit
+        self._circuit, self._base_ratio = circuit, compute_base_ratios(circuit)
         self._series_admittance = _invert_blocks(lines.offset, lines.impedance)
         self._element_admittance = _compute_element_admittance(circuit, device_setting)
         self._rated_admittance = _compute_rated_admittance(circuit, device_setting)
@@ -173,10 +174,10 @@ class PassiveNetwork:
     def compute_currents(self, voltage: ComplexArray, source_voltage: ComplexArray | float) -> ComplexArray:
         """Return the terminal currents. A series current is computed once, so its rounding error cancels in a sum."""
         lines, elements, source = self._circuit.lines, self._circuit.elements, self._circuit.source
-        admittances = (self._series_admittance, lines.end_admittance)
+        parameters = (self._base_ratio, self._series_admittance, lines.end_admittance)
         return np.concatenate(
             (
-                _compute_line_currents(lines.offset, lines.from_node, lines.to_node, *admittances, voltage),
+                _compute_line_currents(lines.offset, lines.from_node, lines.to_node, *parameters, voltage),
                 _multiply_blocks(elements.offset, self._element_admittance, voltage.take(elements.node)),
                 _multiply_blocks(self._source_offset, self._source_admittance, voltage[source.node] - source_voltage),
             )
@@ -191,8 +192,10 @@ class PassiveNetwork:
 
     def list_admittances(self) -> ComplexArray:
         """Return the admittance matrix's entries, in the order of ``list_admittance_entries``."""
-        own, mutual = self._series_admittance + self._circuit.lines.end_admittance, -self._series_admittance
-        return np.concatenate((own, own, mutual, mutual, self._element_admittance, self._source_admittance))
+        lines = self._circuit.lines
+        ratio = np.repeat(self._base_ratio, np.diff(lines.offset) ** 2)
+        own, mutual = self._series_admittance + lines.end_admittance, -ratio * self._series_admittance
+        return np.concatenate((own, ratio**2 * own, mutual, mutual, self._element_admittance, self._source_admittance))
 
 
 def list_admittance_entries(circuit: Circuit) -> IndexArray:

@@ -45,9 +45,13 @@ def assert_loadings_match(path):
     rated, loading = circuit.elements.rated, np.full(len(circuit.elements.name), -1.0)
     is_first = rated.winding <= 1
     np.maximum.at(loading, rated.element_index[is_first], (abs(flow.rated_current_amps) / rated.max_amps)[is_first])
+    lines = circuit.lines
+    line_loading = np.maximum.reduceat(abs(flow.terminal_current_pu[: len(lines.from_node)]), lines.offset[:-1])
+    names = decode_names([*circuit.elements.name, *lines.name])
+    loading = np.append(loading, np.where(np.isfinite(lines.current_max_pu), line_loading / lines.current_max_pu, -1))
     actual = {
         name: value
-        for name, value in zip(decode_names(circuit.elements.name), loading, strict=True)
+        for name, value in zip(names, loading, strict=True)
         if name in expected and (value >= 0 or not name.startswith("reactor."))
     }
     assert actual == pytest.approx({name: expected[name] for name in actual}, abs=1e-5)

@@ -22,23 +22,24 @@ def _convert_admittances(primitives: Primitives, base_kv: FloatArray) -> Complex
 
 
 def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolArray]:
-    """Return the lines that are pi sections between two buses, and the mask of those elements."""
+    """Return the pi sections whose conductors all join two nodes, and the mask of those elements."""
     nodes, node, element = node_map.nodes, node_map.index[primitives.node], primitives.element
     base_kv = nodes.base_kv[node]
     terminal_size = (primitives.conductor_count // 2)[element]
     is_from = expand_counts(primitives.conductor_count)[1] < terminal_size
-    other_end = np.arange(len(node)) + np.where(is_from, terminal_size, -terminal_size)
-    is_series = (node != GROUND) & (node[other_end] != GROUND) & (base_kv == base_kv[other_end])
-    is_series &= nodes.bus_index[node] != nodes.bus_index[node[other_end]]
+    other_end = (
+        np.arange(len(node)) + np.where(is_from, terminal_size, -terminal_size) * primitives.is_pi_section[element]
+    )
+    is_series = (node != GROUND) & (node[other_end] != GROUND)
     is_absent = primitives.is_open & primitives.is_open[other_end]
     count = np.bincount(element[is_series & is_from], minlength=len(primitives.name))
-    is_selected = primitives.is_line & (count > 0)
+    is_selected = primitives.is_pi_section & (count > 0)
     is_selected[element[~is_series & ~is_absent]] = False
     count = count[is_selected]
     is_series &= is_selected[element]
     is_from, is_to = is_series & is_from, is_series & ~is_from
 
-    admittance = _convert_admittances(primitives, base_kv)
+    admittance = _convert_admittances(primitives, np.where(is_to, base_kv[other_end], base_kv))
     series = -admittance[is_from[primitives.row] & is_to[primitives.column]]
     impedance = np.empty_like(series)
     entry_order = np.repeat(count, count**2)

@@ -9,6 +9,7 @@ from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
+from tdopf.formats.opendss.floating_neutrals import check_neutrals
 from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, read_loads, split_energised
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
@@ -17,7 +18,7 @@ from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
-from tdopf.model.arrays import ComplexArray, encode_names, expand_counts
+from tdopf.model.arrays import ComplexArray, IndexArray, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source, VoltageLimits
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU, get_device_settings
 from tdopf.model.der_bounds import compute_der_bounds
@@ -46,6 +47,7 @@ class _NodeData:
     node_map: NodeMap
     no_load_pu: ComplexArray
     voltage_limits: VoltageLimits
+    ungrounded_section: IndexArray  # Per node; -1 in a grounded section.
 
 
 def convert_script(script: Script, path: str) -> ImportedCircuit:
@@ -83,6 +85,7 @@ def _convert_circuit(engine: Engine) -> ImportedCircuit:
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
     circuit = Circuit(*parts, node_data.voltage_limits, *read_devices(engine, node_map, elements))
     conditions = _create_conditions(circuit, load_data)
+    warnings += check_neutrals(circuit, node_data.ungrounded_section)
 
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
     source_pu = float(source.get_floats("pu")[0])
@@ -126,7 +129,9 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     no_load_pu = no_load_kv[is_energised] / nodes.base_kv
     is_grounded = topology.find_grounded_nodes(primitives, section, source_node)[is_energised]
     voltage_limits = topology.select_voltage_limits(nodes.bus_index, no_load_pu, is_grounded)
-    return _NodeData(NodeMap(nodes, index), no_load_pu, voltage_limits)
+    return _NodeData(
+        NodeMap(nodes, index), no_load_pu, voltage_limits, np.where(is_grounded, -1, section[is_energised])
+    )
 
 
 def _find_open_ports(elements: Loads | Ders, voltage_pu: ComplexArray, min_voltage_pu: float) -> list[str]:

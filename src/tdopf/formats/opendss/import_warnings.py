@@ -33,8 +33,12 @@ def list_warnings(
     }
     for warning, names in names_by_warning.items():
         if names:
-            listed_names = names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES)
-            yield f"{len(names)} {warning}: {', '.join(listed_names)}"
+            yield format_warning(warning, names)
+
+
+def format_warning(warning: str, names: list[str]) -> str:
+    listed_names = names[:_MAX_LISTED_NAMES] + ["..."] * (len(names) > _MAX_LISTED_NAMES)
+    return f"{len(names)} {warning}: {', '.join(listed_names)}"
 
 
 def _find_tripped_devices(engine: Engine) -> Iterator[str]:

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.formats.opendss.engine import Batch
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch
 from tdopf.formats.opendss.ratings import TRANSFORMER_CLASSES, Ratings, read_ratings
 from tdopf.model.arrays import (
     BoolArray,
@@ -28,6 +28,7 @@ class Primitives:
     # Per element.
     name: NameArray
     is_line: BoolArray
+    is_pi_section: BoolArray  # A line, or a reactor with two terminals.
     is_transformer: BoolArray
     conductor_count: IndexArray
     # Per conductor.
@@ -39,6 +40,12 @@ class Primitives:
     row: IndexArray  # A conductor index.
     column: IndexArray
     siemens: ComplexArray
+
+
+def _find_pi_sections(batch: Batch) -> BoolArray:
+    if batch.class_name == "reactor":
+        return batch.get_integers("conn") == WYE_CONNECTION
+    return np.full(len(batch), batch.class_name == "line")
 
 
 def read_primitives(batches: list[Batch], switched_names: frozenset[str] = frozenset()) -> Primitives:
@@ -62,6 +69,7 @@ def read_primitives(batches: list[Batch], switched_names: frozenset[str] = froze
     return Primitives(
         name=encode_names(names),
         is_line=class_name == "line",
+        is_pi_section=np.concatenate([_find_pi_sections(batch) for batch in batches]),
         is_transformer=np.isin(class_name, TRANSFORMER_CLASSES),
         conductor_count=count,
         element=element,

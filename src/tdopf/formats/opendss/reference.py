@@ -52,8 +52,6 @@ def solve_reference(engine: Engine) -> ReferenceStatus:
         engine.run_command(CONSTANT_IMPEDANCE_LOADS)
     open_names = _zero_open_elements(engine)
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
-    if not np.isfinite(engine.get_node_voltages()).all():
-        raise InputError(_DIVERGENCE_PROBLEM)
     return ReferenceStatus(has_settled, engine.has_converged(), open_names)
 
 
@@ -93,6 +91,8 @@ def find_power_flow_problem(
     circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, source_pu: float, has_converged: bool
 ) -> str | None:
     """Return a problem unless the engine's ``solution`` is the power flow of ``circuit``."""
+    if not np.isfinite(solution.voltage_pu).all():
+        return _DIVERGENCE_PROBLEM
     flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
     node = flow.voltage_error_pu.argmax()
     tolerance = _MAX_VOLTAGE_DIFFERENCE_PU + _estimate_engine_rounding(circuit.lines)

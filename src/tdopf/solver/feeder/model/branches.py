@@ -5,76 +5,60 @@ With ``i`` the current that enters each node from its bus's parent, all as spars
     v = transfer @ v - impedance @ i
     i = transfer.T @ i + shunt @ v + (currents of loads and DERs)
 
-An impedance on the tree is never left inverted, so a stiff switch costs no accuracy. The branch of highest impedance
-in each loop is left off the tree and becomes part of ``shunt``.
+The weakest branch of each loop is left off the tree and becomes part of ``shunt``, as does a branch within one bus.
+
+A stiff line costs no accuracy, because its admittance never multiplies a rounded voltage. On the tree it remains an
+impedance. Otherwise its ends are one bus, which gets current nodes for it (see ``current_nodes``).
 """
 
-from dataclasses import dataclass, replace
-from typing import Any
+from dataclasses import dataclass
 
 import numpy as np
 from scipy import sparse
-from scipy.sparse import csgraph
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, compute_offsets, expand_counts
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.solver.feeder.model.block_matrices import (
+    SparseMatrix,
+    build_block_diagonal,
+    group_blocks,
+    invert_blocks,
+    list_block_entries,
+    select_nodes,
+)
+from tdopf.solver.feeder.model.current_nodes import create_current_nodes
+from tdopf.solver.feeder.model.spanning_tree import find_spanning_tree
 from tdopf.solver.feeder.model.wiring import Wiring
-
-SparseMatrix = Any
 
 # A branch whose diagonally scaled admittance has a smaller singular value does not determine that voltage component.
 _FLOATING_SINGULAR_VALUE = 1e-5
 _ROUNDING_ERROR = 1e-10
-# The largest change of a current, over its rating, per pu of a voltage component that a limit may omit. A tenth of
-# the release check's tolerance; the engine's default ppm_antifloat gives a winding half of it.
-_NEGLIGIBLE_LOADING = 1e-6
+# An active current limit adds the square of a shunt admittance to the Hessian, which this keeps at half the precision.
+_STIFF_ADMITTANCE_PU = 1e4
+# This much of a stiff line's admittance stays in parallel with its current nodes, so that no pivot is zero.
+_PARALLEL_ADMITTANCE_PU = 1e2
 
 
 @dataclass(frozen=True, slots=True)
 class BranchForm:
-    node_bus: IndexArray  # Buses are numbered in depth-first order from the ideal source.
+    """Terminals are the lines' from ends, then their to ends, then the admittance elements' nodes."""
+
+    node_bus: IndexArray  # Buses are numbered in depth-first order from the ideal source. Current nodes come last.
     bus_parent: IndexArray
     transfer: SparseMatrix
     impedance: SparseMatrix
     shunt: SparseMatrix
-    # Each limited current, over its rating, is limit_by_voltage @ v + limit_by_current @ i.
-    limit_by_voltage: SparseMatrix
-    limit_by_current: SparseMatrix
-    limit_bus: IndexArray
-    limit_rating: IndexArray  # The rating index of model.ratings.
-
-
-def list_block_entries(sizes: IndexArray) -> tuple[IndexArray, IndexArray]:
-    """Return the rows and columns of a block-diagonal matrix's entries, in row-major order."""
-    row_sizes = np.repeat(sizes, sizes)
-    rows = np.repeat(np.arange(len(row_sizes), dtype=np.int32), row_sizes)
-    first_column = np.repeat(np.cumsum(sizes) - sizes, sizes)
-    return rows, np.arange(len(rows)) + (first_column - np.cumsum(row_sizes) + row_sizes)[rows]
-
-
-def _build_block_diagonal(sizes: IndexArray, values: ComplexArray) -> SparseMatrix:
-    return sparse.csr_array((values, list_block_entries(sizes)), shape=(sizes.sum(),) * 2)
-
-
-def _group_blocks(sizes: IndexArray, selected: BoolArray) -> list[IndexArray]:
-    """Return, for each block size, the [block, row, column] indices of the selected blocks' entries."""
-    starts = np.cumsum(sizes**2) - sizes**2
-    return [
-        starts[selected & (sizes == size), None, None] + np.arange(size**2).reshape(size, size)
-        for size in np.unique(sizes[selected])
-    ]
-
-
-def _invert_blocks(sizes: IndexArray, values: ComplexArray, selected: BoolArray) -> SparseMatrix:
-    inverse = np.zeros_like(values)
-    for entries in _group_blocks(sizes, selected):
-        inverse[entries] = np.linalg.inv(values[entries])
-    return _build_block_diagonal(sizes, inverse)
+    last_bus: IndexArray  # Of each line, then of each admittance element.
+    # The current into each terminal, and its voltage, are by_voltage @ v + by_current @ i.
+    terminal_by_voltage: SparseMatrix
+    terminal_by_current: SparseMatrix
+    terminal_voltage_by_voltage: SparseMatrix
+    terminal_voltage_by_current: SparseMatrix
 
 
 def _compute_grounding(sizes: IndexArray, values: ComplexArray, selected: BoolArray) -> ComplexArray:
     """Return an admittance for each voltage component that a block leaves floating, as a delta winding does."""
     grounding = np.zeros_like(values)
-    for entries in _group_blocks(sizes, selected):
+    for entries in group_blocks(sizes, selected):
         blocks = values[entries]
         diagonal = abs(np.diagonal(blocks, axis1=1, axis2=2))
         root = np.sqrt(np.where(diagonal > _ROUNDING_ERROR, diagonal, 1.0))
@@ -87,198 +71,114 @@ def _compute_grounding(sizes: IndexArray, values: ComplexArray, selected: BoolAr
     return grounding
 
 
-def _list_ideal_branches(wiring: Wiring) -> list[tuple[IndexArray, IndexArray]]:
-    """Return the nodes at both ends of each branch without impedance."""
-    stages = [(stage.primary_nodes, stage.secondary_nodes) for stage in wiring.stages]
-    return stages + [(meter.bus_nodes, meter.stage_nodes) for meter in wiring.meters]
+def _build_direct_transfer(
+    wiring: Wiring, node_bus: IndexArray, on_tree: BoolArray, admittance: FloatArray
+) -> SparseMatrix:
+    """Return the map that gives each node the voltage at the other end of its stiffest conductor from the parent."""
+    ratio = np.repeat(wiring.base_ratio, np.diff(wiring.line_offset))
+    is_forward = node_bus[wiring.to_node] > node_bus[wiring.from_node]
+    child, parent = np.where(is_forward, [wiring.to_node, wiring.from_node], [wiring.from_node, wiring.to_node])
+    order = np.flatnonzero(on_tree)[np.argsort(-admittance[on_tree], kind="stable")]
+    chosen = order[np.unique(child[order], return_index=True)[1]]
+    coefficient = np.where(is_forward, 1 / ratio, ratio)[chosen]
+    return sparse.csr_array((coefficient, (child[chosen], parent[chosen])), shape=(len(node_bus),) * 2)
 
 
-def _merge_buses(wiring: Wiring) -> IndexArray:
-    """Return each node's bus after merging buses until no element joins more than two."""
-    bus = wiring.node_bus[wiring.element_node]
-    element = np.repeat(np.arange(len(wiring.element_offset) - 1), np.diff(wiring.element_offset))
-    is_secondary = bus != bus[wiring.element_offset[element]]
-    bus, element = bus[is_secondary], element[is_secondary]
-    is_pair = element[1:] == element[:-1]
-    shape = (wiring.node_bus.max() + 1,) * 2
-    graph = sparse.csr_array((np.ones(is_pair.sum()), (bus[1:][is_pair], bus[:-1][is_pair])), shape=shape)
-    return csgraph.connected_components(graph, directed=False)[1][wiring.node_bus]
+def _build_ideal_transfer(wiring: Wiring, node_bus: IndexArray) -> SparseMatrix:
+    transfer = sparse.csr_array((len(node_bus),) * 2)
+    for ends in wiring.list_ideal_branches():
+        child, parent = sorted(ends, key=lambda nodes: -node_bus[nodes[0]])
+        transfer += sparse.csr_array((np.ones(len(child)), (child, parent)), shape=transfer.shape)
+    return transfer
 
 
-def _find_spanning_tree(wiring: Wiring, nodal: SparseMatrix) -> tuple[IndexArray, IndexArray]:
-    """Return ``node_bus`` and ``bus_parent`` of the tree that prefers stages, many conductors and low impedance."""
-    node_bus = _merge_buses(wiring)
-    shape = (node_bus.max() + 1,) * 2
-    by_node = sparse.csr_array((abs(nodal.data), (nodal.row, node_bus[nodal.col]))).tocoo()
-    pairs = (node_bus[by_node.row], by_node.col)
-    conductor_weight = (by_node.data > _ROUNDING_ERROR) * 1e3 + np.log1p(by_node.data) + 1
-    preference = sparse.csr_array((conductor_weight, pairs), shape=shape)
-    for first, second in _list_ideal_branches(wiring):
-        preference += sparse.csr_array(([1e9], (node_bus[first[:1]], node_bus[second[:1]])), shape=shape)
-    preference.data = 1 / preference.data
-    tree = csgraph.minimum_spanning_tree(preference)
-    order, parent = csgraph.depth_first_order(tree, node_bus[wiring.source_nodes[0]], directed=False)
-    # A bus with no path to the source, such as an isolated neutral, hangs from the source by an empty branch.
-    order = np.append(order, np.setdiff1d(np.arange(shape[0]), order, assume_unique=True))
-    rank = np.argsort(order).astype(np.int32)
-    return rank[node_bus], np.where(parent[order] < 0, 0, rank[np.maximum(parent[order], 0)])
+def _build_impedance(
+    node_bus: IndexArray, self_admittance: SparseMatrix, is_ideal: BoolArray, is_direct: BoolArray
+) -> tuple[SparseMatrix, SparseMatrix]:
+    """Return the branches' impedance, and the grounding that was added to ``self_admittance`` to make it regular.
 
-
-def _select_nodes(nodes: IndexArray, selected: BoolArray, node_count: int) -> SparseMatrix:
-    """Return the terminal-by-node incidence matrix of the selected terminals."""
-    pointers = np.append(0, np.cumsum(selected))
-    return sparse.csr_array((np.ones(pointers[-1]), nodes[selected], pointers), shape=(len(nodes), node_count))
-
-
-def _build_rated_rows(wiring: Wiring) -> SparseMatrix:
-    """Return the matrix from the voltages of all terminals to the rated currents over their ratings."""
-    sizes, first_terminal = np.diff(wiring.element_offset)[wiring.rated_element], 2 * len(wiring.from_node)
-    row, position = expand_counts(sizes)
-    columns = first_terminal + wiring.element_offset[wiring.rated_element][row] + position
-    shape = (len(sizes), first_terminal + len(wiring.element_node))
-    return sparse.csr_array((wiring.rated_admittance, columns, compute_offsets(sizes)), shape)
-
-
-def _build_meter_rows(wiring: Wiring, node_bus: IndexArray) -> tuple[SparseMatrix, SparseMatrix, IndexArray]:
-    """Return the rated currents' terms in the meters' voltages and currents, and each one's meter bus or -1."""
-    shape = (len(wiring.rated_element), len(node_bus))
-    by_voltage, by_current, meter_bus = (
-        sparse.csr_array(shape),
-        sparse.csr_array(shape),
-        np.full(shape[0], -1, np.int32),
-    )
-    for meter in wiring.meters:
-        is_reversed = node_bus[meter.stage_nodes[0]] > node_bus[meter.bus_nodes[0]]
-        nodes, sign = (meter.stage_nodes, 1) if is_reversed else (meter.bus_nodes, -1)
-        entries = (meter.rated_index.repeat(len(nodes)), np.tile(nodes, len(meter.rated_index)))
-        by_voltage += sparse.csr_array((meter.by_voltage.ravel(), entries), shape)
-        by_current += sparse.csr_array((sign * meter.by_current.ravel(), entries), shape)
-        meter_bus[meter.rated_index] = node_bus[nodes[0]]
-    return by_voltage, by_current, meter_bus
-
-
-def _localize_limits(form: BranchForm, has_impedance: BoolArray) -> BranchForm:
-    """Rewrite the limits' terms in a parent's voltages by ``transfer @ v = v + impedance @ i``, where that is possible.
-
-    A magnetizing current is such a term. The zero-sequence current of a grounded wye winding opposite a delta is not,
-    so that limit's cluster has to carry the parent's voltages.
+    The masks mark the nodes that an ideal branch feeds, and those that a line does.
     """
-    node_bus, limits, transfer = form.node_bus, form.limit_by_voltage, form.transfer
-    bus = form.limit_bus[limits.row]
-    is_upstream = (node_bus[limits.col] == form.bus_parent[bus]) & has_impedance[bus]
-    if not is_upstream.any():
-        return form
-    # Each bus gets its own columns for its parent's nodes, which makes the normal equations block diagonal.
-    bus_sizes, bus_order = np.bincount(node_bus).astype(np.int32), np.argsort(node_bus, kind="stable")
-    rank = np.argsort(bus_order)
-    position, width = rank - compute_offsets(bus_sizes)[node_bus], bus_sizes.max()
-    column_count = width * len(bus_sizes)
-    columns = (width * bus + position[limits.col])[is_upstream]
-    upstream = sparse.csr_array(
-        (limits.data[is_upstream], (limits.row[is_upstream], columns)), (limits.shape[0], column_count)
-    )
-    columns = width * node_bus[transfer.row] + position[transfer.col]
-    by_parent = sparse.csr_array((transfer.data, (rank[transfer.row], columns)), (len(node_bus), column_count))
-    adjoint, (rows, columns) = by_parent.conj().T.tocsr(), list_block_entries(bus_sizes)
-    gram = (by_parent @ adjoint)[rows, columns] + _ROUNDING_ERROR * (rows == columns)
-    is_needed = np.bincount(bus[is_upstream], minlength=len(bus_sizes)) > 0
-    weights = upstream @ adjoint @ _invert_blocks(bus_sizes, gram, is_needed)
-    is_local = abs(upstream - weights @ by_parent).sum(axis=1) <= _NEGLIGIBLE_LOADING
-    weights = (weights * is_local[:, None]).tocsr()[:, rank]
-    kept = sparse.csr_array((limits.data * ~(is_upstream & is_local[limits.row]), limits.coords), limits.shape)
-    by_current = form.limit_by_current.tocsr() + weights @ form.impedance.tocsr()
-    return replace(form, limit_by_voltage=(kept + weights).tocoo(), limit_by_current=by_current.tocoo())
+    bus_sizes, bus_order = np.bincount(node_bus).astype(np.int32), np.argsort(node_bus, kind="stable").astype(np.int32)
+    rows, columns = (bus_order[positions] for positions in list_block_entries(bus_sizes))
+    entries = self_admittance.tocsr()[rows, columns] + ((rows == columns) & is_ideal[rows])
+    grounding = _compute_grounding(bus_sizes, entries, np.bincount(node_bus, ~is_ideal & ~is_direct) > 0)
+    inverse = invert_blocks(bus_sizes, entries + grounding, bus_sizes > 0)
+    sort_by_bus = select_nodes(bus_order, ~is_ideal[bus_order], len(node_bus))
+    return sort_by_bus.T @ inverse @ sort_by_bus, sort_by_bus.T @ build_block_diagonal(
+        bus_sizes, grounding
+    ) @ sort_by_bus
 
 
 def build_branch_form(wiring: Wiring) -> BranchForm:
-    # Terminals are the lines' from ends, then their to ends, then the admittance elements' nodes.
     line_sizes, element_sizes = np.diff(wiring.line_offset), np.diff(wiring.element_offset)
-    line_count, node_count = len(line_sizes), len(wiring.node_bus)
+    line_count, conductor_count = len(line_sizes), len(wiring.from_node)
     conductor_line = np.repeat(np.arange(line_count), line_sizes)
     element = np.r_[conductor_line, conductor_line, line_count + np.arange(len(element_sizes)).repeat(element_sizes)]
     node = np.r_[wiring.from_node, wiring.to_node, wiring.element_node]
-    series = _invert_blocks(line_sizes, wiring.impedance, line_sizes > 0)
-    primitive = sparse.block_diag(
-        [sparse.kron([[1, -1], [-1, 1]], series, "coo"), _build_block_diagonal(element_sizes, wiring.admittance)], "csr"
-    )
-    entries = primitive.tocoo()
+    # The primitive admittance is drop.T @ admittance @ drop. The rows of drop are the voltages along the conductors,
+    # then those of the elements' nodes.
+    row = np.r_[np.arange(conductor_count), np.arange(len(node) - conductor_count)]
+    ratio = wiring.base_ratio[conductor_line]
+    factor = np.r_[np.ones(conductor_count), -ratio, np.ones(len(wiring.element_node))]
+    drop = sparse.csr_array((factor, (row, np.arange(len(node)))))
+    series = invert_blocks(line_sizes, wiring.impedance, line_sizes > 0)
+    admittance = sparse.block_diag([series, build_block_diagonal(element_sizes, wiring.admittance)], "csr")
+    entries = (drop.T @ admittance @ drop).tocoo()
+    conductor_admittance = abs(series.diagonal())
+    stiffness = np.maximum.reduceat(conductor_admittance, wiring.line_offset[:-1])[conductor_line]
     nodal = sparse.coo_array((entries.data, (node[entries.row], node[entries.col])))
-    node_bus, bus_parent = _find_spanning_tree(wiring, nodal)
+    node_bus, bus_parent = find_spanning_tree(wiring, nodal, stiffness > _STIFF_ADMITTANCE_PU)
 
     bus = node_bus[node]
     last_bus, first_bus = np.zeros(element.max() + 1, np.int32), np.full(element.max() + 1, bus.max())
     np.maximum.at(last_bus, element, bus)
     np.minimum.at(first_bus, element, bus)
     on_tree = (bus_parent[last_bus] == first_bus)[element]
-    at_parent = on_tree & (bus == first_bus[element])
-    parent_side, child_side, off_tree = (
-        _select_nodes(node, selected, node_count) for selected in (at_parent, on_tree & ~at_parent, ~on_tree)
-    )
-    by_parent, by_child, by_other = primitive @ parent_side, primitive @ child_side, primitive @ off_tree
+    at_child = on_tree & (bus != first_bus[element])
 
-    # A plain bus has a line from its parent on every node, and no other element on that branch.
-    bus_sizes = np.bincount(node_bus).astype(np.int32)
-    is_plain = np.bincount(node_bus, child_side.sum(axis=0) > 0) == bus_sizes
-    is_plain[last_bus[element[on_tree & (element >= line_count)]]] = False
-    has_impedance = np.arange(len(bus_sizes)) > 0
-    ideal_transfer = sparse.csr_array((node_count, node_count))
-    for ends in _list_ideal_branches(wiring):
-        child, parent = sorted(ends, key=lambda nodes: -node_bus[nodes[0]])
-        ideal_transfer += sparse.csr_array((np.ones(len(child)), (child, parent)), shape=ideal_transfer.shape)
-        has_impedance[node_bus[child[0]]] = False
+    has_current_node = ~on_tree[:conductor_count] & (stiffness > _STIFF_ADMITTANCE_PU)
+    parallel_share = np.where(has_current_node, _PARALLEL_ADMITTANCE_PU / stiffness, 1.0)
+    admittance = (admittance * np.r_[parallel_share, np.ones(len(wiring.element_node))][:, None]).tocsr()
+    if has_current_node.any():
+        line_drop = drop[:conductor_count] @ select_nodes(node, np.ones(len(node), bool), len(node_bus))
+        line_impedance = build_block_diagonal(line_sizes, wiring.impedance)
+        line_impedance = (line_impedance / (1 - has_current_node * parallel_share)[:, None]).tocsr()
+        added = create_current_nodes(has_current_node, last_bus[conductor_line], line_drop, line_impedance)
+        current = sparse.hstack([sparse.csr_array(line_drop.shape), added.current], "csr")
+        node_bus = np.r_[node_bus, added.bus]
+    child_side, other_side = (select_nodes(node, selected, len(node_bus)) for selected in (at_child, ~at_child))
 
-    bus_order = np.argsort(node_bus, kind="stable").astype(np.int32)
-    sort_by_bus = _select_nodes(bus_order, np.ones(node_count, bool), node_count)
-    rows, columns = list_block_entries(bus_sizes)
-    self_admittance = (child_side.T @ by_child).tocsr()[bus_order[rows], bus_order[columns]]
+    # The transfer is the direct one plus a correction, so that the drop along a stiff conductor is exactly zero
+    # before its admittance multiplies it.
+    direct = _build_direct_transfer(wiring, node_bus, on_tree[:conductor_count], conductor_admittance)
+    direct_drop = drop @ (other_side + child_side @ direct)
+    direct_drop.data[abs(direct_drop.data) < _ROUNDING_ERROR] = 0  # A base ratio times its inverse.
+    by_voltage, by_child = drop.T @ (admittance @ direct_drop), drop.T @ (admittance @ (drop @ child_side))
+    ideal_transfer = _build_ideal_transfer(wiring, node_bus)
+    is_ideal = (np.diff(ideal_transfer.indptr) > 0) | (node_bus == 0)
     # The grounding goes into the branch and out of the bus's shunt, which leaves the circuit unchanged.
-    grounding = _compute_grounding(bus_sizes, self_admittance, has_impedance & ~is_plain)
-    impedance = sort_by_bus.T @ _invert_blocks(bus_sizes, self_admittance + grounding, has_impedance) @ sort_by_bus
-    transfer = (-impedance @ (child_side.T @ by_parent)).tocoo()
-    rounded = transfer.data.round()
-    is_whole = is_plain[node_bus[transfer.row]] & (abs(transfer.data - rounded) < _ROUNDING_ERROR)
-    transfer.data[is_whole] = rounded[is_whole]
-    transfer = transfer.tocsr() + ideal_transfer
+    impedance, grounding = _build_impedance(node_bus, child_side.T @ by_child, is_ideal, np.diff(direct.indptr) > 0)
+    correction = -impedance @ (child_side.T @ by_voltage + grounding @ direct)
+    by_voltage, transfer = by_voltage + by_child @ correction, direct + correction + ideal_transfer
 
-    # Terminal currents without line charging. For a plain branch the voltage term cancels exactly.
-    by_voltage, by_current = by_parent + by_child @ transfer + by_other, -by_child @ impedance
+    end_admittance = build_block_diagonal(line_sizes, wiring.end_admittance)
     padding = sparse.csr_array((len(wiring.element_node),) * 2)
-    end_admittance = _build_block_diagonal(line_sizes, wiring.end_admittance)
-    charging = sparse.block_diag([end_admittance, end_admittance, padding], "csr")
-    incidence = parent_side + child_side + off_tree
-    shunt = (parent_side + off_tree).T @ by_voltage + incidence.T @ charging @ incidence
-    shunt -= sort_by_bus.T @ _build_block_diagonal(bus_sizes, grounding) @ sort_by_bus
-
-    # The voltage at a line's parent end is that at its child end plus the drop along it.
-    drop = end_admittance @ _build_block_diagonal(line_sizes, wiring.impedance)
-    with_drop = sparse.eye_array(len(node)) + sparse.block_diag([drop, drop, padding], "csr") * at_parent[:, None]
-    child_end = np.where(at_parent, np.concatenate([wiring.to_node, wiring.from_node, wiring.element_node]), node)
-    rating: FloatArray = np.tile(wiring.line_current_max[conductor_line], 2)
-    rating[: len(conductor_line)][abs(end_admittance).sum(axis=1) == 0] = np.inf  # Both ends carry the same current.
-    limited = np.flatnonzero(np.isfinite(rating))
-    normalize = sparse.csr_array((1 / rating[limited], limited, np.arange(len(limited) + 1)), (len(limited), len(node)))
-    charging_by_voltage = charging @ _select_nodes(child_end, element < line_count, node_count)
-    rated = _build_rated_rows(wiring)
-    meter_by_voltage, meter_by_current, meter_bus = _build_meter_rows(wiring, node_bus)
-    form = BranchForm(
+    charging = sparse.block_diag([end_admittance, end_admittance * ratio[:, None] ** 2, padding], "csr")
+    incidence = child_side + other_side
+    shunt = incidence.T @ charging @ incidence - grounding
+    if has_current_node.any():
+        by_voltage += drop[:conductor_count].T @ current
+        shunt += current.T @ (drop[:conductor_count] @ incidence - line_impedance @ current)
+    return BranchForm(
         node_bus=node_bus,
         bus_parent=bus_parent,
         transfer=transfer.tocoo(),
         impedance=impedance.tocoo(),
-        shunt=shunt.tocoo(),
-        limit_by_voltage=sparse.vstack(
-            [
-                normalize @ (with_drop @ by_voltage + charging_by_voltage),
-                rated @ (parent_side + child_side @ transfer + off_tree) + meter_by_voltage,
-            ],
-            "csr",
-        ).tocoo(),
-        limit_by_current=sparse.vstack(
-            [normalize @ with_drop @ by_current, meter_by_current - rated @ child_side @ impedance], "csr"
-        ).tocoo(),
-        limit_bus=np.r_[
-            last_bus[element[limited]], np.where(meter_bus < 0, last_bus[line_count + wiring.rated_element], meter_bus)
-        ],
-        limit_rating=np.r_[element[limited], line_count - 1 + np.arange(len(meter_bus))].astype(np.int32),
+        shunt=(shunt + other_side.T @ by_voltage).tocoo(),
+        last_bus=last_bus,
+        terminal_by_voltage=by_voltage + charging @ incidence,
+        terminal_by_current=-by_child @ impedance,
+        terminal_voltage_by_voltage=other_side + child_side @ transfer,
+        terminal_voltage_by_current=-child_side @ impedance,
     )
-    return _localize_limits(form, has_impedance)

@@ -23,6 +23,7 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
 )
 from tdopf.solver.feeder.model.branches import BranchForm, build_branch_form
+from tdopf.solver.feeder.model.current_limits import CurrentLimits, build_current_limits
 from tdopf.solver.feeder.model.schedule import schedule_clusters
 from tdopf.solver.feeder.model.wiring import Wiring
 from tdopf.solver.linalg.compilation import compile_kernel
@@ -50,10 +51,10 @@ class CompiledNetwork(NamedTuple):
     devices: tuple[Device, ...]
 
 
-def _find_carried_buses(form: BranchForm) -> tuple[IndexArray, dict[int, set[int]]]:
+def _find_carried_buses(form: BranchForm, currents: CurrentLimits) -> tuple[IndexArray, dict[int, set[int]]]:
     """Return each bus's parent in the elimination tree, and the earlier buses that its cluster carries."""
-    owners = np.r_[form.node_bus[form.shunt.row], form.limit_bus[form.limit_by_voltage.row]]
-    needed = form.node_bus[np.r_[form.shunt.col, form.limit_by_voltage.col]]
+    owners = np.r_[form.node_bus[form.shunt.row], currents.bus[currents.by_voltage.row]]
+    needed = form.node_bus[np.r_[form.shunt.col, currents.by_voltage.col]]
     carried = defaultdict(set)
     for owner, bus in zip(owners[needed < owners].tolist(), needed[needed < owners].tolist(), strict=True):
         carried[owner].add(bus)
@@ -87,8 +88,9 @@ def _compute_offsets(sizes: Any) -> IndexArray:
 
 def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) -> CompiledNetwork:
     form = build_branch_form(wiring)
+    currents = build_current_limits(wiring, form)
     node_bus, node_count = form.node_bus, len(form.node_bus)
-    bus_parent, carried = _find_carried_buses(form)
+    bus_parent, carried = _find_carried_buses(form, currents)
     copies = [
         (owner, node)
         for owner, buses in carried.items()
@@ -135,7 +137,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     clusters["matrix"] = _compute_offsets(matrix_lengths)
     clusters["has_control"] = control_mva[cluster_bus] > 0
     clusters["device"] = bus_device[cluster_bus]
-    clusters["limit_count"] = np.bincount(bus_cluster[form.limit_bus], minlength=len(clusters))
+    clusters["limit_count"] = np.bincount(bus_cluster[currents.bus], minlength=len(clusters))
     clusters["limit_matrix"] = _compute_offsets(2 * count * clusters["limit_count"])
     chunk_starts = schedule_clusters(clusters)
     of_bus = clusters[bus_cluster]
@@ -148,18 +150,18 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         position = np.where(first < carried_count[bus], 2 + 2 * (first // tile) + (row < column), index)
         matrices[of_bus["matrix"][bus] + (position * size + row % size) * size + column % size] = matrix.data
 
-    limit_order = np.argsort(bus_cluster[form.limit_bus], kind="stable")
+    limit_order = np.argsort(bus_cluster[currents.bus], kind="stable")
     limit_offset = np.empty_like(limit_order)
-    limit_offset[limit_order] = _compute_offsets(2 * conductor_count[form.limit_bus[limit_order]])
-    limit_matrices: ComplexArray = np.zeros(2 * conductor_count[form.limit_bus].sum(), np.complex128)
+    limit_offset[limit_order] = _compute_offsets(2 * conductor_count[currents.bus[limit_order]])
+    limit_matrices: ComplexArray = np.zeros(2 * conductor_count[currents.bus].sum(), np.complex128)
     for index, (name, matrix) in enumerate(
-        {"loading_offset": form.limit_by_voltage, "loading_gain": form.limit_by_current}.items()
+        {"loading_offset": currents.by_voltage, "loading_gain": currents.by_current}.items()
     ):
-        bus = form.limit_bus[matrix.row]
+        bus = currents.bus[matrix.row]
         column = index * conductor_count[bus] + find_conductors(bus, matrix.col)
         limit_matrices[limit_offset[matrix.row] + column] = matrix.data
         row_norms = np.bincount(matrix.row, abs(matrix.data), len(limit_order))
-        np.maximum.at(clusters[name], bus_cluster[form.limit_bus], row_norms.astype(np.float32))
+        np.maximum.at(clusters[name], bus_cluster[currents.bus], row_norms.astype(np.float32))
     clusters["loading_offset"] *= _VOLTAGE_BOUND_PU
     clusters["loading_range"] = clusters["loading_gain"] * control_mva[cluster_bus]
 
@@ -239,7 +241,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     return CompiledNetwork(
         network,
         node_slot[: len(circuit.nodes.name)],
-        form.limit_rating[limit_order],
+        currents.rating_index[limit_order],
         voltage_order,
         port_load[by_model],
         tuple(devices),

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import GROUND, Circuit, Regulator, SwitchedCapacitor
+from tdopf.model.circuit import GROUND, Circuit, Regulator, SwitchedCapacitor, compute_base_ratios
 
 _EQUIVALENCE_TOLERANCE = 1e-10
 _RANK_TOLERANCE = 1e-9
@@ -54,6 +54,7 @@ class Wiring:
     to_node: IndexArray
     impedance: ComplexArray
     end_admittance: ComplexArray
+    base_ratio: FloatArray
     line_current_max: FloatArray
     element_offset: IndexArray
     element_node: IndexArray
@@ -66,6 +67,11 @@ class Wiring:
     @property
     def source_nodes(self) -> IndexArray:
         return self.from_node[self.line_offset[-2] :]
+
+    def list_ideal_branches(self) -> list[tuple[IndexArray, IndexArray]]:
+        """Return the nodes at both ends of each branch without impedance."""
+        stages = [(stage.primary_nodes, stage.secondary_nodes) for stage in self.stages]
+        return stages + [(meter.bus_nodes, meter.stage_nodes) for meter in self.meters]
 
     def get_element(self, index: int) -> tuple[IndexArray, ComplexArray]:
         """Return writable views of an element's nodes and admittance."""
@@ -102,6 +108,7 @@ def build_wiring(circuit: Circuit, device_setting: FloatArray, is_optimized: Boo
         to_node=np.append(lines.to_node, source.node),
         impedance=np.append(lines.impedance, source.impedance),
         end_admittance=np.append(lines.end_admittance, np.zeros_like(source.impedance)),
+        base_ratio=np.append(compute_base_ratios(circuit), 1.0),
         line_current_max=np.append(lines.current_max_pu, np.inf),
         element_offset=elements.offset,
         element_node=elements.node.copy(),

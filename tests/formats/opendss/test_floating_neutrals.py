@@ -1,0 +1,51 @@
+"""Wye-connected loads and DERs where nothing fixes the voltage of their neutral."""
+
+import pytest
+
+from tdopf.model.errors import InputError
+from tests.support.opendss import import_in_process, write_model
+
+DELTA_SECONDARY = """\
+New Load.lane bus1=a.1 phases=1 kv=7.2 kw=200
+New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[500 500] xhl=5
+"""
+
+
+def import_commands(directory, commands):
+    return import_in_process(
+        write_model(directory, f"{DELTA_SECONDARY}{commands}\nSet VoltageBases=[12.47 0.48]\nCalcV\n")
+    )
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "New PVSystem.unit bus1=plant kv=0.48 kva=110 pmpp=100",
+        "New PVSystem.unit bus1=plant kv=0.48 kva=110 pmpp=100 irradiance=0",
+        "New Storage.unit bus1=plant.1 phases=1 kv=0.277 kwrated=20",
+        "New Generator.unit bus1=a.1.2.3.4 kv=12.47 kw=100",
+        "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.small bus1=plant kv=0.48 kw=10 model=2",
+    ],
+)
+def test_der_with_a_floating_neutral_is_refused_by_name(tmp_path, commands):
+    with pytest.raises(InputError) as raised:
+        import_commands(tmp_path, commands)
+    assert commands.split()[1].lower() in str(raised.value)
+    assert "conn=delta" in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "commands",
+    ["", "New Capacitor.grounded bus1=plant kv=0.48 kvar=300\nNew Generator.other bus1=plant kv=0.48 kw=20"],
+)
+def test_der_in_delta_or_in_a_grounded_section_is_imported(tmp_path, commands):
+    imported = import_commands(
+        tmp_path, f"New PVSystem.unit bus1=plant conn=delta kv=0.48 kva=110 pmpp=100\n{commands}"
+    )
+    assert not any("neutral" in warning for warning in imported.warnings)
+
+
+def test_der_beside_a_large_impedance_load_is_imported_with_a_warning(tmp_path):
+    commands = "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.large bus1=plant kv=0.48 kw=300 model=2"
+    (warning,) = import_commands(tmp_path, commands).warnings
+    assert "conn=delta" in warning and warning.endswith("generator.unit, load.large")
