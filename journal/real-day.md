@@ -40,7 +40,7 @@ are p50 and maximum. All 42 forecasts were published.
 | 2,400 | 18:00 | 5 | 13.2; 26.8 | 135; 263 | 242; 459 | 4 | 16,568 (0) | 5.5; 51 |
 
 **Every abandoned warm start also froze every device**, 18 times in 36. So the tap counts understate what this solver
-does when it optimizes: 260-1,800 steps per interval among the 752 devices of 200 feeders. 234be93 does not report held
+does when it optimizes: 260-1,800 steps per interval among the 658 devices of 200 feeders. 234be93 does not report held
 devices, so the benchmark also counts the results in which no device moved.
 
 Short samples flatter it. One chain from midnight at 200 feeders (`--local`, three processes, on a busy machine, so
