@@ -10,7 +10,7 @@ from tdopf.cli.main import COMMAND_SECTIONS
 from tdopf.cluster.supervisor.local_cluster import stop_cluster
 from tdopf.service.application import ROUTES
 from tdopf.service.limits import GatewaySettings
-from tdopf.service.metrics import GRID_GAUGES
+from tdopf.service.metrics import GRID_GAUGES, STORAGE_GAUGES
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
@@ -41,7 +41,8 @@ def test_manual_lists_every_route_command_metric_and_limit():
     expected = {
         "api": [f"`{route.method} {route.path.replace('/v1/grids/{grid}/', '…/')}" for route in ROUTES]
         + [f"`{name}" for section in COMMAND_SECTIONS.values() for name in section],
-        "operations": [f"`tdopf_{name}`" for name in GRID_GAUGES],
+        "operations": [f"`tdopf_{name}`" for name in GRID_GAUGES]
+        + [f"`tdopf_storage_{key}`" for key in STORAGE_GAUGES],
         "limits": [f"`{name}`" for name in GatewaySettings.__struct_fields__],
     }
     assert [text for page, texts in expected.items() for text in texts if text not in read_page(page)] == []

@@ -11,7 +11,7 @@ from tdopf.cli.output import ExitStatus, print_json
 from tdopf.cli.terminal import print_table
 
 if TYPE_CHECKING:
-    from tdopf.api.types import ClusterHealth
+    from tdopf.api.types import ClusterHealth, NodeHealth
     from tdopf.client import Client
 
 
@@ -50,6 +50,10 @@ def _print_health(health: "ClusterHealth") -> None:
     node_counts = Counter(node.role for node in health.nodes)
     up_counts = Counter(node.role for node in health.nodes if node.is_up)
     print_table(["Role", "Up", "Total"], [[role, up_counts[role], count] for role, count in node_counts.items()])
+    disk_rows = [_format_disk_row(node) for node in health.nodes if "free_bytes" in node.details]
+    if disk_rows:
+        click.echo()
+        print_table(["Storage node", "Stored (GB)", "Free (GB)", "Days until full"], disk_rows)
     grid_rows = [
         [name, grid.leader, grid.feeder_count, grid.warm_feeder_count, grid.replicated_feeder_count]
         for name, grid in health.grids.items()
@@ -62,3 +66,9 @@ def _print_health(health: "ClusterHealth") -> None:
     click.echo("\n".join(health.problems) or "No problems.")
     for warning in health.warnings:
         click.echo(f"Warning: {warning}")
+
+
+def _format_disk_row(node: "NodeHealth") -> list[object]:
+    days = node.details["days_until_full"]
+    sizes_gb = [node.details[key] / 1e9 for key in ("stored_bytes", "free_bytes")]
+    return [node.name, *sizes_gb, "not growing" if days is None else f"{days:,.1f}"]

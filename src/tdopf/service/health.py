@@ -18,6 +18,8 @@ from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.views import convert_record
 
+_MIN_DAYS_UNTIL_FULL = 14
+
 
 class HealthProbe:
     """Probes every node at most once a second, however many pages and scrapers ask."""
@@ -26,14 +28,18 @@ class HealthProbe:
         self._context = context
         self._catalog = catalog
         self.read_health = alru_cache(maxsize=1, ttl=1.0)(self._read_health)
-        self.check_readiness = alru_cache(maxsize=1, ttl=0.25)(self._check_readiness)
+        self.find_readiness_problem = alru_cache(maxsize=1, ttl=0.25)(self._find_readiness_problem)
 
-    async def _check_readiness(self) -> bool:
+    async def _find_readiness_problem(self) -> str | None:
         try:
             await asyncio.gather(self._catalog.store.read_all_grids(), self._catalog.store.refresh_marks())
         except UNAVAILABLE_ERRORS:
-            return False
-        return True
+            return "this gateway cannot reach a majority of the etcd members and of the storage nodes"
+        try:
+            await self._context.blobs.check_writable()
+        except UNAVAILABLE_ERRORS:
+            return "no majority of the storage nodes has free disk space, so forecasts are refused"
+        return None
 
     async def _read_health(self) -> ClusterHealth:
         configs = self._context.config.nodes
@@ -51,7 +57,7 @@ class HealthProbe:
             for node, status in zip(configs, statuses.values(), strict=True)
         )
         problems = (*_find_node_problems(nodes), *CLUSTER_CLOCK.find_problems(), *grid_problems)
-        warnings += [*_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
+        warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
         return ClusterHealth(problems, nodes, grids, tuple(warnings))
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
@@ -94,9 +100,23 @@ def _find_unsupported_etcd(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
             yield f"etcd {version} ({names}) is not supported: install {SUPPORTED_VERSIONS}; see docs/deployment.md"
 
 
+def _find_filling_disks(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
+    for node in nodes:
+        days = node.details.get("days_until_full")
+        if days is not None and days < _MIN_DAYS_UNTIL_FULL and not node.details["is_full"]:
+            yield (
+                f"the disk of {node.name} will be full in {days:g} days, with {node.details['free_bytes'] / 1e9:.1f} "
+                "GB free: add space, or shorten a retention period"
+            )
+
+
 def _find_node_problems(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
     for node in nodes:
-        if not node.is_up:
+        if node.details.get("is_full"):
+            yield f"{node.name} refuses writes because its disk is full: free space, or shorten a retention period"
+        elif node.details.get("is_copying"):
+            yield f"{node.name} is still copying from the other replicas: {node.details['missing_count']} blobs remain"
+        elif not node.is_up:
             yield f"{node.name} is not serving"
         elif missing_count := node.details.get("missing_count"):
             yield f"{node.name} has {missing_count} blobs to repair"

@@ -1,5 +1,6 @@
 """Prometheus metrics: this gateway's requests, and gauges of the cluster that are read at each scrape."""
 
+import math
 from collections.abc import Iterable
 
 from prometheus_client import CollectorRegistry, Gauge, Histogram, ProcessCollector, generate_latest
@@ -23,6 +24,12 @@ GRID_GAUGES = {
     "feeders_without_standby": "Feeders that no standby worker holds.",
     "replicated_feeders": "Feeders whose standby holds the newest warm start.",
     "demoted_workers": "Workers demoted for replying slowly.",
+}
+# By the key in a storage node's details.
+STORAGE_GAUGES = {
+    "stored_bytes": "The size of the node's blobs.",
+    "free_bytes": "The disk space that blobs may still take.",
+    "days_until_full": "When the disk is full at the recent rate of growth; infinite if the data is not growing.",
 }
 
 
@@ -53,6 +60,11 @@ def encode_cluster_metrics(health: ClusterHealth, grids: Iterable[GridRecord] | 
     node_up = Gauge("tdopf_node_up", "1 if the node answers.", ("node", "role", "failure_domain"), registry=registry)
     for node in health.nodes:
         node_up.labels(node.name, node.role, node.failure_domain).set(node.is_up)
+    for key, description in STORAGE_GAUGES.items():
+        gauge = Gauge(f"tdopf_storage_{key}", description, ("node",), registry=registry)
+        for node in health.nodes:
+            if key in node.details:
+                gauge.labels(node.name).set(math.inf if node.details[key] is None else node.details[key])
     gauges = {
         name: Gauge(f"tdopf_{name}", description, ("grid",), registry=registry)
         for name, description in GRID_GAUGES.items()

@@ -49,7 +49,7 @@ class BlobClient:
     async def put(self, data: Buffer) -> BlobRef:
         """Return once a majority has verified and fsynced ``data``. The transfer to the other replicas continues."""
         view = memoryview(data).cast("B")
-        if len(view) <= 2 * PART_BYTES:
+        if len(view) <= messages.MAX_WRITE_BYTES:
             ref = compute_blob_ref(view)
             request = messages.WRITE_BLOB.encode_bulk_request(messages.WriteRequest(ref, memoryview(b"")), view)
             await self._call_majority(messages.WRITE_BLOB, request, compute_transfer_timeout(ref.size), BULK_CHANNEL)
@@ -91,6 +91,10 @@ class BlobClient:
         """Return, per grid, a mark at least as high as every acknowledged ``advance_mark``."""
         replies = await self._call_majority(messages.READ_MARKS, None, timeout)
         return messages.merge_marks(*replies)
+
+    async def check_writable(self) -> None:
+        """Raise ``StorageUnavailableError`` unless a majority of the replicas has space for another write."""
+        await self._call_majority(messages.CHECK_WRITABLE, None, _QUERY_TIMEOUT_SECONDS)
 
     async def measure_uptime(self) -> float:
         """Return for how many seconds a majority of the replicas has been running."""

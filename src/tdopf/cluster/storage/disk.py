@@ -36,6 +36,7 @@ class BucketSummary(NamedTuple):
 class BlobStore:
     def __init__(self, directory: Path, min_free_bytes: int = 0) -> None:
         self._bucket_directories = [directory / f"{bucket:02x}" for bucket in range(BUCKET_COUNT)]
+        self._file_system_path = directory.parent
         self._upload_directory = directory / "uploads"
         self._min_free_bytes = min_free_bytes
         self._lock = threading.Lock()
@@ -54,6 +55,10 @@ class BlobStore:
 
     def get_path(self, ref: BlobRef) -> Path:
         return self._bucket_directories[get_bucket(ref.digest)] / f"{ref.digest}-{ref.size}"
+
+    def measure_free_bytes(self) -> int:
+        """Return the space that blobs may still take, which excludes the reserve."""
+        return max(0, shutil.disk_usage(self._file_system_path).free - self._min_free_bytes)
 
     def check_free_space(self, ref: BlobRef) -> None:
         self._prepare_write(self.get_path(ref), ref.size)

@@ -12,6 +12,7 @@ from tdopf.cluster.transport.method import Method
 # Blobs are partitioned by the first byte of their digest, for directories, repair and garbage collection.
 BUCKET_COUNT = 256
 PART_BYTES = 8 * CHUNK_BYTES
+MAX_WRITE_BYTES = 2 * PART_BYTES  # A larger blob is uploaded in parts.
 BULK_CHANNEL = "bulk"
 REQUEST_TIMEOUT_SECONDS = 10.0
 _MIN_BYTES_PER_SECOND = 2e6
@@ -99,6 +100,7 @@ COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
+CHECK_WRITABLE = Method("storage.check_writable", NoneType, NoneType)  # Refused while the disk is full.
 GET_BUCKET_CHECKSUMS = Method("storage.get_bucket_checksums", NoneType, list[int])
 LIST_BUCKET = Method("storage.list_bucket", int, list[BlobRef])
 ADVANCE_MARKS = Method("storage.advance_marks", Marks, NoneType)

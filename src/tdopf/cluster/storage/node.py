@@ -53,6 +53,7 @@ class StorageNode:
             messages.REPAIR_BLOB: self._repairer.request_repair,
             PAUSE_BACKGROUND_WORK: self._repairer.gate.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
+            messages.CHECK_WRITABLE: self._check_writable,
             messages.GET_BUCKET_CHECKSUMS: self._get_bucket_checksums,
             messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.list_bucket, bucket),
             messages.ADVANCE_MARKS: self._marks.advance_marks,
@@ -63,14 +64,25 @@ class StorageNode:
         }
 
     def get_details(self) -> dict[str, Any]:
-        """Return counts as of the last repair pass."""
+        """Return the free space now, and counts as of the last repair pass."""
+        repairer, free_bytes = self._repairer, self._store.measure_free_bytes()
+        is_full = free_bytes < messages.MAX_WRITE_BYTES
         return {
-            "blob_count": sum(summary.blob_count for summary in self._repairer.summaries),
-            "stored_bytes": sum(summary.stored_bytes for summary in self._repairer.summaries),
-            "missing_count": len(self._repairer.suspect_blobs),
-            "repaired_count": self._repairer.repaired_count,
-            "is_catching_up": not self._repairer.has_current_marks,
+            "blob_count": sum(summary.blob_count for summary in repairer.summaries),
+            "stored_bytes": sum(summary.stored_bytes for summary in repairer.summaries),
+            "missing_count": len(repairer.suspect_blobs),
+            "repaired_count": repairer.repaired_count,
+            "free_bytes": free_bytes,
+            "is_full": is_full,
+            "days_until_full": 0.0 if is_full else repairer.growth.estimate_days_until_full(free_bytes),
+            "is_catching_up": not (repairer.has_current_marks and repairer.has_copied_blobs),
+            # The node already takes part in majorities, and only lacks blobs that its peers hold.
+            "is_copying": repairer.has_current_marks and not repairer.has_copied_blobs,
         }
+
+    def _check_writable(self, _: None) -> None:
+        if self._store.measure_free_bytes() < messages.MAX_WRITE_BYTES:
+            raise RefusedError("the disk is full")
 
     async def _write_blob(self, request: messages.WriteRequest) -> None:
         def write_blob() -> None:

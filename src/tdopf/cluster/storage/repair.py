@@ -3,10 +3,12 @@
 import asyncio
 import logging
 import random
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
 from tdopf.cluster.config.schema import Address, compute_majority
+from tdopf.cluster.storage.capacity import GrowthEstimator
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore, BucketSummary
@@ -54,12 +56,15 @@ class Repairer:
         self._rpc = rpc
         self._get_peers = get_peers
         self._peer_blobs = BlobClient(get_peers, rpc)
+        self._had_own_marks = marks.is_persisted
         self._is_requested = asyncio.Event()
         self.gate = BackgroundGate()
         self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
         self.summaries: list[BucketSummary] = []
         self.repaired_count = 0
         self.has_current_marks = False
+        self.has_copied_blobs = False  # Every blob that the peers held at this process's start is stored here.
+        self.growth = GrowthEstimator()
 
     def request_repair(self, ref: BlobRef) -> None:
         if ref not in self.suspect_blobs:
@@ -85,19 +90,26 @@ class Repairer:
         while True:
             await self.gate.wait_until_open()
             self._is_requested.clear()
+            needs_more_peers = False
             try:
                 await asyncio.to_thread(self._store.remove_abandoned_uploads)
                 self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
-                await asyncio.gather(*map(self._find_missing_blobs, self._get_peers()))
+                replies = await asyncio.gather(*map(self._find_missing_blobs, self._get_peers()))
+                required_count = count_required_peers(len(replies) + 1, self._had_own_marks)
+                needs_more_peers = not self.has_copied_blobs and sum(replies) < required_count
+                outcomes = []
                 if self.suspect_blobs:
                     await asyncio.sleep(_IN_TRANSIT_SECONDS)
-                    await map_concurrently(self._repair_blob, list(self.suspect_blobs), _CONCURRENT_COPIES)
+                    outcomes = await map_concurrently(self._repair_blob, list(self.suspect_blobs), _CONCURRENT_COPIES)
                     self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
                     counts = {"repaired_count": self.repaired_count, "missing_count": len(self.suspect_blobs)}
                     logger.info("repair pass finished", extra=counts)
+                self.has_copied_blobs |= not needs_more_peers and all(outcomes)
+                if self.has_copied_blobs:  # Catching up is not growth.
+                    self.growth.record_size(time.monotonic(), sum(each.stored_bytes for each in self.summaries))
             except OSError as error:
                 logger.error("repair pass failed", extra={"error": str(error)})
-            await wait_for_event(self._is_requested, interval_seconds)
+            await wait_for_event(self._is_requested, _CATCH_UP_RETRY_SECONDS if needs_more_peers else interval_seconds)
 
     async def run_scrub(self, interval_seconds: float, bytes_per_second: float) -> None:
         """Verify every stored blob, in random bucket order so that frequent restarts still cover all of them."""
@@ -111,7 +123,8 @@ class Repairer:
                     await asyncio.sleep(ref.size / bytes_per_second)
             await asyncio.sleep(interval_seconds)
 
-    async def _find_missing_blobs(self, peer: Address) -> None:
+    async def _find_missing_blobs(self, peer: Address) -> bool:
+        """Add what only ``peer`` holds to ``suspect_blobs``, and return whether it answered."""
         with suppress(RpcError):
             checksums = await self._rpc.call(peer, GET_BUCKET_CHECKSUMS, None, timeout=REQUEST_TIMEOUT_SECONDS)
             for bucket, (checksum, summary) in enumerate(zip(checksums, self.summaries, strict=True)):
@@ -119,6 +132,8 @@ class Repairer:
                     refs = await self._rpc.call(peer, LIST_BUCKET, bucket, timeout=REQUEST_TIMEOUT_SECONDS)
                     own_refs = await asyncio.to_thread(self._store.list_bucket, bucket)
                     self.suspect_blobs.update(set(refs).difference(own_refs))
+            return True
+        return False
 
     async def _fetch_blob(self, ref: BlobRef) -> bytes:
         """Fetch one part at a time, so that a pause takes effect within a large blob."""
@@ -128,7 +143,8 @@ class Repairer:
             await self.gate.wait_until_open()
         return b"".join(parts)
 
-    async def _repair_blob(self, ref: BlobRef) -> None:
+    async def _repair_blob(self, ref: BlobRef) -> bool:
+        """Return False if a peer that may hold ``ref`` did not deliver it."""
         await self.gate.wait_until_open()
         if not await asyncio.to_thread(self._store.is_intact, ref):
             try:
@@ -139,7 +155,8 @@ class Repairer:
                 # With no local file either, the blob has been garbage collected.
                 if self._store.get_path(ref).exists():
                     logger.error("no replica has an intact copy of a blob", extra={"digest": ref.digest})
-                    return
+                    return True
             except StorageError:
-                return
+                return False
         self.suspect_blobs.discard(ref)
+        return True

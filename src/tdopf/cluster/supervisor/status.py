@@ -24,6 +24,8 @@ READY_TIMEOUT_SECONDS = 900.0
 
 _POLL_SECONDS = 0.1
 _MAX_START_FAILURES = 3
+# A storage node serves while it copies its peers' blobs, which can take days, or never end on a full disk.
+_MAX_COPY_WAIT_SECONDS = 15.0
 
 
 class ClusterError(Exception):
@@ -84,12 +86,14 @@ async def wait_until_ready(
     """Return once each of ``nodes`` has served; fail early if one keeps crashing or this host's supervisor exits."""
     directory, deadline = context.directory, time.monotonic() + timeout
     supervisor_log_path = directory.get_log_path(SUPERVISOR_NAME)
+    copy_deadline = time.monotonic() + _MAX_COPY_WAIT_SECONDS
     initial_failure_counts: dict[str, int] = {}
     while True:
         processes = await get_process_states(context)
         running = [node for node in nodes if node.name in processes and processes[node.name].pid is not None]
         statuses = await context.get_node_statuses(running)
-        nodes = [node for node in nodes if not ((status := statuses.get(node.name)) and status.is_ready)]
+        accepts_copying = time.monotonic() > copy_deadline
+        nodes = [node for node in nodes if not _has_started(statuses.get(node.name), accepts_copying)]
         if not nodes:
             return
         if directory.host_name_path.exists() and get_supervisor_pid(directory) is None:
@@ -109,6 +113,10 @@ async def wait_until_ready(
             problems = "; ".join(f"{state.name}: {state.problem or 'not serving'}" for state in pending[:10])
             raise ClusterError(f"{len(nodes)} nodes are not ready after {timeout:g} s: {problems}")
         await asyncio.sleep(_POLL_SECONDS)
+
+
+def _has_started(status: NodeStatus | None, accepts_copying: bool) -> bool:
+    return status is not None and (status.is_ready or (accepts_copying and status.details.get("is_copying", False)))
 
 
 async def _find_resume_command(context: ClusterContext) -> str | None:
@@ -140,6 +148,6 @@ def _build_report(node: NodeConfig, process: ProcessState | None, status: NodeSt
         address=str(node.address),
         state=("draining" if node.draining else "ready") if is_ready else ("not_ready" if process.pid else "down"),
         restart_count=process.restart_count,
-        problem=process.problem,
+        problem="copying from the other replicas" if status and status.details.get("is_copying") else process.problem,
         details=status.details if status else {},
     )

@@ -51,9 +51,9 @@ async def check_liveness(gateway: Gateway) -> ProbeReply:
 
 @ROUTES.add("GET", "/readyz", Access.PUBLIC, other_statuses=(503,))
 async def check_readiness(gateway: Gateway) -> ProbeReply:
-    """Check that this gateway reaches a majority of the etcd members and of the storage nodes."""
-    if not await gateway.health.check_readiness():
-        raise HttpError(503, "this gateway cannot reach a majority of the etcd members and of the storage nodes")
+    """Check that this gateway reaches a majority of the etcd members and of the storage nodes with free space."""
+    if problem := await gateway.health.find_readiness_problem():
+        raise HttpError(503, problem)
     return ProbeReply("ok")
 
 

@@ -1,0 +1,90 @@
+"""What health, metrics and readiness say about the storage nodes' disks. The reserve setting simulates a full one."""
+
+import os
+import shutil
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
+
+from tdopf.api.types import NodeHealth
+from tdopf.cluster.supervisor import status
+from tdopf.service.health import _find_filling_disks
+from testbed.cluster import wait_until
+from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf
+
+FULL_DISK_SETTINGS = {"storage": {"min_free_bytes": 1 << 60}}
+
+
+@contextmanager
+def fill_disks(cluster, *names, erase=False):
+    def restart_nodes(settings, erase):
+        for name in names:
+            cluster.stop_node(name)
+            if erase:
+                cluster.erase_disk(name)
+        cluster.directory.write_config(replace(cluster.config, settings=settings, revision=cluster.config.revision + 1))
+        for name in names:
+            cluster.start_node(name, wait=False)
+        cluster.wait_until_ready(*names)
+
+    original = cluster.config.settings
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(status, "_MAX_COPY_WAIT_SECONDS", 0.0)
+        restart_nodes(original | FULL_DISK_SETTINGS, erase)
+    try:
+        yield
+    finally:
+        restart_nodes(original, erase=False)
+
+
+def read_storage_metrics(http, name):
+    families = text_string_to_metric_families(http.get("/metrics").text)
+    samples = [sample for family in families for sample in family.samples if sample.labels.get("node") == name]
+    return {sample.name.removeprefix("tdopf_storage_"): sample.value for sample in samples}
+
+
+def test_free_space_and_days_until_full_are_reported(cluster, http, grid):
+    wait_until(lambda: read_storage_metrics(http, "storage-0")["days_until_full"] < float("inf"))
+    metrics = read_storage_metrics(http, "storage-0")
+    assert 0 < metrics["free_bytes"] < shutil.disk_usage(cluster.path).total
+    assert metrics["stored_bytes"] > 0
+    assert metrics["days_until_full"] > 0
+    assert "Days until full" in run_tdopf("health", cluster=cluster)
+
+
+def test_disk_that_fills_within_two_weeks_is_a_warning():
+    def find_warnings(days):
+        details = {"days_until_full": days, "free_bytes": 5e10, "is_full": False}
+        return list(_find_filling_disks((NodeHealth("storage-0", "storage", "a", True, details),)))
+
+    assert find_warnings(None) == find_warnings(14.0) == []
+    assert "storage-0 will be full in 2.9 days, with 50.0 GB free" in find_warnings(2.9)[0]
+
+
+def test_gateway_is_not_ready_while_most_disks_are_full(cluster, client, http, grid):
+    digest = publish_forecast(client, grid, 0).summary.digest
+    with fill_disks(cluster, "storage-0", "storage-1"):
+        wait_until(lambda: "free disk space" in http.get("/readyz").text)
+        assert http.get("/readyz").status_code == 503
+        path = f"/v1/grids/{grid}/forecasts/{format_interval(1)}"
+        assert http.put(path, content=encode_forecast(0.9), headers={"Content-Type": "text/csv"}).status_code == 503
+        wait_until(lambda: sum("disk is full" in problem for problem in client.get_health().problems) == 2)
+        assert read_storage_metrics(http, "storage-1")["days_until_full"] == 0
+        assert client.get_latest(grid).digest == digest
+    wait_until(lambda: http.get("/readyz").status_code == 200)
+
+
+def test_empty_replica_is_not_ready_until_it_has_copied_everything(cluster, http):
+    ref = cluster.run(lambda context: context.blobs.put(os.urandom(1000)))
+
+    def get_report():
+        return next(node for node in cluster.get_status().nodes if node.name == "storage-2")
+
+    with fill_disks(cluster, "storage-2", erase=True):  # The copy cannot finish.
+        wait_until(lambda: get_report().details["missing_count"])
+        assert (get_report().state, get_report().problem) == ("not_ready", "copying from the other replicas")
+        assert http.get("/readyz").status_code == 200
+    assert get_report().state == "ready"
+    assert cluster.get_blob_path("storage-2", ref).exists()
