@@ -15,7 +15,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.formats.codec import decode_value
 from tdopf.formats.forecast.initial_state import needs_initial_state
-from tdopf.results.lifecycle import INITIAL_STATE_SOURCES, derive_initial_state
+from tdopf.results.lifecycle import INITIAL_STATE_SOURCES, derive_initial_state, scale_ramp_limits
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +42,9 @@ class CaseInputs(InputLoader):
             return None
         files = {name: await self._catalog.read_result_file(grid.latest.case, name) for name in INITIAL_STATE_SOURCES}
         initial_state = await asyncio.to_thread(derive_initial_state, settings, files)
+        if case.kind is CaseKind.FORECAST:  # A study has no time of its own, and stands for the next interval.
+            times = (grid.latest.case.forecast_time, case.forecast_time, grid.policy.interval_seconds)
+            initial_state = await asyncio.to_thread(scale_ramp_limits, settings, initial_state, *times)
         return await self._blobs.put(initial_state) if initial_state else None
 
     def _has_priority(self, grid_name: str) -> bool:

@@ -1,0 +1,72 @@
+"""Transmission features on a real cluster: ramp limits after failures, and warnings."""
+
+import pytest
+
+from testbed.grids import SMALL_TRANSMISSION, write_grid_directory
+from testbed.service import (
+    encode_forecast,
+    format_interval,
+    publish_forecast,
+    run_forecast,
+    run_tdopf,
+    wait_for_result,
+    write_grid,
+)
+
+
+def get_generation_mw(result):
+    return result.read_table("generators")["p_mw"].to_numpy()
+
+
+def write_changed_grid(directory, name, *replacements):
+    text = SMALL_TRANSMISSION.read_text()
+    for old, new in replacements:
+        assert old in text
+        text = text.replace(old, new, 1)
+    (directory / "case.m").write_text(text)
+    return write_grid_directory(directory, "case.m", name=name)
+
+
+def test_failed_intervals_do_not_lock_a_ramp_limited_grid_out(client, tmp_path):
+    (tmp_path / "ramps.csv").write_text("element,ramp_mw\ngen.*,2\n")
+    client.add_grid(write_grid(tmp_path, "lockout", generator_ramps="ramps.csv"))
+    overload = b"radial,limits,,0.05\n"
+    tables = [  # The load rises by 2.6 MW per interval.
+        f"feeder,element,scale,ampacity_scale\n,bus.*,{1 + 0.02 * index},\n".encode() + overload * (1 <= index <= 4)
+        for index in range(7)
+    ]
+    cases = [run_forecast(client, "lockout", index, table) for index, table in enumerate(tables)]
+    assert [case.status for case in cases] == ["published"] + ["failed"] * 4 + ["published"] * 2
+    assert not any("ramp" in case.reason for case in cases[1:5])
+
+    first, recovered, last = (get_generation_mw(wait_for_result(client, cases[index])) for index in (0, 5, 6))
+    assert 2 < abs(recovered - first).max() <= 10 + 1e-4
+    assert abs(last - recovered).max() <= 2 + 1e-4
+    replay = wait_for_result(client, client.replay_case("lockout", format_interval(5)))
+    assert get_generation_mw(replay) == pytest.approx(recovered, abs=1e-2)
+
+    failed = run_forecast(client, "lockout", 7, encode_forecast(0.8))
+    assert failed.reason.startswith("infeasible: the generator ramp limits are the cause: they limit 2 generators")
+    measured_mw = last - 21
+    table = "element,scale,measured_p_mw\nbus.*,0.8,\ngen.1,,{}\ngen.2,,{}\n".format(*measured_mw)
+    result = publish_forecast(client, "lockout", 8, table.encode())
+    assert get_generation_mw(result) == pytest.approx(measured_mw, abs=2 + 1e-4)
+
+
+def test_load_on_an_isolated_bus_gets_a_warning_everywhere(cluster, client, tmp_path):
+    write_changed_grid(tmp_path, "isolated", ("  2  1 45", "  2  4 45"))
+    warning = "45 MW and 12 Mvar of load are not served, at out-of-service bus 2"
+    file_warning = f"{tmp_path}/case.m: {warning}"
+    assert f"Warning: {file_warning}" in run_tdopf("grid", "add", tmp_path, cluster=cluster)
+    assert run_tdopf("grid", "check", tmp_path, "--json")["warnings"] == [file_warning]
+    assert run_tdopf("solve", tmp_path, "--output", tmp_path / "result", "--json")["warnings"] == [warning]
+    assert publish_forecast(client, "isolated", 0, b"element,scale\nbus.*,1\n").summary.warnings == (warning,)
+    assert publish_forecast(client, "isolated", 1, b"element,scale\nbus.2,0\n").summary.warnings == ()
+
+
+def test_generator_whose_minimum_has_no_load_is_shut_down(client, tmp_path):
+    client.add_grid(write_changed_grid(tmp_path, "tripped", ("1 120  0", "1 120  15")))
+    table = b"element,scale,in_service\nbus.3,0,\nbranch.3,,false\nbranch.4,,false\n"
+    result = publish_forecast(client, "tripped", 0, table)
+    assert result.summary.warnings == ("gen.2 is shut down, because its island has no load",)
+    assert get_generation_mw(result)[1] == 0
