@@ -17,6 +17,7 @@ An old copy is a valid directory, so the evidence has to come from the other mem
 Members whose log equals the newest all start, so a clean restart needs no membership change. The first member's
 supervisor coordinates; an election would add nothing, because all must be reachable. The price is availability: one
 host down plus a restart of a second member stops the service until the first returns or is replaced.
+[A later design](etcd-majority.md) removes most of that price.
 
 ## What failed
 
