@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from tdopf.api.types import NodeHealth
+from tdopf.cluster.catalog import case_sweep
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.garbage import collect_garbage
 from tdopf.cluster.supervisor import status
 from tdopf.service.health import _find_filling_disks
 from testbed.cluster import wait_until
 from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf
-
-FULL_DISK_SETTINGS = {"storage": {"min_free_bytes": 1 << 60}}
 
 
 @contextmanager
@@ -32,7 +33,7 @@ def fill_disks(cluster, *names, erase=False):
     original = cluster.config.settings
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(status, "_MAX_COPY_WAIT_SECONDS", 0.0)
-        restart_nodes(original | FULL_DISK_SETTINGS, erase)
+        restart_nodes(original | {"storage": {"min_free_bytes": shutil.disk_usage(cluster.path).free * 3 // 2}}, erase)
     try:
         yield
     finally:
@@ -74,6 +75,24 @@ def test_gateway_is_not_ready_while_most_disks_are_full(cluster, client, http, g
         assert read_storage_metrics(http, "storage-1")["days_until_full"] == 0
         assert client.get_latest(grid).digest == digest
     wait_until(lambda: http.get("/readyz").status_code == 200)
+
+
+def test_retention_frees_space_on_full_disks(cluster, client, grid, monkeypatch):
+    """A collection first moves old records to the archive, which is a write."""
+    monkeypatch.setattr(case_sweep, "RECENT_CASE_COUNT", 1)
+    for index in range(2):
+        publish_forecast(client, grid, index, encode_forecast(0.77 + index / 100))
+    case = cluster.run(lambda context: Catalog(context.etcd, context.blobs).get_case(grid, format_interval(0)))
+    path = cluster.get_blob_path("storage-0", case.result)
+    wait_until(path.exists)
+
+    def is_result_deleted():
+        cluster.run(lambda context: collect_garbage(context, Catalog(context.etcd, context.blobs), grace_seconds=0))
+        return not path.exists()
+
+    with fill_disks(cluster, "storage-0", "storage-1"):
+        client.update_policy(grid, result_retention_seconds=1e-6)
+        wait_until(is_result_deleted)
 
 
 def test_empty_replica_is_not_ready_until_it_has_copied_everything(cluster, http):

@@ -120,13 +120,13 @@ class CaseSweep:
         size = ceil(len(items) / ceil(len(items) / _MAX_PAGE_RECORDS))
         entries = []
         for part in (items[offset : offset + size] for offset in range(0, len(items), size)):
-            blob = await self._blobs.put(encode_blob(Page(dict(part))))
+            blob = await self._blobs.put_using_reserve(encode_blob(Page(dict(part))))
             has_unexpired_cases = any(isinstance(case, CaseRecord) and not case.result_expired for _, case in part)
             entries.append(PageEntry(part[0][0], part[-1][0], blob, has_unexpired_cases))
         return entries
 
     async def _commit(self, index: ArchiveIndex, operations: Sequence[Operation]) -> None:
-        index_blob = self.root.index if index is self.index else await self._blobs.put(encode_blob(index))
+        index_blob = self.root.index if index is self.index else await self._blobs.put_using_reserve(encode_blob(index))
         root = ArchiveRoot(index_blob, uuid.uuid4().hex)
         while True:
             comparisons = [

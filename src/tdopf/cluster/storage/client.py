@@ -59,6 +59,14 @@ class BlobClient:
         await _gather_majority([self._uploads.start(upload, log_failure=False) for upload in uploads])
         return await hashing
 
+    async def put_using_reserve(self, data: bytes) -> BlobRef:
+        """Like ``put``, for the small blobs that garbage collection must write before it can free a full disk."""
+        request = messages.WriteRequest(compute_blob_ref(data), memoryview(data))
+        await self._call_majority(
+            messages.WRITE_RESERVED_BLOB, request, compute_transfer_timeout(len(data)), BULK_CHANNEL
+        )
+        return request.ref
+
     async def put_many(self, blobs: Iterable[Buffer]) -> list[BlobRef]:
         return await map_concurrently(self.put, blobs, _CONCURRENT_TRANSFERS)
 

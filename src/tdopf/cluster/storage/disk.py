@@ -63,9 +63,9 @@ class BlobStore:
     def check_free_space(self, ref: BlobRef) -> None:
         self._prepare_write(self.get_path(ref), ref.size)
 
-    def write_blob(self, ref: BlobRef, data: bytes | memoryview) -> None:
+    def write_blob(self, ref: BlobRef, data: bytes | memoryview, uses_reserve: bool = False) -> None:
         """Verify ``data`` and store it durably, replacing any existing copy."""
-        self.check_free_space(ref)
+        self._prepare_write(self.get_path(ref), ref.size, uses_reserve)
         write_durably(self.get_path(ref), data, verify_blob(ref, data))
         self._record_change(ref)
 
@@ -155,13 +155,14 @@ class BlobStore:
                         deleted.append(ref.digest)
         return deleted
 
-    def _prepare_write(self, path: Path, size: int) -> None:
+    def _prepare_write(self, path: Path, size: int, uses_reserve: bool = False) -> None:
         with self._lock:
             if not path.parent.is_dir():
                 create_directory(path.parent)
         free_bytes = shutil.disk_usage(path.parent).free
-        if free_bytes - size < self._min_free_bytes:
-            raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {self._min_free_bytes} reserved")
+        reserved_bytes = self._min_free_bytes // 2 if uses_reserve else self._min_free_bytes
+        if free_bytes - size < reserved_bytes:
+            raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {reserved_bytes} reserved")
 
     def _record_change(self, ref: BlobRef) -> None:
         with self._lock:

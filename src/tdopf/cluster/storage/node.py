@@ -47,6 +47,7 @@ class StorageNode:
     def get_handlers(self) -> Handlers:
         return {
             messages.WRITE_BLOB: self._write_blob,
+            messages.WRITE_RESERVED_BLOB: partial(self._write_blob, uses_reserve=True),
             messages.WRITE_PART: self._write_part,
             messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
@@ -84,10 +85,10 @@ class StorageNode:
         if self._store.measure_free_bytes() < messages.MAX_WRITE_BYTES:
             raise RefusedError("the disk is full")
 
-    async def _write_blob(self, request: messages.WriteRequest) -> None:
+    async def _write_blob(self, request: messages.WriteRequest, uses_reserve: bool = False) -> None:
         def write_blob() -> None:
             self._store.record_use(request.ref)
-            self._store.write_blob(request.ref, request.data)
+            self._store.write_blob(request.ref, request.data, uses_reserve)
 
         await self._run_write(write_blob, len(request.data))
 
