@@ -30,7 +30,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.background_readers import run_readers, summarize_reads
-from benchmarks.cluster_job import GridJob, Sample, print_report
+from benchmarks.cluster_job import GridJob, Sample
+from benchmarks.measurement import print_report
 from benchmarks.remote_job import is_replicated
 from tdopf.client import Client
 from tdopf.cluster.catalog.catalog import Catalog
