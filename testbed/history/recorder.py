@@ -136,8 +136,9 @@ class Recorder:
         if event.is_success:
             self.retry_request(Operation.READ_TABLE, case_id)
         if event.case_status == "published":
-            self.retry_request(Operation.READ_INFO, case_id)
-            for file_name in RESULT_FILES:
+            info = self.retry_request(Operation.READ_INFO, case_id)
+            # Some results have further files, such as the initial state, which the verifier needs.
+            for file_name in dict.fromkeys([*RESULT_FILES, *(info.body["file_sizes"] if info.is_success else ())]):
                 self.retry_request(Operation.READ_FILE, case_id, file_name=file_name)
 
     def _run_submitter(self, _index, generator, is_stopped):
