@@ -108,6 +108,11 @@ def test_opendss_export_reproduces_the_result_in_the_engine(result, feeder):
     assert voltage_pu == pytest.approx([node.vm_pu for node in result.get_voltage_profile(feeder).nodes], abs=1e-6)
 
 
+def test_scripts_of_many_feeders_arrive_in_order(result):
+    names = [feeder.name for feeder in result.list_feeders()]
+    assert list(result.export_opendss_scripts(names)) == list(map(result.export_opendss, names))
+
+
 def test_matpower_export_has_the_forecast_and_the_feeder_draws(result):
     network = parse_matpower(result.export_matpower(), "export.m")
     expected_load_mw = 130 * LOAD_SCALE + result.read_table("boundaries")["p_mw"].sum()

@@ -1,5 +1,6 @@
 """HTTP requests that fail over between gateways. Every request that the client sends is idempotent."""
 
+import copy
 import ipaddress
 import ssl
 import time
@@ -48,6 +49,13 @@ class GatewayPool:
 
     def close(self) -> None:
         self._session.close()
+
+    def split_by_gateway(self) -> list["GatewayPool"]:
+        """Return one pool that prefers each gateway. They share this pool's connections, and fail over separately."""
+        pools = [copy.copy(self) for _ in self._urls]
+        for offset, pool in enumerate(pools):
+            pool._preferred_index = (self._preferred_index + offset) % len(pools)
+        return pools
 
     def request_json(self, method: str, path: str, reply_type: type[T], **options: Any) -> T:
         """Send a request with the ``options`` of ``send_request``, and decode the body as ``reply_type``."""

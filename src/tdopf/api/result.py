@@ -1,9 +1,10 @@
 """Access to the files and views of one published result."""
 
 import io
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import cycle
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 TableName = Literal["buses", "generators", "boundaries", "ders", "devices", "nodes", "limits"]
 
 _CONCURRENT_DOWNLOADS = 4
+_CONCURRENT_EXPORTS_PER_GATEWAY = 4
+_MAX_CONCURRENT_EXPORTS = 32
 
 
 class Result:
@@ -76,3 +79,13 @@ class Result:
     def export_opendss(self, feeder: str) -> str:
         """Return a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
         return self._gateways.get_bytes(self._format_path("feeders", feeder, "opendss")).decode()
+
+    def export_opendss_scripts(self, feeders: Sequence[str]) -> Iterator[str]:
+        """Yield ``export_opendss`` of each feeder, in order. All gateways share the work."""
+        pools = self._gateways.split_by_gateway()
+        paths = [self._format_path("feeders", feeder, "opendss") for feeder in feeders]
+        executor = ThreadPoolExecutor(min(_CONCURRENT_EXPORTS_PER_GATEWAY * len(pools), _MAX_CONCURRENT_EXPORTS))
+        try:
+            yield from map(bytes.decode, executor.map(GatewayPool.get_bytes, cycle(pools), paths))
+        finally:
+            executor.shutdown(cancel_futures=True)

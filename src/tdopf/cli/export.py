@@ -1,6 +1,5 @@
 """``tdopf export``: a case in the formats of other tools."""
 
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,8 +12,6 @@ from tdopf.cli.terminal import show_progress
 
 if TYPE_CHECKING:
     from tdopf.client import Client
-
-_CONCURRENT_REQUESTS = 4
 
 _output_file_option = click.option(
     "--output", "output_path", type=click.Path(dir_okay=False, path_type=Path), required=True, help="The file to write."
@@ -52,8 +49,8 @@ def export_opendss(
     result = client.get_result(grid, time)
     names = feeders or [feeder.name for feeder in result.list_feeders()]
     paths = [output_directory / f"{quote_segment(name.lower())}.dss" for name in names]
-    with show_progress("Exporting") as report_progress, ThreadPoolExecutor(_CONCURRENT_REQUESTS) as executor:
-        for index, script in enumerate(executor.map(result.export_opendss, names)):
+    with show_progress("Exporting") as report_progress:
+        for index, script in enumerate(result.export_opendss_scripts(names)):
             _write_file(paths[index], script.encode())
             report_progress(index + 1, len(names))
     _report_files(paths, as_json)

@@ -1,6 +1,7 @@
 """OpenDSS scripts that reproduce a result."""
 
 from collections.abc import Iterator
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -36,7 +37,10 @@ def format_setpoint_script(
     ``conditions`` includes the forecast, and ``bus_voltage_pu`` is the voltage of the transmission bus.
     """
     circuit = feeder.circuit
-    loads = zip(circuit.loads.name.tolist(), conditions.load_kw.tolist(), conditions.load_kvar.tolist(), strict=True)
+    load_names = [name.decode() for name in circuit.loads.name.tolist()]
+    load_commands = list(
+        map(format_power_command, load_names, conditions.load_kw.tolist(), conditions.load_kvar.tolist())
+    )
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
         SOLVE_AS_WRITTEN,
@@ -45,12 +49,12 @@ def format_setpoint_script(
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution),
         "! Forecast loads.",
-        *(format_power_command(name.decode(), kw, kvar) for name, kw, kvar in loads),
+        *load_commands,
         *(f"edit {quote_text(name.decode())} enabled=no" for name in circuit.loads.name[circuit.loads.is_open]),
         *([CONSTANT_IMPEDANCE_LOADS] if set(circuit.loads.model.tolist()) == {2} else []),
         "! DER setpoints.",
         *_format_ders(circuit, conditions, solution),
-        *_format_held_loads(circuit, conditions, solution),
+        *_format_held_loads(circuit, conditions, solution, load_commands),
         SOLVE_WITHOUT_CONTROLS,
     ]
     return "\n".join(lines) + "\n"
@@ -68,45 +72,57 @@ def _format_devices(circuit: Circuit, solution: FeederSolution) -> Iterator[str]
 
 
 def _format_generators(
-    name: str, ports: IndexArray, delivered_kva: ComplexArray, nodes: Nodes, voltage_pu: ComplexArray
-) -> dict[str, str]:
-    """Return the definition, by name, of one constant-power generator for each port of the element ``name``."""
-    definitions = {}
-    for phase, (port, kva) in enumerate(zip(ports.tolist(), delivered_kva.tolist(), strict=True), 1):
-        first, second = port
-        second_number = "0" if second == GROUND else nodes.name[second].decode().rpartition(".")[2]
-        bus = quote_text(f"{nodes.name[first].decode()}.{second_number}")
-        kv = abs(voltage_pu[first] - (0 if second == GROUND else voltage_pu[second])) * nodes.base_kv[first]
-        generator = f"generator.{name.replace('.', '_', 1)}_phase{phase}"
-        definitions[generator] = (
-            f"new {quote_text(generator)} phases=1 bus1={bus} kv={kv:.6g} kw={kva.real!r} kvar={kva.imag!r} "
-            "model=1 vminpu=0.5 vmaxpu=2"
-        )
-    return definitions
+    names: list[str], ports: IndexArray, delivered_kva: ComplexArray, nodes: Nodes, voltage_pu: ComplexArray
+) -> list[str]:
+    """Define one constant-power generator for each port. ``names`` comes from ``_name_generators``."""
+    first, second = ports.T
+    kv = np.abs(compute_port_voltages(ports, voltage_pu)) * nodes.base_kv[first]
+    second_names = np.where(second == GROUND, b".0", nodes.name[second]).tolist()
+    buses = [
+        quote_text(b".".join((first_name, second_name.rpartition(b".")[2])).decode())
+        for first_name, second_name in zip(nodes.name[first].tolist(), second_names, strict=True)
+    ]
+    return [
+        f"new {name} phases=1 bus1={bus} kv={port_kv:.6g} kw={kva.real!r} kvar={kva.imag!r} model=1 vminpu=0.5 vmaxpu=2"
+        for name, bus, port_kv, kva in zip(names, buses, kv.tolist(), delivered_kva.tolist(), strict=True)
+    ]
+
+
+def _name_generators(element_names: list[bytes], port_counts: list[int]) -> list[str]:
+    """Return the quoted name of the generator that replaces each port of each element."""
+    return [
+        quote_text(f"generator.{name.decode().replace('.', '_', 1)}_phase{phase}")
+        for name, count in zip(element_names, port_counts, strict=True)
+        for phase in range(1, count + 1)
+    ]
 
 
 def _format_ders(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> Iterator[str]:
     """Give each DER its setpoint, or replace it with generators if the engine's device would not deliver that."""
     ders, names = circuit.ders, [name.decode() for name in circuit.ders.name.tolist()]
     yield from map(format_constant_power, sorted({name.partition(".")[0] for name in names}))
-    for index, name in enumerate(names):
-        kw, kvar = float(solution.der_p_kw[index]), float(solution.der_q_kvar[index])
-        if ders.rules.accepts_setpoints[index]:
+    # A unit changes its state at a bound, so the solver's tolerance must not carry the setpoint past it.
+    p_kw = np.clip(solution.der_p_kw, conditions.der_p_min_kw, conditions.der_p_max_kw).tolist()
+    is_replaced = ~ders.rules.accepts_setpoints
+    for index, (name, kw, kvar) in enumerate(zip(names, p_kw, solution.der_q_kvar.tolist(), strict=True)):
+        if is_replaced[index]:
+            yield f"edit {quote_text(name)} enabled=no"
+        else:
             yield f"edit {quote_text(name)} {_format_active_power(ders, conditions, index, kw)} kvar={kvar!r}"
-            continue
-        ports = ders.port[ders.offset[index] : ders.offset[index + 1]]
-        kva = np.full(len(ports), complex(kw, kvar) / len(ports))
-        yield f"edit {quote_text(name)} enabled=no"
-        yield from _format_generators(name, ports, kva, circuit.nodes, solution.voltage_pu).values()
+    if is_replaced.any():
+        counts = np.diff(ders.offset)
+        generators = _name_generators(ders.name[is_replaced].tolist(), counts[is_replaced].tolist())
+        kva = np.repeat((solution.der_p_kw + 1j * solution.der_q_kvar) / counts, counts * is_replaced).astype(complex)
+        ports = ders.port[is_replaced.repeat(counts)]
+        yield from _format_generators(generators, ports, kva, circuit.nodes, solution.voltage_pu)
 
 
 def _format_active_power(ders: Ders, conditions: FeederConditions, index: int, kw: float) -> str:
     """Return the properties that give a DER its forecast and ask it for ``kw``."""
-    # A unit changes its state at a bound, so the solver's tolerance must not carry the setpoint past it.
-    kw = min(max(kw, float(conditions.der_p_min_kw[index])), float(conditions.der_p_max_kw[index]))
-    if ders.kind[index] == DerKind.GENERATOR:
+    kind = int(ders.kind[index])
+    if kind == DerKind.GENERATOR:
         return f"kw={kw!r}"
-    if ders.kind[index] == DerKind.STORAGE:
+    if kind == DerKind.STORAGE:
         power = f"kw={kw!r}" if kw else "%discharge=0 state=discharging"  # With kw=0 it would draw its idling loss.
         return f"kwhstored={float(conditions.der_stored_kwh[index])!r} {power}"
     rated_kw = float(ders.rules.rated_kw[index])
@@ -115,7 +131,9 @@ def _format_active_power(ders: Ders, conditions: FeederConditions, index: int, k
     return f"irradiance={irradiance!r} %pmpp={100 * kw / rated_kw!r}"
 
 
-def _format_held_loads(circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> list[str]:
+def _format_held_loads(
+    circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, load_commands: list[str]
+) -> list[str]:
     """Replace loads with generators of their solved power where the engine would otherwise give them another power.
 
     Loads near a jump of their model, which can give the feeder several power flows, are replaced for one solve. Loads
@@ -128,19 +146,20 @@ def _format_held_loads(circuit: Circuit, conditions: FeederConditions, solution:
     near_jump = owner[(distance < _NEAR_EDGE_PU) & np.isin(loads.model[owner], _DISCONTINUOUS_MODELS)]
     has_low_q_factor = np.isin(loads.model, (6, 7)) & (loads.parameters[:, 0] != 0)
     below_vlow = owner[(magnitude <= loads.vlow_pu[owner]) & has_low_q_factor[owner]]
-    indices = np.union1d(near_jump, below_vlow)
-    if len(indices) == 0:
+    held = np.union1d(near_jump, below_vlow)
+    if len(held) == 0:
         return []
-    delivered_kva = -1000 * compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu)
-    before, after = ["! Hold the loads near a jump of their model, or below vlowpu, at their solved power."], []
-    for index in indices.tolist():
-        name, ports = loads.name[index].decode(), slice(loads.offset[index], loads.offset[index + 1])
-        generators = _format_generators(name, loads.port[ports], delivered_kva[ports], circuit.nodes, voltage_pu)
-        before += [format_power_command(name, 0, 0), *generators.values()]
-        if index not in below_vlow:
-            after += [format_power_command(generator, 0, 0) for generator in generators]
-            after.append(format_power_command(name, conditions.load_kw[index], conditions.load_kvar[index]))
-    return [*before, SOLVE_WITHOUT_CONTROLS, *after]
+    is_held_port, names = np.isin(owner, held), loads.name[held].tolist()
+    generators = _name_generators(names, np.diff(loads.offset)[held].tolist())
+    kva = -1000 * compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu)[is_held_port]
+    return [
+        "! Hold the loads near a jump of their model, or below vlowpu, at their solved power.",
+        *(f"edit {quote_text(name.decode())} kw=0 kvar=0" for name in names),
+        *_format_generators(generators, loads.port[is_held_port], kva, circuit.nodes, voltage_pu),
+        SOLVE_WITHOUT_CONTROLS,
+        *(f"edit {name} kw=0 kvar=0" for name in compress(generators, ~np.isin(owner[is_held_port], below_vlow))),
+        *(load_commands[index] for index in np.setdiff1d(held, below_vlow).tolist()),
+    ]
 
 
 def write_opendss_scripts(model_path: Path | str, setpoint_script: str, output_directory: Path) -> Path:
