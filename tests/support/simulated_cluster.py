@@ -245,6 +245,7 @@ class SimulatedLeader:
         target = ReplicationTarget(cluster.model, published_id, {})
         self.replicator = Replicator(Leadership("grid", epoch, 0), self.membership, target)
         self.attempt_numbers = itertools.count(1)
+        self.generator = cluster.random  # The source of the master's commands and rows.
         self.tasks = BackgroundTasks()
         self.tasks.start(self.membership.monitor_nodes())
         self.tasks.start(self.replicator.replicate_forever())
@@ -315,8 +316,8 @@ class SimulatedLeader:
                 continue
 
     async def _exchange_rows(self, pool, operation, previous):
-        rows = np.array([[self.cluster.random.random()] for _ in self.cluster.model.blobs])
-        replies = await pool.exchange_async(FeederCommand(operation, self.cluster.random.random(), 1.0, ()), rows)
+        rows = np.array([[self.generator.random()] for _ in self.cluster.model.blobs])
+        replies = await pool.exchange_async(FeederCommand(operation, self.generator.random(), 1.0, ()), rows)
         states = np.zeros(len(rows)) if previous is None else previous[:, 1]
         assert replies[:, 1].tolist() == list(map(hash_state, states, rows)), "a reply came from another state"
         assert previous is None or (replies[:, 0] == previous[:, 0]).all(), "a reply came from another warm start"

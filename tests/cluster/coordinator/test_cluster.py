@@ -299,7 +299,7 @@ def test_ramp_limits_apply_from_the_last_result_and_a_replay_keeps_them(create_g
     first = read_outputs(grid.publish_and_replicate(0))
     unlimited_change = (read_outputs(grid.wait_for_result(grid.submit_study(12))) - first).abs()
     row, ramp_mw = unlimited_change.idxmax(), 0.9 * unlimited_change.max()
-    (grid.directory / "ramps.csv").write_text(f"element,ramp_mw\ngen.{row + 1},{ramp_mw}\n")
+    (grid.directory / "ramps.csv").write_text(f"element,ramp_mw\ngen.{row + 1},{ramp_mw / 12}\n")  # Per interval.
     with (grid.directory / "grid.toml").open("a") as configuration:
         configuration.write('generator_ramps = "ramps.csv"\n')
     grid.add_model()

@@ -1,6 +1,8 @@
 """The detection of a silent machine, and the pause of background work for a forecast, in virtual time."""
 
 import asyncio
+import random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +11,7 @@ from tdopf.cluster.coordinator.background_control import BackgroundControl
 from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.transport.background_gate import BackgroundGate
 from tests.support.simulated_cluster import (
+    HashingSolver,
     SimulatedLeader,
     replace_numerics,
     run_at_round,
@@ -17,6 +20,7 @@ from tests.support.simulated_cluster import (
 )
 
 DOMAIN_0 = ("worker-0", "worker-3")
+EXECUTE_COMMAND = HashingSolver.execute_command
 
 
 @pytest.fixture(autouse=True)
@@ -74,6 +78,48 @@ async def test_new_leader_routes_around_the_silent_domain_at_once_and_evenly():
     second = await leader.solve_case(iteration_count=0)
     assert cluster.loop.time() - started < 0.6 and (second.origins == first.states).all()
     assert np.ptp([len(indices) for indices in second.attempts[0].home_batches.values()]) <= 6
+
+
+@pytest.mark.parametrize(
+    ("iteration_count", "diverges_at", "expected_command_count"),
+    [(8, None, 6), (5, None, 0), (3, None, 7), (8, 2, 17)],
+    ids=["longer", "same length", "shorter", "other rows"],
+)
+@simulate
+async def test_workers_repeat_no_work_for_a_new_leader_unless_its_commands_differ(
+    iteration_count, diverges_at, expected_command_count
+):
+    cluster, old_leader, first = await start_warm_cluster()
+    is_lost = asyncio.Event()
+
+    def lose_leader():
+        is_lost.set()
+        return asyncio.sleep(1000)
+
+    old_leader.generator = random.Random(1)
+    old_leader.tasks.start(old_leader.solve_case(8, run_at_round(5, lose_leader)))
+    await is_lost.wait()
+    new_leader = SimulatedLeader(cluster, epoch=2, published_id=old_leader.published_id)
+    new_leader.generator = random.Random(1)
+    with mock.patch.object(HashingSolver, "execute_command", autospec=True, side_effect=EXECUTE_COMMAND) as spy:
+        # The leader asserts that each reply, and each finalized solution, is that of its own commands.
+        second = await new_leader.solve_case(iteration_count, run_at_round(diverges_at, new_leader.generator.random))
+    assert spy.call_count == 24 * expected_command_count and (second.origins == first.states).all()
+
+
+@simulate
+async def test_new_leader_with_another_warm_start_inherits_nothing():
+    cluster, old_leader, _ = await start_warm_cluster()
+    old_leader.generator = random.Random(1)
+    cluster.blobs.put = lambda data: asyncio.sleep(1000)
+    old_leader.tasks.start(old_leader.solve_case())
+    await asyncio.sleep(1)
+    del cluster.blobs.put
+    # The interrupted solve has proposed its warm starts, and this leader finds it published.
+    new_leader = SimulatedLeader(cluster, epoch=2, published_id=old_leader.published_id + 1)
+    new_leader.generator = random.Random(1)
+    second = await new_leader.solve_case()
+    assert (second.origins == second.states).all()
 
 
 async def start_refill():

@@ -113,12 +113,12 @@ class FinalizedFeeders(Struct, frozen=True):
 
 
 class WorkReply(Struct, frozen=True, array_like=True):
-    """The field that matches the task has one entry per requested feeder."""
+    """The field that matches the task covers each requested feeder once, in order."""
 
     tag: RoundTag
     rows: FloatArray
     descriptions: tuple[str, ...] = ()
-    finalized: FinalizedFeeders | None = None
+    finalized: tuple[FinalizedFeeders, ...] = ()  # Consecutive groups of the requested feeders.
 
 
 class RelayedReply(Struct, frozen=True, array_like=True):

@@ -85,7 +85,7 @@ class Worker:
         if epoch < grid.epoch:
             raise FencedError(f"epoch {epoch} of grid {grid_name!r} has been replaced by epoch {grid.epoch}")
         if epoch > grid.epoch and grid.session:
-            grid.session.close()
+            grid.session.interrupt()
         grid.epoch = epoch
         return grid
 
@@ -97,9 +97,9 @@ class Worker:
     def _enter_session(self, tag: CaseTag) -> Session:
         grid = self._enter_epoch(tag.grid, tag.epoch)
         if grid.session is None or tag.solve_id > grid.session.tag.solve_id:
-            if grid.session:
-                grid.session.close()
-            grid.session = Session(tag, grid.replicas, self._scheduler, self._blobs)
+            previous, grid.session = grid.session, Session(tag, grid.replicas, self._scheduler, self._blobs)
+            if previous:
+                grid.session.inherit_feeders(previous)
         if tag != grid.session.tag:
             raise FencedError(f"attempt {tag} has been replaced by {grid.session.tag}")
         return grid.session

@@ -28,7 +28,7 @@ from tdopf.results.warm_starts import COLD_START, WarmStart, WarmStartStore
 
 _MODEL_BATCH_SIZE = 16
 # These bound the background transfers that are in flight when a pause begins, and which still delay the forecast.
-_BACKGROUND_BATCH_SIZE = 4
+_BACKGROUND_BATCH_SIZE = 2
 _CONCURRENT_FETCHES = 2
 _FETCH_TIMEOUT_SECONDS = 5.0
 

@@ -4,16 +4,18 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import TypeVar
 
 import numpy as np
+from msgspec import structs
 
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import (
     DescribeViolations,
     Exchange,
+    FeederSetup,
     FencedError,
     Finalize,
     FinalizedFeeders,
@@ -26,8 +28,11 @@ from tdopf.cluster.protocol.work import (
     wrap_feeder_error,
 )
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.cluster.worker.command_log import CommandLog
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
+from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray
 from tdopf.results.lifecycle import LoadedFeeder
 from tdopf.results.pipeline import FeederResult
@@ -37,22 +42,27 @@ from tdopf.solver.interface import FeederCommand
 T = TypeVar("T")
 
 _NO_ROWS = np.empty((0, 0))
+# A request's node parts are stored as several blobs, so that each upload overlaps the next feeders' verification. Each
+# blob costs the storage nodes two fsyncs. See journal/machine-loss.md.
+_MAX_BLOBS_PER_REQUEST = 3
+_MIN_FEEDERS_PER_BLOB = 16
 
 
 @dataclass(slots=True)
 class _FeederState:
-    key: str
+    setup: FeederSetup
     feeder: LoadedFeeder
-    reply: FloatArray  # The reply that the solver gave in state_round.
-    state_round: int = 0  # The last round that changed the solver's state.
+    log: CommandLog
+    reply: FloatArray  # The reply of state_round.
+    state_round: int = 0  # The last round that changed the feeder's state.
     cpu_seconds: float = 0.0
 
     def execute_command(self, round_number: int, command: FeederCommand, row: FloatArray) -> FloatArray:
         start = time.thread_time()
-        reply = self.feeder.solver.execute_command(command, row)
+        reply = self.log.execute_command(command, row)
         self.cpu_seconds += time.thread_time() - start
         if changes_state(command):
-            self.state_round, self.reply = round_number, reply.copy()
+            self.state_round, self.reply = round_number, reply
         return reply
 
 
@@ -67,6 +77,8 @@ class Session:
         # The round of the newest request that is not a hedge, and the CPU clock at its arrival.
         self._own_round_start = (0, 0.0)
         self._feeders: dict[int, _FeederState] = {}
+        self._inherited: dict[int, _FeederState] = {}  # The previous leader's feeders, until they are set up again.
+        self._uploads = BackgroundTasks()
         # Each request builds on the one before it, which may still be waiting for a model. Hedged requests concern
         # other feeders than this worker's own, so they queue separately.
         self._queues: dict[Priority, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -92,23 +104,32 @@ class Session:
                     texts = await self._map_feeders(request, priority, _describe_violation)
                     return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(texts))
                 case Finalize() as task:
-                    outputs = await self._map_feeders(request, priority, partial(self._finalize_feeder, task))
+                    uploads = await self._finalize_feeders(request, task, priority)
                 case _:
                     return WorkReply(request.tag, _NO_ROWS)
-        results, node_parts, cpu_seconds = zip(*outputs, strict=True)
-        stored = await self._blobs.put(b"".join(node_parts))
-        return WorkReply(request.tag, _NO_ROWS, finalized=FinalizedFeeders(stored, list(results), list(cpu_seconds)))
+        return WorkReply(request.tag, _NO_ROWS, finalized=tuple(await asyncio.gather(*uploads)))
 
     def get_cpu_seconds(self, round_number: int) -> float:
         own_round, started = self._own_round_start
         return time.thread_time() - started if round_number == own_round else 0.0
 
-    def close(self) -> None:
-        """Free the solvers for the next session. Queued and later requests fail with ``FencedError``."""
+    def interrupt(self) -> None:
+        """Make queued and later requests fail with ``FencedError``, but keep the feeders for a new leader."""
         self._is_closed = True
-        for state in self._feeders.values():
+
+    def inherit_feeders(self, previous: "Session") -> None:
+        """Close ``previous``. If it solved the same case, its feeders may answer this session from their logs."""
+        if (previous.tag.case_id, previous.tag.model_number) == (self.tag.case_id, self.tag.model_number):
+            self._inherited, previous._feeders = previous._feeders, {}
+        previous.close()
+
+    def close(self) -> None:
+        """Interrupt the session, and free its solvers."""
+        self.interrupt()
+        for state in (*self._feeders.values(), *self._inherited.values()):
             state.feeder.solver.end_case()
         self._feeders.clear()
+        self._inherited.clear()
         self._replicas.drop_unassigned_models()
 
     def _check_open(self) -> None:
@@ -121,14 +142,19 @@ class Session:
 
         def begin_case(index: int, model: LoadedFeeder) -> None:
             self._check_open()
-            if index not in self._feeders:
-                setup = setups[index]
-                warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
-                try:
-                    model.begin_case(setup.overrides, history.settings, warm_start)
-                except Exception as error:
-                    raise wrap_feeder_error(model.name, error) from error
-                self._feeders[index] = _FeederState(setup.key, model, np.empty(0))
+            if index in self._feeders:
+                return
+            setup, inherited = setups[index], self._inherited.pop(index, None)
+            if inherited and inherited.feeder is model and encode_value(inherited.setup) == encode_value(setup):
+                inherited.log.rewind()
+                self._feeders[index] = replace(inherited, reply=_NO_ROWS, state_round=0)
+                return
+            warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
+            try:
+                model.begin_case(setup.overrides, history.settings, warm_start)
+            except Exception as error:
+                raise wrap_feeder_error(model.name, error) from error
+            self._feeders[index] = _FeederState(setup, model, CommandLog(model.solver), _NO_ROWS)
 
         self._check_open()
         models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)
@@ -142,7 +168,7 @@ class Session:
         def apply_function(state: _FeederState, row: FloatArray) -> T:
             if not _can_answer(state.state_round, request):
                 raise MissingStateError(
-                    f"feeder {state.key} is at round {state.state_round}, not {request.state_round}"
+                    f"feeder {state.setup.key} is at round {state.state_round}, not {request.state_round}"
                 )
             return function(state, row)
 
@@ -176,15 +202,35 @@ class Session:
         items = [(index, row_index, step) for row_index, index in enumerate(indices) for step in steps]
         await self._scheduler.map_items(priority, lambda item: self._call_feeder(replay_step, *item), items)
 
+    async def _finalize_feeders(
+        self, request: WorkRequest, task: Finalize, priority: Priority
+    ) -> list[asyncio.Future[FinalizedFeeders]]:
+        """Verify the feeders in consecutive groups, and return each group's running upload."""
+
+        async def upload_outputs(outputs: list[tuple[FeederResult, bytes, float]]) -> FinalizedFeeders:
+            results, node_parts, cpu_seconds = zip(*outputs, strict=True)
+            return FinalizedFeeders(await self._blobs.put(b"".join(node_parts)), list(results), list(cpu_seconds))
+
+        feeder_count, uploads = len(request.feeder_indices), []
+        blob_count = min(max(feeder_count // _MIN_FEEDERS_PER_BLOB, 1), _MAX_BLOBS_PER_REQUEST)
+        for group in np.array_split(np.arange(feeder_count), blob_count):
+            part = structs.replace(request, feeder_indices=request.feeder_indices[group], rows=request.rows[group])
+            outputs = await self._map_feeders(part, priority, partial(self._finalize_feeder, task))
+            uploads.append(self._uploads.start(upload_outputs(outputs), log_failure=False))
+        return uploads
+
     def _finalize_feeder(
         self, task: Finalize, state: _FeederState, row: FloatArray
     ) -> tuple[FeederResult, bytes, float]:
         if state.reply.tobytes() != row[1:].tobytes():
-            raise MissingStateError(f"the state of feeder {state.key} did not give the reply that the master accepted")
+            raise MissingStateError(
+                f"the state of feeder {state.setup.key} did not give the reply that the master accepted"
+            )
+        state.log.synchronize_solver()
         result, node_part = state.feeder.finalize_case(float(row[0]), task.base_mva)
         if task.keeps_warm_start:
             warm_start = WarmStart(self.tag.solve_id, state.feeder.solver.get_warm_start())
-            self._replicas.warm_starts.propose_warm_start(state.key, warm_start)
+            self._replicas.warm_starts.propose_warm_start(state.setup.key, warm_start)
         return result, node_part, state.cpu_seconds
 
 
@@ -200,4 +246,5 @@ def _execute_exchange(round_number: int, command: FeederCommand, state: _FeederS
 
 
 def _describe_violation(state: _FeederState, _row: FloatArray) -> str:
+    state.log.synchronize_solver()
     return state.feeder.solver.describe_violation()

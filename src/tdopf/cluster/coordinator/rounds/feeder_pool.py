@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any, TypeVar
 
 import numpy as np
@@ -58,11 +59,11 @@ class ClusterFeederPool:
         """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
         rows = np.column_stack([bus_voltage_pu, self._state_rows])
         accepted = await self.attempts[-1].run_round(task, rows, group_feeders(self._find_providers()), _FINALIZE_RULES)
-        return [
-            FinalizedBatch(request.feeder_indices.tolist(), reply.finalized)
-            for request, reply, _ in accepted
-            if reply.finalized
-        ]
+        batches = []
+        for request, reply, _ in accepted:
+            indices = iter(request.feeder_indices.tolist())
+            batches += [FinalizedBatch(list(islice(indices, len(group.results))), group) for group in reply.finalized]
+        return batches
 
     def check_open(self) -> None:
         """Raise ``CancelledError`` once the pool is closed; this ends the solver thread."""
