@@ -34,6 +34,10 @@ The oracle drives the original devices with seeded random properties. It and a f
 
 - A load or DER with an open terminal still exchanges its full power, and gives wrong voltages or NaN once that power is
   set to zero. The import closes the terminal and zeroes the power before the reference solution.
+- A generator's switch flag is inverted. After a `Close`, or with a fuse or relay on it, it is a constant impedance and
+  reports uninitialized currents (up to 1e280 A), so the import refused such a model at random. The import resets the
+  flag by opening a conductor that does not exist. The export replaces the generator instead, because that command would
+  switch it off in an engine without the bug.
 - `XYCurve Points=` ends the process with a segmentation fault. The script reader writes it as two arrays.
 - A curve's shift and scale do not apply when a DER evaluates it.
 - Below the start of the `%PminkvarMax` ramp the inverter keeps its previous Q: 19 kvar after a request for 0. The export

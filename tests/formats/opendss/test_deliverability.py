@@ -108,6 +108,8 @@ def test_random_devices_deliver_the_published_setpoints_from_night_to_noon(tmp_p
         ("PVSystem.x pmpp=500 kva=500\nOpen PVSystem.x 1", (0, 0), (0, 0)),
         ("Storage.x kwrated=100 %stored=0\nOpen Storage.x 1", (0, 0), (0, 0)),
         ("Generator.x kw=500\nOpen Generator.x 1", (0, 0), (0, 0)),
+        ("Generator.x kw=500\nNew Fuse.f generator.x ratedcurrent=1", (0, 0), (0, 0)),
+        ("Generator.x kw=500 kvar=5\nNew Fuse.f generator.x ratedcurrent=900\nSolve", (0, 500), (-10, 10)),
         ("PVSystem.x pmpp=500 kva=500 irradiance=0.15", (0, 0), (-500, 500)),
         ("PVSystem.x pmpp=500 kva=500 irradiance=0.15 %cutin=20 %cutout=10", (0, 0), (-500, 500)),
         ("PVSystem.x pmpp=500 kva=500 irradiance=0 varfollowinverter=yes", (0, 0), (0, 0)),
@@ -182,8 +184,10 @@ def test_admittance_load_model_gives_the_engines_power_flow(tmp_path):
         "New InvControl.i mode=voltwatt voltwatt_curve=c\nSolve",
         "New Storage.s bus1=a kv=12.47 kwrated=200 kwhrated=900\n"
         "New StorageController.c element=line.main kwtarget=800\nSolve",
+        "New Generator.g bus1=a kv=11 kw=500\nNew Fuse.f generator.g ratedcurrent=1000",
+        "New Generator.g bus1=a kv=11 kw=500\nOpen Generator.g 1\nSolve\nClose Generator.g 1",
     ],
-    ids=["options", "open", "invcontrol", "storagecontroller"],
+    ids=["options", "open", "invcontrol", "storagecontroller", "fuse", "reclosed"],
 )
 def test_export_overrides_the_models_own_dispatch(tmp_path, commands):
     row = {"feeder": "f", "bus": 2, "model": write_model(tmp_path, commands)}

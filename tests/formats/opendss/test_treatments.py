@@ -83,6 +83,7 @@ def test_refusal_names_the_property_or_option(tmp_path, command, name):
     [
         ("New GenDispatcher.d element=line.main", "gendispatcher.d: class 'gendispatcher' is not supported"),
         ("Open PVSystem.x 1 2", "pvsystem.x: 1 of its 3 phases are open"),
+        ("Open Storage.x 1 4", "storage.x: only its neutral is open"),
         ("Open Load.x 1 1", "load.x: 1 of its 3 phases are open"),
         ("Edit XYCurve.heat points=[75 0.8 25 1]", "pvsystem.x: p-tcurve=xycurve.heat must have finite points with"),
         ("New XYCurve.e\nEdit PVSystem.x effcurve=e", "pvsystem.x: effcurve=xycurve.e must have finite points"),

@@ -55,16 +55,15 @@ def convert_script(script: Script, path: str) -> ImportedCircuit:
     with compile_script(script, path) as engine:
         if problems := find_model_problems(engine, script):
             raise InputError(*problems)
-        return _convert_circuit(engine)
+        return _convert_circuit(engine, script)
 
 
-def _convert_circuit(engine: Engine) -> ImportedCircuit:
-    status = solve_reference(engine)
+def _convert_circuit(engine: Engine, script: Script) -> ImportedCircuit:
+    status = solve_reference(engine, script)
     source = engine.get_batch("vsource")
     injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
-    der_kva |= dict.fromkeys(status.open_names, 0j)  # The engine can report the currents from before they were zeroed.
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives([engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names)
 
@@ -74,6 +73,7 @@ def _convert_circuit(engine: Engine) -> ImportedCircuit:
     warnings = tuple(list_warnings(engine, status, energised, dropped))
     load_data = read_loads(energised[0], node_map, engine.get_load_multiplier(), status.open_names)
     ders = read_ders(engine, list(energised[1:]), node_map, status.open_names)
+    ders.rules.accepts_setpoints[np.isin(ders.name, encode_names(status.closed_generator_names))] = False
     rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
     voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
     problems = _find_open_ports(load_data.loads, voltage_pu, _MIN_LOAD_VOLTAGE_PU)

@@ -146,19 +146,10 @@ class Batch:
         """Return the concatenated current into every conductor, in amperes."""
         return self._concatenate_arrays("double", lib.Alt_CE_Get_Currents).view(np.complex128)
 
-    def count_open_phases(self) -> IndexArray:
-        """Return each element's count of open phase conductors at its first terminal."""
-        counts = np.zeros(len(self), np.int32)
-        for index, handle in enumerate(self.handles):
-            if is_terminal_open(handle, 1):
-                phases = range(1, lib.Alt_CE_Get_NumPhases(handle) + 1)
-                counts[index] = sum(bool(lib.Alt_CE_IsOpen(handle, 1, phase)) for phase in phases)
-        return counts
 
-
-def is_terminal_open(element: Handle, terminal: int) -> bool:
-    """Return whether any conductor is open at ``terminal``, which counts from 1."""
-    return bool(lib.Alt_CE_IsOpen(element, terminal, 0))
+def is_terminal_open(element: Handle, terminal: int, conductor: int = 0) -> bool:
+    """Return whether ``conductor``, or by default any, is open at ``terminal``. Both count from 1."""
+    return bool(lib.Alt_CE_IsOpen(element, terminal, conductor))
 
 
 class Engine:

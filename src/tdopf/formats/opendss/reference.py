@@ -5,7 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.formats.opendss.ders import DER_KINDS
-from tdopf.formats.opendss.engine import Engine
+from tdopf.formats.opendss.engine import Batch, Engine, is_terminal_open
+from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
+from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import run_command
 from tdopf.formats.opendss.setpoints import (
     CONSTANT_IMPEDANCE_LOADS,
@@ -40,10 +42,13 @@ class ReferenceStatus(NamedTuple):
     has_settled: bool  # The controls stopped acting.
     has_converged: bool  # By the engine's own test, which rounding error alone can fail.
     open_names: tuple[str, ...]  # The loads and DERs whose terminal is open.
+    closed_generator_names: tuple[str, ...]  # See generator_switches.py.
 
 
-def solve_reference(engine: Engine) -> ReferenceStatus:
+def solve_reference(engine: Engine, script: Script) -> ReferenceStatus:
     """Let the controls act, then solve tightly with the controls off and the DERs at constant power."""
+    closed_names = list_closed_generators(engine, script)
+    reset_switch_flags(engine, closed_names)
     has_settled = run_command(engine, SOLVE_AS_WRITTEN)
     for class_name in DER_KINDS:
         if engine.get_batch(class_name):
@@ -51,8 +56,9 @@ def solve_reference(engine: Engine) -> ReferenceStatus:
     if engine.get_batch("load") and engine.has_admittance_loads():
         engine.run_command(CONSTANT_IMPEDANCE_LOADS)
     open_names = _zero_open_elements(engine)
+    reset_switch_flags(engine, [name for name in (*closed_names, *open_names) if name.startswith("generator.")])
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
-    return ReferenceStatus(has_settled, engine.has_converged(), open_names)
+    return ReferenceStatus(has_settled, engine.has_converged(), open_names, closed_names)
 
 
 def _zero_open_elements(engine: Engine) -> tuple[str, ...]:
@@ -60,13 +66,14 @@ def _zero_open_elements(engine: Engine) -> tuple[str, ...]:
     open_names, problems = [], []
     for class_name, properties in _ZERO_POWER.items():
         batch = engine.get_batch(class_name)
-        counts = batch.count_open_phases()
-        batch = batch.select_objects(counts > 0)
-        for name, count, phase_count in zip(
-            batch.get_names(), counts[counts > 0], batch.get_integers("phases"), strict=True
+        batch = Batch(class_name, [handle for handle in batch.handles if is_terminal_open(handle, 1)])
+        for name, handle, phase_count in zip(
+            batch.get_names(), batch.handles, batch.get_integers("phases"), strict=True
         ):
+            count = sum(is_terminal_open(handle, 1, phase) for phase in range(1, phase_count + 1))
             if count < phase_count:
-                problems.append(f"{name}: {count} of its {phase_count} phases are open; open all of them or none")
+                conductors = f"{count} of its {phase_count} phases are" if count else "only its neutral is"
+                problems.append(f"{name}: {conductors} open; open all of its phases or none of its conductors")
             engine.run_command(f"close {quote_text(name)} 1")
             engine.run_command(f"edit {quote_text(name)} {properties}")
             open_names.append(name)

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from tdopf.formats.opendss.engine import Engine, EngineError
+from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.script import Script
 from tdopf.model.errors import InputError
 
@@ -31,6 +32,8 @@ def compile_script(script: Script, path: str) -> Iterator[Engine]:
         engine.set_data_directory(scratch_directory)
         for command, (source_path, line_number) in zip(script.commands, script.origins, strict=True):
             try:
+                if command.startswith("solve") and engine.has_circuit():
+                    reset_switch_flags(engine, list_closed_generators(engine, script))
                 run_command(engine, command)
             except EngineError as error:
                 raise InputError(f"{source_path}, line {line_number}: {error}") from error
