@@ -1,0 +1,42 @@
+"""What a coordinator that does not lead has loaded when it takes over."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from tdopf.cluster.catalog.records import CaseKind, GridPolicy
+from tdopf.cluster.coordinator import readiness
+from tdopf.cluster.transport.tasks import BackgroundTasks
+
+pytestmark = pytest.mark.anyio
+
+
+def create_grid(node_count, is_priority=True, latest=None, pending=()):
+    model = SimpleNamespace(node_count=node_count)
+    return SimpleNamespace(model=model, policy=GridPolicy(is_priority), latest=latest, pending=pending)
+
+
+async def test_inputs_of_large_priority_grids_are_kept_current(monkeypatch):
+    monkeypatch.setattr(readiness, "CaseInputs", lambda *_: mock.AsyncMock())
+    cases = [SimpleNamespace(kind=kind, model="model", forecast=kind.value) for kind in CaseKind]
+    first = {"large": create_grid(10**6), "small": create_grid(1000), "other": create_grid(10**6, is_priority=False)}
+    second = first | {"large": create_grid(10**6, latest="publication", pending=cases)}
+
+    async def watch_grids():
+        for grids in (first, second, dict(second)):
+            yield grids
+            await asyncio.sleep(0.01)
+
+    catalog = SimpleNamespace(watch_grids=watch_grids)
+    preloader = readiness.InputPreloader(
+        SimpleNamespace(catalog=catalog, blobs=None, parsers=None, background=BackgroundTasks())
+    )
+    await preloader.preload_inputs()
+
+    inputs = preloader.get_inputs("large")
+    inputs.load_model.assert_awaited_with(second["large"].model)
+    assert inputs.load_warm_state.await_args_list == [mock.call(None), mock.call("publication")]
+    inputs.load_forecast.assert_awaited_once_with("model", "forecast")
+    assert not any(preloader.get_inputs(name).mock_calls for name in ("small", "other"))

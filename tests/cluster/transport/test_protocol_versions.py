@@ -1,0 +1,31 @@
+import json
+
+import pytest
+from msgspec import defstruct, inspect
+
+from tdopf.cluster.transport.versions import OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION
+from tests.support.protocol_schema import SCHEMA_DIRECTORY, describe_methods, describe_type, is_compatible
+
+
+@pytest.mark.parametrize("version", range(OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION + 1))
+def test_every_call_of_a_supported_protocol_version_is_still_served_compatibly(version):
+    recorded, current = json.loads((SCHEMA_DIRECTORY / f"{version}.json").read_text()), describe_methods()
+    changed = [name for name, types in recorded.items() if not is_compatible(types, current.get(name))]
+    assert "storage.write_blob" in recorded
+    assert not changed, "see docs/stored-formats.md; record an unreleased version with tests.support.protocol_schema"
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ([("size", int), ("name", str, "")], True),
+        ([("size", int), ("name", str)], False),
+        ([("size", float)], False),
+        ([("length", int)], False),
+    ],
+)
+def test_only_an_optional_field_is_a_compatible_change(fields, expected):
+    old, new = (
+        describe_type(inspect.type_info(list[defstruct("Request", each)])) for each in ([("size", int)], fields)
+    )
+    assert is_compatible(old, new) == expected
