@@ -53,10 +53,10 @@ class Workload:
     def __init__(self, directory: Path, forecast_count: int, process_count: int | None) -> None:
         self.grid = read_grid_directory(directory, process_count=process_count)
         self.index = index_grid(self.grid)
-        self._tables = list(map(ForecastSeries(directory).encode_forecast, range(forecast_count)))
+        self.tables = list(map(ForecastSeries(directory).encode_forecast, range(forecast_count)))
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
-        return (parse_forecast(table, self.index) for table in self._tables)
+        return (parse_forecast(table, self.index) for table in self.tables)
 
 
 @dataclass(frozen=True)

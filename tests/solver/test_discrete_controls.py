@@ -1,4 +1,4 @@
-"""Rounded taps and capacitor steps against enumeration of every allowed combination."""
+"""The choice of tap and capacitor positions: against enumeration, against holding, and after failures."""
 
 import itertools
 import json
@@ -7,11 +7,17 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import decode_table
-from tdopf.local.solve import LocalSolver
-from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
-from tdopf.solver.interface import InfeasibleError
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast
+from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tdopf.solver.master import two_stage
+from tdopf.solver.protocol import Reply
 from testbed.discrete_controls import enable_discrete_controls
+from testbed.grids import write_grid_directory
+from testbed.secondary_costs import count_device_steps, set_secondary_cost_scale
 from tests.support.solving import select_feeder
 
 # The feeder, the devices that may move, and the move limits of taps and capacitors.
@@ -22,10 +28,17 @@ CASES = {
     "taps and capacitors": ("regulators", [0, 1, 4, 5], 1, 1),
     "open delta": ("open_delta", [0, 1], 4, 1),
 }
+STIFF_TRANSMISSION = """mpc.version = '2';
+mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 230 1 1 1; 2 1 10 2 0 0 1 1 0 230 1 1.1 0.9];
+mpc.gen = [1 0 0 500 -500 1 100 1 500 0];
+mpc.branch = [1 2 0.001 0.01 0 0 0 0 0 0 1 -360 360];
+mpc.gencost = [2 0 0 2 30 0];
+"""
 
 
 def create_forecast(grid, **columns):
-    return Forecast(grid.header.transmission, (FeederOverrides(columns),))
+    return Forecast(create_empty_forecast(grid.header).transmission, (FeederOverrides(columns),))
 
 
 def solve_forecast(solver, forecast):
@@ -41,7 +54,7 @@ def get_step_sizes(circuit):
 @pytest.mark.parametrize("case", CASES)
 def test_rounding_matches_enumeration(grid, case):
     name, movable, tap_moves, capacitor_moves = CASES[case]
-    grid = select_feeder(grid, name)
+    grid = set_secondary_cost_scale(select_feeder(grid, name), 0)
     grid = enable_discrete_controls(grid, max_tap_moves=tap_moves, max_capacitor_moves=capacitor_moves)
     steps = get_step_sizes(grid.feeders[0].circuit)
     forecast = create_forecast(grid, hold=1.0 - np.isin(range(len(steps)), movable))
@@ -62,7 +75,7 @@ def test_rounding_matches_enumeration(grid, case):
 
 
 def test_settings_move_by_whole_positions_within_the_limit_and_settle(grid):
-    grid = enable_discrete_controls(select_feeder(grid, "regulators"), max_tap_moves=1)
+    grid = enable_discrete_controls(set_secondary_cost_scale(select_feeder(grid, "regulators"), 0), max_tap_moves=1)
     steps, history = get_step_sizes(grid.feeders[0].circuit), [grid.feeders[0].conditions.device_setting]
     with LocalSolver(grid, process_count=1) as solver:
         held_objective, held_settings = solve_forecast(solver, create_forecast(grid, hold=np.ones(len(steps))))
@@ -75,3 +88,114 @@ def test_settings_move_by_whole_positions_within_the_limit_and_settle(grid):
     assert np.isin(moves, [-1, 0, 1]).all()
     assert not moves[-3:].any()
     assert objective < held_objective
+
+
+def read_summary(files):
+    return json.loads(files["summary.json"])
+
+
+def compute_total_cost(files):
+    return read_summary(files)["objective"] + read_summary(files)["secondary_cost"]
+
+
+@pytest.mark.parametrize("scale", [0, 0.1, 1, 30])
+@pytest.mark.parametrize("name", ["regulators", "open_delta"])
+def test_total_cost_is_never_above_that_of_holding(grid, name, scale):
+    grid = enable_discrete_controls(set_secondary_cost_scale(select_feeder(grid, name), scale))
+    hold = np.ones(len(grid.feeders[0].conditions.device_setting))
+    held, optimized = (solve_grid(grid, create_forecast(grid, hold=each), process_count=1) for each in (hold, 0 * hold))
+    assert compute_total_cost(optimized) <= (1 + 1e-7) * compute_total_cost(held)
+    if scale != 1:
+        assert (count_device_steps(grid, held, optimized) > 0) == (scale < 1)
+
+
+def test_each_step_adds_its_operation_cost(grid):
+    grid = enable_discrete_controls(set_secondary_cost_scale(select_feeder(grid, "regulators"), 0.1))
+    own = grid.feeders[0].conditions
+    moved = solve_grid(grid, create_forecast(grid), process_count=1)
+    setting = np.array(decode_table(moved["devices.parquet"])["setting"])
+    forecast = create_forecast(grid, setting=setting, hold=np.ones(len(setting)))
+    difference = compute_total_cost(moved) - compute_total_cost(solve_grid(grid, forecast, process_count=1))
+    step_count = (abs(setting - own.device_setting) / get_step_sizes(grid.feeders[0].circuit)).sum()
+    load_mva = np.hypot(own.load_kw, own.load_kvar).sum() / 1e3
+    assert difference == pytest.approx(0.1 * 0.05 * load_mva * step_count, rel=1e-2)
+
+
+def write_regulator_chain(directory, seed, **settings):
+    """Write a grid whose feeder has three regulator banks in series, with long lines and uneven phases."""
+    rng = np.random.default_rng(seed)
+    lines = ["New Circuit.chain basekv=12.47 bus1=b0 MVAsc3=150 MVAsc1=150"]
+    for bank in range(3):
+        for phase in (1, 2, 3):
+            name = f"r{bank}{phase}"
+            lines += [
+                f"New Transformer.{name} phases=1 buses=[b{bank}.{phase} r{bank}.{phase}] kvs=[7.2 7.2] "
+                "kvas=[5000 5000] xhl=0.1 %loadloss=0.01",
+                f"New RegControl.{name} transformer={name} winding=2 vreg=123 band=2 ptratio=60",
+                f"New Load.{name} phases=1 bus1=b{bank + 1}.{phase} kV=7.2 kW={rng.uniform(550, 800):.0f} pf=0.93 "
+                "vminpu=0.8",
+            ]
+        lines.append(
+            f"New Line.l{bank} bus1=r{bank} bus2=b{bank + 1} r1=0.25 x1=0.42 r0=0.6 x0=1.4 c1=0 c0=0 normamps=600 "
+            f"length={(3.3, 6.0, 5.8)[bank]} units=km"
+        )
+    (directory / "chain.dss").write_text("\n".join([*lines, "Set VoltageBases=[12.47]", "CalcVoltageBases"]))
+    (directory / "stiff.m").write_text(STIFF_TRANSMISSION)
+    rows = [{"feeder": "chain", "bus": 1, "model": "chain.dss"}]
+    return write_grid_directory(directory, "stiff.m", rows, optimize_discrete_controls=True, **settings)
+
+
+@pytest.mark.parametrize("scale", [0, 1])
+@pytest.mark.parametrize("seed", range(4))
+def test_infeasible_present_taps_are_left_in_the_first_run(tmp_path, monkeypatch, seed, scale):
+    directory = write_regulator_chain(tmp_path, seed, voltage_min_pu=0.95, secondary_cost_scale=scale)
+    grid = read_grid_directory(directory, process_count=1)
+    with pytest.raises(InfeasibleError):
+        solve_grid(grid, create_forecast(grid, hold=np.ones(9)), process_count=1)
+    runs = fail_runs(monkeypatch, 0, None)
+    solve_grid(grid, None, process_count=1)
+    assert len(runs) == 1
+
+
+def fail_runs(monkeypatch, failure_count, feeder_index):
+    """Fail the first runs at their optimum, with a large residual in that feeder. Return the growing list of runs."""
+    runs, follow_central_path = [], two_stage.follow_central_path
+
+    def run_then_fail(iterate, strategy, *arguments):
+        runs.append(strategy)
+        follow_central_path(iterate, strategy, *arguments)
+        if len(runs) <= failure_count:
+            if feeder_index is not None:
+                iterate.replies[feeder_index, Reply.PRIMAL_RESIDUAL] = 1e-2
+            raise ConvergenceError(f"did not converge: run {len(runs)}")
+
+    monkeypatch.setattr(two_stage, "follow_central_path", run_then_fail)
+    return runs
+
+
+@pytest.mark.parametrize(
+    ("failure_count", "failing_feeder", "expected_held"),
+    [
+        (0, "open_delta", set()),
+        (1, "open_delta", set()),
+        (2, "open_delta", {"open_delta"}),
+        (2, None, set()),
+        (3, None, {"open_delta", "regulators"}),
+        (4, "open_delta", {"regulators"}),
+    ],
+)
+def test_only_failing_feeders_are_held_until_every_strategy_has_failed(
+    grid, monkeypatch, failure_count, failing_feeder, expected_held
+):
+    grid = enable_discrete_controls(set_secondary_cost_scale(grid, 0.1))
+    fail_runs(monkeypatch, failure_count, failing_feeder and grid.header.feeder_names.index(failing_feeder))
+    files = solve_grid(grid, None, process_count=1)
+
+    devices = decode_table(files["devices.parquet"]).to_pandas()
+    present = np.concatenate([feeder.conditions.device_setting for feeder in grid.feeders])
+    devices["is_moved"] = ~np.isclose(devices.setting, present)
+    assert read_summary(files)["held_device_count"] == devices.held.sum()
+    devices = devices[devices.feeder.isin(["open_delta", "regulators"])]
+    assert devices.held.tolist() == devices.feeder.isin(expected_held).tolist()
+    assert set(devices.feeder[devices.is_moved]) == {"open_delta", "regulators"} - expected_held
+    assert verify_result(grid, None, files).passed

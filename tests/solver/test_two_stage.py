@@ -6,8 +6,6 @@ import pytest
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, Operation
 from tdopf.solver.master import two_stage
 from tdopf.solver.master.strategy import create_options
-from tdopf.solver.protocol import Reply
-from testbed.discrete_controls import enable_discrete_controls
 from testbed.oracle.monolithic import solve_monolithic_grid
 from tests.support.solving import RecordingPool
 
@@ -95,15 +93,6 @@ def test_each_fallback_reaches_the_optimum(grid, expected_objective, monkeypatch
     assert len(strategies) == failure_count + 1
     assert not statistics.warm_started
     assert statistics.objective == expected_objective
-
-
-@pytest.mark.parametrize(("failure_count", "optimizes_devices"), [(1, True), (2, False)])
-def test_devices_are_held_only_after_two_early_failures(grid, monkeypatch, failure_count, optimizes_devices):
-    fail_attempts(monkeypatch, failure_count)
-    pool = RecordingPool(enable_discrete_controls(grid))
-    pool.solve_grid()
-    last_start = [replies for command, _, replies in pool.exchanges if command.operation == Operation.START][-1]
-    assert last_start[:, Reply.RELAXED_DEVICE_COUNT].any() == optimizes_devices
 
 
 def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, monkeypatch):

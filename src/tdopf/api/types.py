@@ -151,6 +151,7 @@ class Summary(Struct, frozen=True):
     warm_started: bool
     format_version: int
     secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
+    held_device_count: Annotated[int, Meta(description="Devices that the solver held instead of optimizing.")] = 0
     warnings: tuple[str, ...] = ()
 
 
@@ -212,6 +213,7 @@ class DeviceSetting(Struct, frozen=True):
 
     element: str
     setting: float
+    held: Annotated[bool, Meta(description="The solver held the device instead of optimizing it.")] = False
 
 
 class FeederSetpoints(Struct, frozen=True):

@@ -15,6 +15,7 @@ def print_summary(summary: "Summary", **other_fields: object) -> None:
         "Forecast time": summary.forecast_time and format_time(summary.forecast_time),
         "Objective": f"{summary.objective:,.2f} $/h",
         "Secondary cost": f"{summary.secondary_cost:,.2f} $/h",
+        "Held devices": summary.held_device_count or None,
         "Iterations": f"{summary.master_iterations} ({summary.gather_rounds} gather rounds)",
         "Solve time": f"{summary.solve_seconds:.2f} s",
         "Boundary mismatch": f"{summary.max_boundary_mismatch_pu:.1e} pu",

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -11,6 +11,7 @@ class FeederSolution:
     der_p_kw: FloatArray
     der_q_kvar: FloatArray
     device_setting: FloatArray
+    device_is_held: BoolArray | None = None  # By the solver, although the case asks to optimize it. None: no device is.
 
 
 @dataclass(frozen=True, slots=True)

@@ -67,6 +67,7 @@ class FeederResult:
     digest: bytes
     ders: PackedColumns
     devices: PackedColumns
+    held_flags: bytes  # One byte per device; see FeederSolution.device_is_held.
     binding_limits: PackedColumns
     node_layout: PartLayout
 
@@ -106,7 +107,7 @@ class FeederFinalizer:
         self, conditions: FeederConditions, solution: FeederSolution, bus_voltage_pu: float, base_mva: float
     ) -> tuple[FeederResult, bytes]:
         """Encode ``solution`` and verify it at the master's ``bus_voltage_pu``; return its result and node part."""
-        feeder = self._feeder
+        feeder, is_held = self._feeder, solution.device_is_held
         tables = build_feeder_tables(feeder.circuit, solution)
         node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], self._name_columns)
         tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
@@ -116,6 +117,7 @@ class FeederFinalizer:
             digest=compute_tables_digest(tables, FEEDER_SCHEMAS),
             ders=pack_columns(tables["ders"], FEEDER_SCHEMAS["ders"]),
             devices=pack_columns(tables["devices"], FEEDER_SCHEMAS["devices"]),
+            held_flags=bytes(len(solution.device_setting)) if is_held is None else is_held.tobytes(),
             binding_limits=pack_columns(limits, LIMITS_SCHEMA),
             node_layout=node_layout,
         )
@@ -142,6 +144,7 @@ def assemble_result(
     """
     names, layouts = header.feeder_names, [result.node_layout for result in feeder_results]
     ders, devices = [result.ders for result in feeder_results], [result.devices for result in feeder_results]
+    is_held = np.frombuffer(b"".join(result.held_flags for result in feeder_results), bool)
     with ThreadPoolExecutor(1) as executor:
         # This file takes as long as all the rest, and Arrow encodes it without the GIL.
         ders_file = executor.submit(encode_feeder_rows, names, ders, FEEDER_SCHEMAS["ders"])
@@ -161,7 +164,7 @@ def assemble_result(
             raise VerificationError(_describe_failure(report.violations))
 
         limits = [pack_columns(binding_limits, LIMITS_SCHEMA), *(result.binding_limits for result in feeder_results)]
-        files["devices.parquet"] = encode_feeder_rows(names, devices, FEEDER_SCHEMAS["devices"])
+        files["devices.parquet"] = encode_feeder_rows(names, devices, FEEDER_SCHEMAS["devices"], held=is_held)
         files[LIMITS_FILE] = encode_feeder_rows(["", *names], limits, LIMITS_SCHEMA)
         node_footer = encode_node_footer(layouts)
     files["ders.parquet"] = ders_file.result()
@@ -175,6 +178,7 @@ def assemble_result(
         "status": "published",
         "objective": objective,
         "secondary_cost": control_cost + operation_cost,
+        "held_device_count": int(is_held.sum()),
         "master_iterations": int(statistics.master_iterations),
         "gather_rounds": int(statistics.gather_rounds),
         "warm_started": bool(statistics.warm_started),

@@ -140,6 +140,24 @@ class SolverOptions:
     edge_width_range_pu: Range = (1e-5, 3e-3)  # Of the augmented Lagrangian on a load's edge; see kernels/loads.py.
     jump_selection_barrier: float = 2e-5  # At this barrier, loads on a jump are moved to its high-voltage side.
 
+    # Whole positions of discrete devices; see feeder/rounding.py and feeder/trials.py.
+    # A relaxed device costs its operation cost times its squared step count, over this count. With twice the default
+    # move limit, a device whose step just pays moves that whole limit at once, and not one step per interval.
+    relaxed_step_count: float = 8.0
+    trial_barrier: float = 1e-3
+    trial_softness: float = 1e-12  # The inverse penalty of the limits.
+    trial_penalty: float = 1e8  # Of a change of the boundary voltage, per MVA of the feeder's size.
+    trial_violation_pu: float = 3e-5  # A trial is feasible if its violation and that change are within this.
+    trial_primal_tolerance: float = 1e-6
+    trial_largest_decrease: float = 0.3  # As largest_decrease.
+    trial_step_limit: int = 20
+    trial_proximal_growth: float = 4.0  # Per step, in the second half of the steps.
+    whole_step_fraction: float = 0.05  # A device this near a whole position is fixed without a trial.
+    rounding_pass_limit: int = 3
+    neighbor_trial_limit: int = 24
+    recovery_margin_pu: float = 3e-3  # Narrows the voltage limits in the trials of a feeder that has failed.
+    failing_error_fraction: float = 0.1  # A feeder has failed if its residual is this fraction of the largest.
+
     # The elastic coupling. An inverse penalty is the shift per unit of unpredicted gradient, for a feeder of 1 MVA.
     voltage_inverse_penalty: float = 1e-4
     power_inverse_penalty: float = 1.0

@@ -64,7 +64,7 @@ def create_reply(**values: float) -> list[float]:
 
 
 class Request(IntEnum):
-    """A request's row. START has the first three columns, with the marginal values of P and Q to start from."""
+    """A request's row. START has instead the voltage and marginal values to start from, and a ``DevicePolicy``."""
 
     # The end of the master's full step: its voltage, and its u and w from the anchor (see Reply).
     STEP_V = 0
@@ -76,9 +76,16 @@ class Request(IntEnum):
     BOUNDARY_Q = 5
 
 
+class DevicePolicy(IntEnum):
+    """How one feeder chooses the positions of its discrete devices during a run."""
+
+    OPTIMIZE = 0
+    MAXIMIZE_MARGIN = 1  # Prefer positions that are feasible over a wide range of bus voltages.
+    HOLD = 2
+
+
 class StartParameters(NamedTuple):
     is_warm: float
-    holds_devices: float  # If nonzero, every discrete device stays at its present setting.
     price_scale: float  # The scaled cost of 1 $/MWh.
     softness: float  # Of the voltage and current limits; see feeder/inequalities.py.
 

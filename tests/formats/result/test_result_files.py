@@ -28,7 +28,7 @@ EXPECTED_COLUMNS = {
     "generators.parquet": ["gen", "bus", "p_mw", "q_mvar", "vm_pu"],
     "boundaries.parquet": ["feeder", "bus", "vm_pu", "p_mw", "q_mvar"],
     "ders.parquet": ["feeder", "element", "p_kw", "q_kvar"],
-    "devices.parquet": ["feeder", "element", "setting"],
+    "devices.parquet": ["feeder", "element", "setting", "held"],
     "nodes.parquet": ["feeder", "node", "vm_pu", "va_deg"],
     "limits.parquet": ["feeder", "element", "limit", "value", "bound", "unit"],
 }

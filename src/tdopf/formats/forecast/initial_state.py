@@ -52,7 +52,7 @@ def encode_initial_state(settings: GridSettings, previous_files: Mapping[str, by
     if settings.secondary_cost_scale:
         parts.append(decode_table(previous_files["ders.parquet"]))
     if settings.optimize_discrete_controls:
-        parts.append(decode_table(previous_files["devices.parquet"]))
+        parts.append(decode_table(previous_files["devices.parquet"]).select(["feeder", "element", "setting"]))
     return encode_table(pa.concat_tables(parts, promote_options="default"))
 
 

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 
 from tdopf.formats.result.files import decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_arrow, join_names
-from tdopf.model.arrays import encode_names
+from tdopf.model.arrays import BoolArray, encode_names
 from tdopf.model.result import TRANSMISSION_SCHEMAS, Columns, Schema, Tables
 
 # One entry per column: names each followed by a zero byte, or little-endian 64-bit numbers. This form is canonical,
@@ -68,8 +68,10 @@ def encode_columns(columns: Columns, schema: Schema) -> bytes:
     return encode_table(pa.Table.from_arrays(arrays, list(schema)))
 
 
-def encode_feeder_rows(feeder_names: Sequence[str], rows: Sequence[PackedColumns], schema: Schema) -> bytes:
-    """Encode ``rows[k]`` under ``feeder_names[k]``, where an empty name is stored as null.
+def encode_feeder_rows(
+    feeder_names: Sequence[str], rows: Sequence[PackedColumns], schema: Schema, **flags: BoolArray
+) -> bytes:
+    """Encode ``rows[k]`` under ``feeder_names[k]``, where an empty name is stored as null. ``flags`` are last columns.
 
     The rows were verified before they were packed, so the file is decoded again and must equal them exactly.
     """
@@ -81,7 +83,8 @@ def encode_feeder_rows(feeder_names: Sequence[str], rows: Sequence[PackedColumns
     arrays = [nullable_names.take(convert_to_arrow(owner, int))]
     for position, column_type in enumerate(schema.values()):
         arrays.append(_unpack_column(b"".join([columns[position] for columns in rows]), column_type))
-    table = pa.Table.from_arrays(arrays, ["feeder", *schema])
+    arrays += [convert_to_arrow(values, int).cast(pa.bool_()) for values in flags.values()]
+    table = pa.Table.from_arrays(arrays, ["feeder", *schema, *flags])
     data = encode_table(table)
     if not decode_table(data).equals(table):
         raise RuntimeError(f"the encoded table with columns {table.column_names} differs from the verified rows")

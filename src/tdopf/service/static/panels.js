@@ -41,6 +41,7 @@ export function renderLatest(latest) {
   const figures = !latest ? [] : [
     ["Forecast time", formatCaseId(latest.forecast_time), "UTC"],
     ["Objective", formatNumber(latest.objective, 2), "$/h"],
+    ...(latest.held_device_count ? [["Held devices", latest.held_device_count, "not optimized"]] : []),
     ["Solve time", formatNumber(latest.solve_seconds, 2), "s"],
     ["Iterations", latest.master_iterations, latest.warm_started ? "warm" : "cold"],
     ["Boundary mismatch", latest.max_boundary_mismatch_pu.toExponential(1), "pu"],

@@ -1,7 +1,7 @@
 """A subproblem's response as a reply to the master, and the master's step as a step of the subproblem."""
 
+from tdopf.solver.feeder.devices import count_relaxed_devices
 from tdopf.solver.feeder.kernels.layout import BY_BARRIER, BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
-from tdopf.solver.feeder.rounding import count_relaxed_devices
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.window import estimate_voltage_window
 from tdopf.solver.protocol import Reply, Request, create_reply

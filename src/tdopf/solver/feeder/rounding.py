@@ -1,91 +1,133 @@
-"""Whole settings for a feeder's regulators and capacitors."""
+"""The choice of whole positions for a feeder's regulators and capacitors; docs/discrete-controls.md has the method.
 
-from collections.abc import Sequence
+Every comparison uses a trial's merit, so the search that improves feasible positions also repairs infeasible ones.
+"""
 
-import numpy as np
+from collections.abc import Iterator, Sequence
+from operator import attrgetter
 
-from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import FeederConditions
-from tdopf.solver.feeder.barrier_problem import Boundary, solve_barrier_problem
-from tdopf.solver.feeder.kernels.layout import NEWTON
-from tdopf.solver.feeder.model.formulation import convert_to_control
+from tdopf.solver.feeder.devices import DeviceRange, count_relaxed_devices
 from tdopf.solver.feeder.model.network import Device
-from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
-
-# A trial setting may be infeasible, so the limits are penalties while the trials run.
-_TRIAL_SOFTNESS = 1e-9
-_TRIAL_STEP_LIMIT = 12
-# The farther whole setting is tried too if the relaxed one is this far from the nearer, in steps, or if the nearer
-# violates a limit or moves the boundary voltage by more than this many pu.
-_AMBIGUOUS_DISTANCE = 0.4
-_ACCEPTED_VIOLATION = 1e-5
+from tdopf.solver.feeder.trials import Positions, Trial, TrialSolver
+from tdopf.solver.protocol import DevicePolicy
 
 
-def count_relaxed_devices(subproblem: Subproblem) -> int:
-    controls = subproblem.problem.controls
-    indices = range(subproblem.first_ratio, len(controls))
-    return sum(controls[index]["lower"] < controls[index]["upper"] for index in indices)
+def round_devices(
+    subproblem: Subproblem,
+    devices: Sequence[Device],
+    conditions: FeederConditions,
+    price_scale: float,
+    policy: DevicePolicy,
+) -> None:
+    """Fix the devices of a linearized subproblem at the best whole positions that the search finds."""
+    if not count_relaxed_devices(subproblem):
+        return
+    ranges, stages = [DeviceRange(device, conditions) for device in devices], subproblem.network.clusters["device"]
+    solver = TrialSolver(subproblem, ranges, price_scale * conditions.device_operation_cost)
+    order, best = stages[stages >= 0].tolist(), None
+    if policy == DevicePolicy.MAXIMIZE_MARGIN:
+        best = _PositionSearch(solver, order, subproblem.options.recovery_margin_pu).find_best_trial()
+        best = solver.solve_trial(best.positions, best)
+    if best is None or not best.is_feasible:
+        best = _PositionSearch(solver, order, 0.0).find_best_trial()
+    solver.adopt_trial(best)
 
 
-def _fix_control(subproblem: Subproblem, index: int, value: float) -> None:
-    control = subproblem.problem.controls[index]
-    control["lower"] = control["upper"] = subproblem.iterate.control[index] = value
+def _choose_best(*trials: Trial) -> Trial:
+    """Return the first of the trials with the lowest merit."""
+    return min(trials, key=attrgetter("merit"))
 
 
-def hold_devices(subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions) -> None:
-    """Fix each device of a new subproblem at the allowed whole setting nearest to its present one."""
-    for index, device in enumerate(devices, subproblem.first_ratio):
-        present = convert_to_control(device, conditions.device_setting[device.device_index])
-        _fix_control(subproblem, index, _list_nearest_values(subproblem, index, device, present)[0])
+def _replace_position(positions: Positions, device: int, position: int) -> Positions:
+    return (*positions[:device], position, *positions[device + 1 :])
 
 
-def get_device_settings(subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions) -> FloatArray:
-    """Return the settings of all devices, once the optimized ones are fixed."""
-    settings = conditions.device_setting.copy()
-    for device, value in zip(devices, subproblem.iterate.control[subproblem.first_ratio :], strict=True):
-        settings[device.device_index] = device.settings[
-            abs(convert_to_control(device, device.settings) - value).argmin()
-        ]
-    return settings
+class _PositionSearch:
+    def __init__(self, solver: TrialSolver, order: list[int], margin_pu: float) -> None:
+        """``order`` lists the devices from the source outward."""
+        self._solver, self._order, self._margin_pu = solver, order, margin_pu
+        self._ranges, self._options = solver.ranges, solver.options
 
+    def find_best_trial(self) -> Trial:
+        """Return a trial whose merit is at most that of the present positions."""
+        relaxed = self._solver.relaxed
+        if self._margin_pu:
+            relaxed = self._solve_trial(relaxed.positions, relaxed)
+        best = self._solve_trial(tuple(each.present for each in self._ranges), relaxed)
+        pairs = zip(self._ranges, relaxed.values, strict=True)
+        if not best.is_feasible or any(each.list_nearest_positions(value)[0] != each.present for each, value in pairs):
+            rounded = self._improve_trial(self._round_with_restarts(relaxed))
+            if rounded.merit < best.merit - self._solver.smallest_gain:
+                return rounded
+        return self._improve_trial(best)
 
-def _list_nearest_values(subproblem: Subproblem, index: int, device: Device, value: float) -> FloatArray:
-    """Return the control values of the two allowed whole settings nearest to ``value``, the nearer first."""
-    control, values = subproblem.problem.controls[index], convert_to_control(device, device.settings)
-    values = values[(values > control["lower"] - 1e-9) & (values < control["upper"] + 1e-9)]
-    return values[np.argsort(abs(values - value))[:2]]
+    def _improve_trial(self, trial: Trial) -> Trial:
+        last_trial_count = self._solver.trial_count + self._options.neighbor_trial_limit
+        while better := self._find_better_neighbor(trial, last_trial_count):
+            trial = better
+        return trial
 
+    def _solve_trial(self, positions: Positions, start: Trial) -> Trial:
+        return self._solver.solve_trial(positions, start, self._margin_pu)
 
-def round_devices(subproblem: Subproblem, devices: Sequence[Device]) -> None:
-    """Fix the devices one at a time from the source outward, so that the others and the DERs can compensate."""
-    softness, gradient = subproblem.softness, subproblem.response[0][-1] + subproblem.response[0][NEWTON]
-    subproblem.softness = max(softness, _TRIAL_SOFTNESS)
-    boundary = Boundary.from_iterate(subproblem)._replace(
-        gradient_range=(min(gradient, 0.0), max(gradient, 0.0)), penalty_factor=10.0
-    )
-    stages = subproblem.network.clusters["device"]
-    for position in stages[stages >= 0].tolist():
-        index = subproblem.first_ratio + position
-        relaxed, state, trials = subproblem.iterate.control[index], export_iterate(subproblem), []
-        values = _list_nearest_values(subproblem, index, devices[position], relaxed)
-        for value in values:
-            import_iterate(subproblem, state)
-            _fix_control(subproblem, index, value)
-            subproblem.set_boundary(subproblem.voltage, subproblem.marginal)
-            if abs(value - relaxed) < 0.02 * np.ptp(values):
+    def _round_with_restarts(self, relaxed: Trial) -> Trial:
+        """Round in order. A device that has no feasible position then is fixed first in the next pass."""
+        order, trials = self._order, []
+        for _ in range(self._options.rounding_pass_limit):
+            trial, blocked = self._round_in_order(order, relaxed)
+            trials.append(trial)
+            if trial.is_feasible or blocked is None or blocked == order[0]:
                 break
-            subproblem.linearize()
-            solve_barrier_problem(subproblem, boundary, step_limit=_TRIAL_STEP_LIMIT)
-            (_, p, q), rise = subproblem.response, subproblem.voltage - boundary.voltage
-            cost = subproblem.residuals.lagrangian + boundary.marginal.real * p[-1] + boundary.marginal.imag * q[-1]
-            cost -= rise * (gradient + subproblem.response[0][-1] + subproblem.response[0][NEWTON]) / 2
-            trials.append((np.nan_to_num(cost, nan=np.inf), value, export_iterate(subproblem)))
-            is_feasible = max(subproblem.residuals.violation, abs(rise) / 10) < _ACCEPTED_VIOLATION
-            if is_feasible and abs(value - relaxed) < _AMBIGUOUS_DISTANCE * np.ptp(values):
+            order = [blocked, *(device for device in order if device != blocked)]
+        return _choose_best(*trials)
+
+    def _round_in_order(self, order: list[int], relaxed: Trial) -> tuple[Trial, int | None]:
+        """Fix the devices one at a time, so that the others and the DERs can compensate.
+
+        Return the last trial, and the first device for which both neighboring positions were infeasible.
+        """
+        trial, positions, blocked = relaxed, relaxed.positions, None
+        for device in order:
+            values, value = self._ranges[device].values, trial.values[device]
+            nearer, farther = self._ranges[device].list_nearest_positions(value)
+            positions = _replace_position(positions, device, nearer)
+            if abs(values[nearer] - value) < self._options.whole_step_fraction * abs(values[nearer] - values[farther]):
+                continue
+            start, trial = trial, self._solve_trial(positions, trial)
+            if not trial.is_feasible:
+                trial = _choose_best(trial, self._solve_trial(_replace_position(positions, device, farther), start))
+            if not trial.is_feasible and blocked is None:
+                blocked = device
+            positions = trial.positions
+        return self._solve_trial(positions, trial), blocked
+
+    def _find_better_neighbor(self, trial: Trial, last_trial_count: int) -> Trial | None:
+        for positions in self._list_promising_neighbors(trial):
+            if self._solver.trial_count >= last_trial_count:
                 break
-        if len(trials) > 1:
-            _, value, state = min(trials, key=lambda trial: trial[0])
-            import_iterate(subproblem, state)
-            _fix_control(subproblem, index, value)
-    subproblem.softness = softness
+            neighbor = self._solve_trial(positions, trial)
+            if neighbor.merit < trial.merit - self._solver.smallest_gain:
+                return neighbor
+        return None
+
+    def _list_promising_neighbors(self, trial: Trial) -> Iterator[Positions]:
+        """Yield the single steps that lower the merit to first order: all together, then the most promising first.
+
+        If there are none and the merit is convex, ``trial`` is optimal.
+        """
+        moves = []
+        for device, (position, device_range) in enumerate(zip(trial.positions, self._ranges, strict=True)):
+            assert position is not None
+            values, step_counts = device_range.values, device_range.step_counts
+            for target in {position - 1, position + 1} - {-1, len(values)}:
+                change = trial.gradient[device] * (values[target] - values[position])
+                change += self._solver.operation_cost * (step_counts[target] - step_counts[position])
+                if change < -self._solver.smallest_gain:
+                    moves.append((change, device, target))
+        targets = {device: target for _, device, target in moves}
+        if len(targets) > 1:
+            yield tuple(targets.get(device, position) for device, position in enumerate(trial.positions))
+        for _, device, target in sorted(moves):
+            yield _replace_position(trial.positions, device, target)

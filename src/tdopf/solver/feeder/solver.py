@@ -6,6 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
+from tdopf.solver.feeder.devices import find_held_devices, get_device_settings, hold_devices
 from tdopf.solver.feeder.kernels.layout import VOLTAGE
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.prediction import (
@@ -14,13 +15,13 @@ from tdopf.solver.feeder.prediction import (
     predict_reply,
 )
 from tdopf.solver.feeder.reply import build_reply, convert_master_step
-from tdopf.solver.feeder.rounding import get_device_settings, hold_devices, round_devices
+from tdopf.solver.feeder.rounding import round_devices
 from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.violations import compute_admitting_limits, describe_worst_limit
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
-from tdopf.solver.protocol import Action, AdvanceParameters, Reply, Request, StartParameters
+from tdopf.solver.protocol import Action, AdvanceParameters, DevicePolicy, Reply, Request, StartParameters
 
 
 class FeederSolver:
@@ -52,7 +53,7 @@ class FeederSolver:
             return np.array([self._compute_master_step(command.barrier, parameters, request)[0]])
         reply = None
         if command.operation == Operation.START:
-            self._start(command.barrier, StartParameters(*command.parameters), *request)
+            self._start(command.barrier, StartParameters(*command.parameters), request)
         else:
             reply = self._advance(command.barrier, AdvanceParameters(*command.parameters), request)
         if reply is None:
@@ -69,6 +70,7 @@ class FeederSolver:
             der_p_kw=power_kva[0].copy(),
             der_q_kvar=power_kva[1].copy(),
             device_setting=get_device_settings(subproblem, self._formulation.compiled.devices, self._conditions),
+            device_is_held=find_held_devices(self._formulation.compiled.devices, self._conditions, self._device_policy),
         )
 
     def get_warm_start(self) -> FloatArray:
@@ -86,14 +88,14 @@ class FeederSolver:
     def _export_present_state(self) -> FloatArray:
         subproblem = self._subproblem
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
-        head = [self._price_scale, *self._reply, *self._sent_reply]
+        head = [self._price_scale, self._device_policy, *self._reply, *self._sent_reply]
         return np.concatenate([head, ratios["lower"], ratios["upper"], export_iterate(subproblem)])
 
     def _import_present_state(self, state: FloatArray) -> None:
-        subproblem = self._create_subproblem(float(state[0]))
+        subproblem, self._device_policy = self._create_subproblem(float(state[0])), DevicePolicy(int(state[1]))
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
         ends = 2 * len(Reply) + len(ratios) * np.arange(3)
-        replies, ratios["lower"], ratios["upper"], iterate = np.split(state[1:], ends)
+        replies, ratios["lower"], ratios["upper"], iterate = np.split(state[2:], ends)
         if not import_iterate(subproblem, iterate):
             raise ValueError("state is a checkpoint of another feeder")
         subproblem.restore_linearization()
@@ -114,11 +116,11 @@ class FeederSolver:
         self._subproblem = Subproblem(self._formulation, self._formulation.build_problem(self._conditions, price_scale))
         return self._subproblem
 
-    def _start(
-        self, barrier: float, parameters: StartParameters, voltage: float, marginal_p: float, marginal_q: float
-    ) -> None:
+    def _start(self, barrier: float, parameters: StartParameters, request: list[float]) -> None:
+        voltage, marginal_p, marginal_q, policy = request
+        self._device_policy = DevicePolicy(int(policy))
         subproblem, warm_start = self._create_subproblem(parameters.price_scale), self._warm_start
-        if parameters.holds_devices:
+        if self._device_policy == DevicePolicy.HOLD:
             hold_devices(subproblem, self._formulation.compiled.devices, self._conditions)
         is_warm = parameters.is_warm and warm_start is not None and import_iterate(subproblem, warm_start)
         if is_warm:
@@ -154,7 +156,8 @@ class FeederSolver:
             self._import_present_state(self._checkpoint)
         subproblem, reply = self._subproblem, self._reply
         if action == Action.ROUND:
-            round_devices(subproblem, self._formulation.compiled.devices)
+            devices = self._formulation.compiled.devices
+            round_devices(subproblem, devices, self._conditions, self._price_scale, self._device_policy)
         if action >= Action.RECENTER:
             subproblem.start_warm(barrier)
             subproblem.linearize()

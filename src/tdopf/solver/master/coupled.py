@@ -1,5 +1,6 @@
 """The master's iterate together with the feeders' replies to it, and the moves that keep the two consistent."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import (
     Action,
     AdvanceParameters,
+    DevicePolicy,
     Reply,
     Request,
     StartParameters,
@@ -77,7 +79,7 @@ class CoupledIterate:
         barrier: float,
         warm: MasterIterate | None,
         *,
-        holds_devices: bool = False,
+        device_policies: Sequence[DevicePolicy] = (),
         violation_penalty: ViolationPenalty | None = None,
     ) -> None:
         """Begin a run. With ``violation_penalty``, it minimizes the violations instead of the cost."""
@@ -93,9 +95,8 @@ class CoupledIterate:
             rows = np.column_stack([voltage, np.tile([price, 0.0], (len(bus_index), 1))])
         else:
             rows = np.column_stack([warm.voltage[bus_index], warm.y[bus_index]])
-        parameters = StartParameters(
-            warm is not None, holds_devices, problem.cost_scale * problem.network.base_mva, softness[1]
-        )
+        rows = np.column_stack([rows, device_policies or [DevicePolicy.OPTIMIZE] * len(rows)])
+        parameters = StartParameters(warm is not None, problem.cost_scale * problem.network.base_mva, softness[1])
         self.replies = self._exchange(Operation.START, parameters, rows)
         self.power = self._get_draw()
         self._windows.remove_windows()

@@ -16,12 +16,14 @@ from tdopf.solver.interface import (
 )
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.device_recovery import find_failing_feeders, revise_device_policies
 from tdopf.solver.master.diagnosis import describe_infeasibility, minimize_violations
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.prices import find_undetermined_prices
 from tdopf.solver.master.strategy import list_strategies
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
+from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.report import build_solution
@@ -89,21 +91,28 @@ def _try_strategies(
 ) -> bool:
     """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
     runs = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
-    has_devices = holds_devices = False
-    for index, (strategy, start) in enumerate(runs):
+    policies, has_devices = [DevicePolicy.OPTIMIZE] * len(feeder_names), False
+    # Moves can also fail in the transmission network, where no feeder is identified. So with devices two more runs
+    # follow: one that holds them all, and one that frees those of the feeders that fail then.
+    for index, (strategy, start) in enumerate(runs + [(strategies[0], None)] * 2):
+        if index >= len(runs) and not has_devices:
+            break
+        if index == len(runs):
+            policies = [DevicePolicy.HOLD] * len(feeder_names)
         try:
             if start is not None:
                 _start_warm(iterate, start)
             else:
-                iterate.start(strategy.cold_barrier, None, holds_devices=holds_devices)
-            has_devices = iterate.has_relaxed_devices()
+                iterate.start(strategy.cold_barrier, None, device_policies=policies)
+            has_devices |= iterate.has_relaxed_devices()
             follow_central_path(iterate, strategy, observe, None if index else InfeasibilityMonitor(strategy))
             return start is not None
         except ConvergenceError as error:
             failure = error
-        # Rounding can make a feasible case infeasible, so later runs keep the present settings. One failure
-        # before the rounding is no evidence of that.
-        holds_devices |= has_devices and (index > 0 or not iterate.has_relaxed_devices())
+        if has_devices:
+            bus_index, voltage = iterate.attachment.bus_index, iterate.master.voltage
+            is_failing = find_failing_feeders(iterate.replies, bus_index, voltage, strategy)
+            policies = revise_device_policies(policies, is_failing)
         with suppress(ConvergenceError):
             if index == 0 and minimize_violations(iterate, observe):
                 raise InfeasibleError(describe_infeasibility(iterate, feeder_names))

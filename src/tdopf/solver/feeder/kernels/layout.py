@@ -123,6 +123,7 @@ TERM_COUNT = 4
 CHANGE, SLACK_STEP, DUAL_STEP = range(3)
 # Columns of Workspace.pivots after the two right-hand sides.
 INVERSE_PIVOT, P_MULTIPLIER = 2, 3
+RATIO_GRADIENT = P_MULTIPLIER  # A device's column instead: the derivative of the Lagrangian, without its own cost.
 
 _Scalar = Annotated[float, types.float64]
 _Vector = Annotated[FloatArray, types.float64[::1]]

@@ -20,6 +20,7 @@ from tdopf.solver.feeder.kernels.layout import (
     INVERSE_PIVOT,
     MULTIPLIER,
     NEWTON,
+    RATIO_GRADIENT,
     RESIDUAL,
     SCRATCH_BLOCK,
     VOLTAGE,
@@ -196,6 +197,7 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
             add_complex(couplings, (2 * index + side) * couplings.shape[2] + transfer.upstream, value)
     control = controls[index]
     is_free = control.lower < control.upper
+    pivots[index, RATIO_GRADIENT] = pivots[index, RESIDUAL]
     pivots[index, RESIDUAL] += control.linear_cost + 2 * control.quadratic_cost * iterate.control[index]
     residual = is_free * abs(pivots[index, RESIDUAL]) * control.scale
     pivots[index, NEWTON] += pivots[index, RESIDUAL]

@@ -79,6 +79,17 @@ def _add_squared_distances(weight: FloatArray, center: FloatArray, price_scale: 
         control.quadratic_cost += scaled_weight
 
 
+def _set_relaxed_operation_cost(control: Record, device: Device, conditions: FeederConditions, factor: float) -> None:
+    """Charge ``factor`` times the operation cost per squared step, which is smooth where the true cost is not."""
+    index = device.device_index
+    setting_range = conditions.device_setting_max[index] - conditions.device_setting_min[index]
+    steps_per_unit = setting_range / (device.settings[1] - device.settings[0]) / control["scale"]
+    weight = factor * conditions.device_operation_cost * steps_per_unit**2
+    present = convert_to_control(device, conditions.device_setting[index])
+    control["constant_cost"], control["linear_cost"] = weight * present**2, -2 * weight * present
+    control["quadratic_cost"] = weight
+
+
 class Formulation:
     """The parts of a feeder's problem that outlast a case."""
 
@@ -147,6 +158,7 @@ class Formulation:
             )
             control["scale"] = control["upper"] - control["lower"]
             control["weight"] = control["scale"] * self.size_mva
+            _set_relaxed_operation_cost(control, device, conditions, price_scale / self.options.relaxed_step_count)
         return Problem(
             options=self._kernel_options,
             loads=load_rows,

@@ -1,0 +1,120 @@
+"""Trial solves of one feeder at given device positions, which compare those positions without the master.
+
+A trial keeps the marginal values of the relaxed solution. Steep quadratic penalties replace the limits, and keep the
+boundary voltage near the relaxed one, so infeasible positions have a finite merit and a gradient toward feasibility.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.devices import DeviceRange, fix_device
+from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, NEWTON, RATIO_GRADIENT
+from tdopf.solver.feeder.state import export_iterate, import_iterate
+from tdopf.solver.feeder.subproblem import Subproblem
+
+Positions = tuple[int | None, ...]  # Per device, an index into its DeviceRange. None leaves the device relaxed.
+
+
+class Trial(NamedTuple):
+    merit: float  # The scaled cost, with the operation cost and the penalties.
+    positions: Positions
+    is_feasible: bool
+    values: list[float]  # Of each device's control.
+    gradient: list[float]  # Of the merit without the operation cost, by each fixed device's control.
+    state: FloatArray
+
+
+class TrialSolver:
+    """Create it from a linearized subproblem with relaxed devices, which each trial then overwrites."""
+
+    def __init__(self, subproblem: Subproblem, ranges: Sequence[DeviceRange], operation_cost: float) -> None:
+        self.ranges, self.operation_cost, self.options = ranges, operation_cost, subproblem.options
+        self.smallest_gain = self.options.trial_barrier * subproblem.size_mva  # The barrier distorts merits this much.
+        self.trial_count = 0
+        self._subproblem, self._problem, self._softness = subproblem, subproblem.problem, subproblem.softness
+        self._voltage, self._voltage_penalty = subproblem.voltage, self.options.trial_penalty * subproblem.size_mva
+        # The transmission network balances the relaxed voltage gradient, and any smaller one of the same sign.
+        gradient = subproblem.response[0][-1] + subproblem.response[0][NEWTON]
+        self._balanced_gradients = (min(gradient, 0.0), max(gradient, 0.0))
+        self._trials: dict[tuple[Positions, float], Trial] = {}
+        self.relaxed = self._create_trial(self._compute_cost(), (None,) * len(ranges), is_feasible=True)
+
+    def solve_trial(self, positions: Positions, start: Trial, margin_pu: float = 0.0) -> Trial:
+        """Solve from the state of ``start``, with the voltage limits narrowed by ``margin_pu`` on both sides."""
+        if (positions, margin_pu) not in self._trials:
+            self._trials[positions, margin_pu] = self._solve_new_trial(positions, start, margin_pu)
+            self.trial_count += 1
+        return self._trials[positions, margin_pu]
+
+    def adopt_trial(self, trial: Trial) -> None:
+        """Leave the subproblem at ``trial``, with its own limits and without a linearization."""
+        self._subproblem.problem = self._problem
+        self._load_state(trial.positions, trial)
+        self._subproblem.softness = self._softness
+
+    def _solve_new_trial(self, positions: Positions, start: Trial, margin_pu: float) -> Trial:
+        subproblem, problem, options = self._subproblem, self._problem, self.options
+        subproblem.problem = problem._replace(
+            voltage_min=problem.voltage_min + margin_pu, voltage_max=problem.voltage_max - margin_pu
+        )
+        self._load_state(positions, start)
+        subproblem.softness = options.trial_softness
+        subproblem.start_warm(options.trial_barrier)
+        is_converged = self._run_newton()
+        merit, residuals = self._compute_cost(), subproblem.residuals
+        if not math.isfinite(merit):
+            return start._replace(merit=math.inf, positions=positions, is_feasible=False)
+        if not is_converged:  # The cost is then an estimate, which the relaxed one bounds from below.
+            error = max(residuals.violation, residuals.primal)
+            merit = max(merit, self.relaxed.merit) + self._voltage_penalty * error**2
+        pairs = zip(self.ranges, positions, strict=True)
+        merit += self.operation_cost * sum(each.step_counts[index] for each, index in pairs if index is not None)
+        error = max(residuals.violation, abs(subproblem.voltage - self._voltage))
+        return self._create_trial(merit, positions, is_feasible=is_converged and error <= options.trial_violation_pu)
+
+    def _load_state(self, positions: Positions, trial: Trial) -> None:
+        subproblem = self._subproblem
+        import_iterate(subproblem, trial.state)
+        for device, (position, device_range) in enumerate(zip(positions, self.ranges, strict=True)):
+            if position is None:
+                control = subproblem.problem.controls[subproblem.first_ratio + device]
+                control["lower"], control["upper"] = min(device_range.values), max(device_range.values)
+            else:
+                fix_device(subproblem, device, device_range.values[position])
+
+    def _create_trial(self, merit: float, positions: Positions, *, is_feasible: bool) -> Trial:
+        subproblem, first = self._subproblem, self._subproblem.first_ratio
+        values, gradient = (
+            subproblem.iterate.control[first:].tolist(),
+            subproblem.work.pivots[first:, RATIO_GRADIENT].tolist(),
+        )
+        return Trial(merit, positions, is_feasible, values, gradient, export_iterate(subproblem))
+
+    def _compute_cost(self) -> float:
+        """Return the feeder's own cost, plus that of its draw and of moving its boundary voltage."""
+        subproblem = self._subproblem
+        (_, p, q), marginal, rise = subproblem.response, subproblem.marginal, subproblem.voltage - self._voltage
+        voltage_cost = rise * (self._voltage_penalty * rise / 2 - self._balanced_gradients[rise < 0])
+        return subproblem.residuals.lagrangian + marginal.real * p[-1] + marginal.imag * q[-1] + voltage_cost
+
+    def _run_newton(self) -> bool:
+        """Minimize ``_compute_cost``; return whether that converged."""
+        subproblem, options, (smallest, largest) = self._subproblem, self.options, self._balanced_gradients
+        subproblem.linearize()
+        for step_count in range(options.trial_step_limit):
+            by_voltage = subproblem.response[0]
+            curvature = max(by_voltage[BY_VOLTAGE], 0.0)
+            gradient = by_voltage[-1] + by_voltage[NEWTON] - curvature * (subproblem.voltage - self._voltage)
+            excess = gradient - min(max(gradient, smallest), largest)
+            voltage = self._voltage - excess / (self._voltage_penalty + curvature)
+            length, decrease = subproblem.compute_step(options.trial_barrier, voltage, 0j)
+            is_balanced = subproblem.residuals.primal <= options.trial_primal_tolerance
+            if is_balanced and length == 1 and decrease <= options.trial_largest_decrease:
+                return True
+            if 2 * step_count >= options.trial_step_limit:  # A growing proximal term ends a cycle across a load's edge.
+                subproblem.regularization_floor = options.trial_proximal_growth * subproblem.regularization
+            subproblem.take_step(options.trial_barrier, length)
+            subproblem.linearize()
+        return False
