@@ -35,7 +35,7 @@ class ReplicaReader:
     async def read_ranges(self, requests: Sequence[Get]) -> list[list[KeyValue]]:
         self._last_read_time = time.monotonic()
         try:
-            address = self._member.config.address if self._member.has_served else await self._wait_for_copy()
+            address = await self._wait_for_address()
             return await self._member.client.read_ranges(address, requests)
         except EtcdError as error:
             raise RefusedError(str(error)) from error
@@ -43,15 +43,20 @@ class ReplicaReader:
     async def aclose(self) -> None:
         await cancel_tasks([self._copy_task] if self._copy_task else [])
 
-    async def _wait_for_copy(self) -> Address:
-        if not self._member.describe_disk().log_position:
-            raise EtcdError(f"{self._member.config.name} has no log")
-        if self._copy_task is None or self._copy_task.done():
+    async def _wait_for_address(self) -> Address:
+        """Return the address of the member or of its copy, whichever serves first."""
+        member = self._member
+        if not member.has_served and (self._copy_task is None or self._copy_task.done()):
+            if not member.describe_disk().log_position:
+                raise EtcdError(f"{member.config.name} has no log")
             self._copy_task = asyncio.create_task(self._serve_copy())
-        while self._copy_address is None:
-            if (await asyncio.wait([self._copy_task], timeout=_POLL_SECONDS / 10))[0]:
-                raise EtcdError(f"no copy of {self._member.config.name} is running")
-        return self._copy_address
+        while not member.has_served:
+            if self._copy_address:
+                return self._copy_address
+            if self._copy_task is None or self._copy_task.done():
+                raise EtcdError(f"no copy of {member.config.name} is running")
+            await asyncio.sleep(_POLL_SECONDS / 10)
+        return member.config.address
 
     async def _serve_copy(self) -> None:
         member = self._member
