@@ -133,4 +133,6 @@ def _extract_transmission_solution(network, program, x, multipliers):
         generator_q_mvar=values["q"] * network.base_mva,
         boundary_p_mw=values["boundary"][1::3].copy(),
         boundary_q_mvar=values["boundary"][2::3].copy(),
+        dc_line_power=network.dc_lines
+        and np.append(values["dc_p"], values["dc_q"]).reshape(4, -1).T * [-1, 1, 1, 1] * network.base_mva,
     )

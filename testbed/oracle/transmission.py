@@ -35,6 +35,8 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     bus_count, generator_count = len(buses.number), len(generators.bus_index)
     cost_curves = {"p": generators.active_cost} | ({"q": generators.reactive_cost} if generators.reactive_cost else {})
     flow_count = 2 * network.branches.in_service.sum() * use_flow_variables
+    lines = network.dc_lines
+    line_count = 0 if lines is None else len(lines.from_index)
     program = Program(
         voltage=bus_count,
         angle=bus_count,
@@ -44,6 +46,9 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
             f"{name}_epigraph": len(_list_segments(curves, generators.in_service)[1])
             for name, curves in cost_curves.items()
         },
+        dc_p=2 * line_count,  # Injected at all from ends, then at all to ends.
+        dc_q=2 * line_count,
+        dc_epigraph=0 if lines is None else len(_list_segments(lines.cost, lines.in_service)[1]),
         flow_p=flow_count,
         flow_q=flow_count,
         boundary=3 * len(feeder_bus_numbers),
@@ -67,6 +72,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     host = np.array([index_by_number[number] for number in feeder_bus_numbers], dtype=int)
     to_bus = sparse.eye_array(bus_count, format="csr")[buses.in_service].tocsc()
     (squared_voltage,) = program.apply_function(SQUARE, [variables["voltage"]])
+    converter_bus = np.zeros(0, int) if lines is None else np.append(lines.from_index, lines.to_index)
     for name, flow, draw, shunt, load in (
         ("p", flow_p, variables["boundary"][1::3], buses.shunt_mw, buses.load_mw),
         ("q", flow_q, variables["boundary"][2::3], -buses.shunt_mvar, buses.load_mvar),
@@ -76,6 +82,7 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
             to_bus @ scale_rows(shunt / base_mva, squared_voltage),
             to_bus[:, host] @ draw / base_mva,
             -to_bus[:, generators.bus_index] @ variables[name],
+            -to_bus[:, converter_bus] @ variables[f"dc_{name}"],
             lower=-to_bus @ load / base_mva,
             upper=-to_bus @ load / base_mva,
         )
@@ -94,6 +101,8 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     program.add_constraints(angle_difference[limited], lower=lower[limited], upper=upper[limited])
 
     _add_reactive_capability(program, generators, base_mva)
+    if lines is not None:
+        _add_dc_lines(program, lines, base_mva)
     for name, curves in cost_curves.items():
         _add_cost(program, curves, generators.in_service, variables[name] * base_mva, variables[f"{name}_epigraph"])
     return program
@@ -113,6 +122,18 @@ def _add_reactive_capability(program, generators, base_mva):
     if generators.q_per_p is not None:
         rows = np.flatnonzero(generators.in_service & ~np.isnan(generators.q_per_p))
         program.add_constraints(q_mvar[rows], -scale_rows(generators.q_per_p[rows], p_mw[rows]))
+
+
+def _add_dc_lines(program, lines, base_mva):
+    p_min, p_max, rows = lines.p_min_mw, lines.p_max_mw, np.flatnonzero(lines.in_service)
+    lower = np.append(np.where(p_max >= 0, -p_max, -np.inf), np.where(p_min < 0, p_min, -np.inf))
+    upper = np.append(np.where(p_min >= 0, -p_min, np.inf), np.where(p_max < 0, p_max, np.inf))
+    for name, bounds in (("dc_p", (lower, upper)), ("dc_q", (lines.q_min_mvar.T.ravel(), lines.q_max_mvar.T.ravel()))):
+        program.bound_variables(name, *np.where(np.tile(lines.in_service, 2), bounds, 0) / base_mva)
+    injection = program.variables["dc_p"] * base_mva
+    flow, delivery, loss = -injection[: len(p_min)], injection[len(p_min) :], lines.loss_mw[rows]
+    program.add_constraints(scale_rows(1 - lines.loss_per_mw, flow)[rows], -delivery[rows], lower=loss, upper=loss)
+    _add_cost(program, lines.cost, lines.in_service, flow, program.variables["dc_epigraph"])
 
 
 def _list_segments(curves, in_service):

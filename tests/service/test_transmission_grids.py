@@ -1,4 +1,4 @@
-"""Transmission features on a real cluster: ramp limits after failures, and warnings."""
+"""Transmission features on a real cluster: ramp limits after failures, warnings and DC lines."""
 
 import pytest
 
@@ -70,3 +70,19 @@ def test_generator_whose_minimum_has_no_load_is_shut_down(client, tmp_path):
     result = publish_forecast(client, "tripped", 0, table)
     assert result.summary.warnings == ("gen.2 is shut down, because its island has no load",)
     assert get_generation_mw(result)[1] == 0
+
+
+def test_dc_line_is_published_verified_and_exported(client, tmp_path):
+    dc_line = "mpc.dcline = [1 10 1 0 0 0 0 1 1 20 30 -9 9 -9 9 1 0.01];\nmpc.gencost"
+    client.add_grid(write_changed_grid(tmp_path, "direct", ("mpc.gencost", dc_line)))
+    (tmp_path / "forecast.csv").write_text("element,scale\nbus.*,1.1\n")
+    results = [publish_forecast(client, "direct", index, tmp_path / "forecast.csv") for index in range(2)]
+    (row,) = results[1].read_table("dc_lines").itertuples()
+    assert (row.dcline, row.from_bus, row.to_bus) == (1, 1, 10) and 20 <= row.p_from_mw <= 30
+    assert row.p_to_mw == pytest.approx(0.99 * row.p_from_mw - 1)
+
+    results[1].download_files(tmp_path / "result")
+    verify = ("verify", tmp_path, tmp_path / "result", "--forecast", tmp_path / "forecast.csv", "--json")
+    assert run_tdopf(*verify)["passed"]
+    (tmp_path / "result" / "dc_lines.parquet").unlink()
+    assert run_tdopf(*verify, expected_status=1)["violations"][0]["element"] == "dc_lines.parquet"

@@ -4,7 +4,7 @@ from dataclasses import fields, replace
 
 import numpy as np
 
-from tdopf.model.transmission import Branches, Buses, CostCurves, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork
 
 BUS_COUNT = 12
 LEAF_BUS = 11
@@ -113,6 +113,31 @@ def add_reactive_costs(network):
     return replace_generator_fields(network, reactive_cost=CostCurves(polynomial, owner, slope, np.arange(6.0)))
 
 
+def add_dc_lines(network, first_to_bus=7):
+    """A lossy line with a piecewise cost, a line that must run in reverse, an idle line, and a free reversible one."""
+    polynomial = np.array([[0, 0, 0], [3, 0.2, 0.01], [9, 9, 9], [0, 0, 0]])
+    lines = DcLines(
+        from_index=np.array([0, 4, 1, 2], np.int32),
+        to_index=np.array([first_to_bus, 0, 5, 3], np.int32),
+        in_service=np.array([True, True, False, True]),
+        p_min_mw=np.array([0.0, -30, 5, -50]),
+        p_max_mw=np.array([60.0, -5, 10, 50]),
+        q_min_mvar=np.array([[-10.0, -20], [0, -5], [1, 1], [-np.inf, -3]]),
+        q_max_mvar=np.array([[10.0, 20], [0, 5], [2, 2], [np.inf, 3]]),
+        loss_mw=np.array([1.0, 0.5, 1, 0]),
+        loss_per_mw=np.array([0.02, -0.01, 0, 0]),
+        cost=CostCurves(polynomial, np.zeros(2, np.int32), np.array([0.1, 0.6]), np.array([0.0, -10])),
+    )
+    return replace(network, dc_lines=lines)
+
+
+def supply_leaf_by_dc_line(network):
+    network = update_rows(
+        update_rows(network, "branches", LEAF_BRANCH, in_service=False), "buses", LEAF_BUS, is_reference=True
+    )
+    return add_dc_lines(network, LEAF_BUS)
+
+
 def add_outages(network):
     network = update_rows(network, "buses", LEAF_BUS, in_service=False)
     network = update_rows(network, "branches", [LEAF_BRANCH, 15], in_service=False, resistance_pu=0, reactance_pu=0)
@@ -165,6 +190,8 @@ NETWORK_VARIANTS = {
     "all_generator_features": lambda network: add_piecewise_costs(
         add_reactive_costs(add_capability_curves(add_dispatchable_load(network)))
     ),
+    "dc_lines": lambda network: add_dc_lines(NETWORK_VARIANTS["all_generator_features"](network)),
+    "dc_island": supply_leaf_by_dc_line,
     "concave_cost": _define_update("generators", 2, cost_polynomial=[0, 25, -0.01]),
     "outages": lambda network: add_outages(add_piecewise_costs(network)),
     "two_islands": add_island,

@@ -41,3 +41,23 @@ def test_capability_curve_is_a_binding_limit():
     limits = check_solution(network, solve_transmission(network).solution).get_binding_limits()
     rows = set(zip(limits["element"], limits["limit"], strict=True))
     assert (b"gen.1", b"capability_min") in rows
+
+
+@pytest.mark.parametrize(
+    ("line", "column", "change", "limit"),
+    [
+        (0, 1, 0.0002, "losses"),
+        (0, 0, 61, "p_from_max"),
+        (1, 1, -30, "p_to_min"),
+        (1, 2, 0.0002, "q_from_max"),
+        (3, 3, -7, "q_to_min"),
+        (2, 0, 0.0002, "out_of_service"),
+    ],
+)
+def test_error_in_a_dc_line_is_a_violation(line, column, change, limit):
+    network = NETWORK_VARIANTS["dc_lines"](create_network())
+    solution = solve_transmission(network).solution
+    solution.dc_line_power[line, column] += change
+    violations = {(item.element, item.limit) for item in check_solution(network, solution).violations}
+    assert (f"dcline.{line + 1}", limit) in violations
+    assert any(limit.endswith("_balance") for _, limit in violations)

@@ -19,6 +19,7 @@ def resolve_islands(
 ) -> TransmissionNetwork:
     """Return ``network`` with one reference bus per island, and with islands that have no generator out of service.
 
+    DC lines supply an island, but each side has its own reference.
     An island keeps its first reference bus; without one, the bus with the most generating capacity becomes the
     reference. Raises ``InputError``, prefixed by ``source``, for each island with load or feeders but no generator.
     """
@@ -44,11 +45,16 @@ def resolve_islands(
     capacity = np.bincount(generator_bus, generators.p_max_mw[generators.in_service], bus_count)
     preference = np.argsort(np.where(buses.is_reference, -np.inf, -np.nan_to_num(capacity)), kind="stable")
     is_reference = np.zeros(bus_count, bool)
+    lines = network.dc_lines
+    if lines is not None:
+        island = _label_islands(replace(network, dc_lines=None))
+        lines = replace(lines, in_service=lines.in_service & energised[lines.from_index])
     is_reference[preference[np.unique(island[preference], return_index=True)[1]]] = True
     return replace(
         network,
         buses=replace(buses, in_service=energised, is_reference=is_reference & energised),
         branches=replace(branches, in_service=branches.in_service & energised[branches.from_index]),
+        dc_lines=lines,
     )
 
 
@@ -100,6 +106,7 @@ def format_bus_numbers(numbers: IntegerArray) -> str:
 
 
 def _label_islands(network: TransmissionNetwork) -> IntegerArray:
-    branches, bus_count = network.branches, len(network.buses.number)
-    ends = (branches.from_index[branches.in_service], branches.to_index[branches.in_service])
+    """Label the sets of buses that branches and DC lines in service connect."""
+    links, bus_count = [item for item in (network.branches, network.dc_lines) if item], len(network.buses.number)
+    ends = tuple(np.hstack([np.stack([item.from_index, item.to_index])[:, item.in_service] for item in links]))
     return connected_components(coo_array((np.ones(len(ends[0])), ends), (bus_count, bus_count)), directed=False)[1]

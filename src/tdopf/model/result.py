@@ -18,6 +18,13 @@ TRANSMISSION_SCHEMAS: dict[str, Schema] = {
     "generators": {"gen": int, "bus": int, "p_mw": float, "q_mvar": float, "vm_pu": float},
     "boundaries": {"feeder": bytes, "bus": int, "vm_pu": float, "p_mw": float, "q_mvar": float},
 }
+_DC_LINE_POWER_COLUMNS = ("p_from_mw", "p_to_mw", "q_from_mvar", "q_to_mvar")
+_DC_LINE_SCHEMA: Schema = {
+    "dcline": int,
+    "from_bus": int,
+    "to_bus": int,
+    **dict.fromkeys(_DC_LINE_POWER_COLUMNS, float),
+}
 # The columns of one feeder's rows. The stored tables have a feeder column before these.
 FEEDER_SCHEMAS: dict[str, Schema] = {
     "ders": {"element": bytes, "p_kw": float, "q_kvar": float},
@@ -25,6 +32,10 @@ FEEDER_SCHEMAS: dict[str, Schema] = {
     "nodes": {"node": bytes, "vm_pu": float, "va_deg": float},
 }
 LIMITS_SCHEMA: Schema = {"element": bytes, "limit": bytes, "value": float, "bound": float, "unit": bytes}
+
+
+def get_transmission_schemas(has_dc_lines: bool) -> dict[str, Schema]:
+    return TRANSMISSION_SCHEMAS | {"dc_lines": _DC_LINE_SCHEMA} if has_dc_lines else TRANSMISSION_SCHEMAS
 
 
 def build_feeder_tables(circuit: Circuit, solution: FeederSolution) -> Tables:
@@ -46,7 +57,7 @@ def build_feeder_solution(tables: Tables) -> FeederSolution:
 def build_transmission_tables(header: GridHeader, solution: TransmissionSolution) -> Tables:
     buses, generator_bus = header.transmission.buses, header.transmission.generators.bus_index
     feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
-    return {
+    tables: Tables = {
         "buses": {
             "bus": buses.number,
             "vm_pu": solution.voltage_pu,
@@ -68,11 +79,20 @@ def build_transmission_tables(header: GridHeader, solution: TransmissionSolution
             "q_mvar": solution.boundary_q_mvar,
         },
     }
+    if (lines := header.transmission.dc_lines) is not None and solution.dc_line_power is not None:
+        tables["dc_lines"] = {
+            "dcline": np.arange(1, len(lines.from_index) + 1),
+            "from_bus": buses.number[lines.from_index],
+            "to_bus": buses.number[lines.to_index],
+            **dict(zip(_DC_LINE_POWER_COLUMNS, solution.dc_line_power.T, strict=True)),
+        }
+    return tables
 
 
 def build_transmission_solution(tables: Tables) -> TransmissionSolution:
     """Invert ``build_transmission_tables``; the rows must be in the grid's order."""
     buses, generators, boundaries = tables["buses"], tables["generators"], tables["boundaries"]
+    lines = tables.get("dc_lines")
     return TransmissionSolution(
         voltage_pu=buses["vm_pu"],
         angle_deg=buses["va_deg"],
@@ -81,4 +101,5 @@ def build_transmission_solution(tables: Tables) -> TransmissionSolution:
         generator_q_mvar=generators["q_mvar"],
         boundary_p_mw=boundaries["p_mw"],
         boundary_q_mvar=boundaries["q_mvar"],
+        dc_line_power=np.column_stack([lines[name] for name in _DC_LINE_POWER_COLUMNS]) if lines else None,
     )

@@ -25,6 +25,8 @@ class TransmissionSolution:
     generator_q_mvar: FloatArray
     boundary_p_mw: FloatArray  # The master's value of each feeder's draw.
     boundary_q_mvar: FloatArray
+    # [line, (MW taken at the from bus, MW delivered to the to bus, Mvar injected at each)], if there are DC lines.
+    dc_line_power: FloatArray | None = None
 
 
 @dataclass(frozen=True, slots=True)

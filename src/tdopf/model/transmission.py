@@ -77,12 +77,32 @@ class Branches:
 
 
 @dataclass(frozen=True, slots=True)
+class DcLines:
+    """A line takes P from its from bus, and delivers ``P - loss_mw - loss_per_mw * P`` to its to bus.
+
+    A limit on P that is negative applies to the delivered power instead, since that end then sends.
+    """
+
+    from_index: IndexArray
+    to_index: IndexArray
+    in_service: BoolArray  # False if either bus is out of service.
+    p_min_mw: FloatArray
+    p_max_mw: FloatArray
+    q_min_mvar: FloatArray  # [line, (from, to)], injected into the bus.
+    q_max_mvar: FloatArray
+    loss_mw: FloatArray
+    loss_per_mw: FloatArray  # Below 1.
+    cost: CostCurves  # Of P.
+
+
+@dataclass(frozen=True, slots=True)
 class TransmissionNetwork:
     base_mva: float
     buses: Buses
     generators: Generators
     branches: Branches
     secondary_costs: ControlCosts | None = None  # Of the generators. Only a forecast's network has them.
+    dc_lines: DcLines | None = None  # None if the case has none in service.
 
 
 def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:

@@ -38,9 +38,9 @@ from tdopf.model.minimal import build_minimal_feeder
 from tdopf.model.result import (
     FEEDER_SCHEMAS,
     LIMITS_SCHEMA,
-    TRANSMISSION_SCHEMAS,
     build_feeder_tables,
     build_transmission_tables,
+    get_transmission_schemas,
 )
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
@@ -149,7 +149,7 @@ def assemble_result(
         # This file takes as long as all the rest, and Arrow encodes it without the GIL.
         ders_file = executor.submit(encode_feeder_rows, names, ders, FEEDER_SCHEMAS["ders"])
         files = {
-            f"{name}.parquet": encode_columns(columns, TRANSMISSION_SCHEMAS[name])
+            f"{name}.parquet": encode_columns(columns, get_transmission_schemas(network.dc_lines is not None)[name])
             for name, columns in build_transmission_tables(header, solution).items()
         }
         tables = decode_transmission_tables(files)

@@ -72,6 +72,10 @@ def verify_grid(
         "generators": Elements(np.arange(1, len(network.generators.bus_index) + 1), "gen."),
         "boundaries": Elements(encode_names(header.feeder_names), "boundary."),
     }
+    if (network.dc_lines is not None) != ("dc_lines" in tables):
+        findings.add_violation("dc_lines.parquet", "unknown_row" if network.dc_lines is None else "missing_row")
+    elif network.dc_lines is not None:
+        expected["dc_lines"] = Elements(np.arange(1, len(network.dc_lines.from_index) + 1), "dcline.")
     # No check uses a price, which is null where the optimum does not determine it.
     price = tables["buses"]["price_per_mwh"]
     tables = tables | {"buses": tables["buses"] | {"price_per_mwh": np.where(np.isnan(price), 0.0, price)}}
@@ -85,6 +89,10 @@ def verify_grid(
         findings.check_errors(expected[name], "bus_number", tables[name]["bus"] - network.buses.number[bus], 0, "")
         voltage_error = tables[name]["vm_pu"] - solution.voltage_pu[bus]
         findings.check_errors(expected[name], "bus_voltage", voltage_error, TOLERANCE_PU, "pu")
+    if (lines := network.dc_lines) is not None:
+        for column, bus in (("from_bus", lines.from_index), ("to_bus", lines.to_index)):
+            bus_error = (tables["dc_lines"][column] - network.buses.number[bus]).astype(float)
+            findings.check_errors(expected["dc_lines"], "bus_number", bus_error, 0, "")
     max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
     check_transmission(findings, network, solution, feeder_bus)
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IntegerArray
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import Branches, CostCurves, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, CostCurves, DcLines, Generators, TransmissionNetwork
 from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings
 
 _DEGREES_PER_RADIAN = 180 / np.pi
@@ -27,12 +27,20 @@ def compute_branch_flows(
 
 
 def compute_transmission_cost(network: TransmissionNetwork, solution: TransmissionSolution) -> float:
-    """Return the cost in $/h of the generators in service."""
+    """Return the cost in $/h of the generators and DC lines in service."""
     generators = network.generators
     costs = _evaluate_cost_curves(generators.active_cost, solution.generator_p_mw)
     if generators.reactive_cost is not None:
         costs += _evaluate_cost_curves(generators.reactive_cost, solution.generator_q_mvar)
-    return float(costs[generators.in_service].sum())
+    cost = float(costs[generators.in_service].sum())
+    if (lines := network.dc_lines) is not None:
+        cost += float(_evaluate_cost_curves(lines.cost, _get_dc_line_power(solution)[0])[lines.in_service].sum())
+    return cost
+
+
+def _get_dc_line_power(solution: TransmissionSolution) -> FloatArray:
+    assert solution.dc_line_power is not None
+    return solution.dc_line_power.T
 
 
 def _evaluate_cost_curves(curves: CostCurves, power: FloatArray) -> FloatArray:
@@ -52,6 +60,8 @@ def check_transmission(
     _check_generators(findings, network, solution)
     _check_reactive_capability(findings, network.generators, solution, network.base_mva)
     _check_branches(findings, network.branches, solution.angle_deg, flows, network.base_mva)
+    if network.dc_lines is not None:
+        _check_dc_lines(findings, network.dc_lines, _get_dc_line_power(solution), network.base_mva)
 
 
 def _check_buses(
@@ -67,6 +77,10 @@ def _check_buses(
     np.add.at(mismatch, network.branches.to_index, flows[1])
     np.add.at(mismatch, feeder_bus, solution.boundary_p_mw + 1j * solution.boundary_q_mvar)
     np.subtract.at(mismatch, network.generators.bus_index, solution.generator_p_mw + 1j * solution.generator_q_mvar)
+    if network.dc_lines is not None:
+        p_from, p_to, q_from, q_to = _get_dc_line_power(solution)
+        np.add.at(mismatch, network.dc_lines.from_index, p_from - 1j * q_from)
+        np.subtract.at(mismatch, network.dc_lines.to_index, p_to + 1j * q_to)
 
     names = Elements(buses.number[active], "bus.")
     findings.check_errors(names, "p_balance", mismatch.real[active], TOLERANCE_PU * network.base_mva, "MW")
@@ -105,6 +119,23 @@ def _check_reactive_capability(
         rows = np.flatnonzero(generators.in_service & ~np.isnan(generators.q_per_p))
         error = q_mvar[rows] - generators.q_per_p[rows] * p_mw[rows]
         findings.check_errors(Elements(rows + 1, "gen."), "power_factor", error, TOLERANCE_PU * base_mva, "Mvar")
+
+
+def _check_dc_lines(findings: Findings, lines: DcLines, power: FloatArray, base_mva: float) -> None:
+    active, tolerance = lines.in_service, TOLERANCE_PU * base_mva
+    names, inactive_names = (Elements(np.flatnonzero(rows) + 1, "dcline.") for rows in (active, ~active))
+    findings.check_errors(inactive_names, "out_of_service", np.abs(power[:, ~active]).max(axis=0), tolerance, "MVA")
+    p_from, p_to, q_from, q_to = power[:, active]
+    loss = lines.loss_mw[active] + lines.loss_per_mw[active] * p_from
+    findings.check_errors(names, "losses", p_from - p_to - loss, tolerance, "MW")
+    lower, upper = lines.p_min_mw[active], lines.p_max_mw[active]
+    for quantity, value, bounds, unit in (
+        ("p_from", p_from, (np.where(lower >= 0, lower, -np.inf), np.where(upper >= 0, upper, np.inf)), "MW"),
+        ("p_to", p_to, (np.where(lower < 0, lower, -np.inf), np.where(upper < 0, upper, np.inf)), "MW"),
+        ("q_from", q_from, (lines.q_min_mvar[active, 0], lines.q_max_mvar[active, 0]), "Mvar"),
+        ("q_to", q_to, (lines.q_min_mvar[active, 1], lines.q_max_mvar[active, 1]), "Mvar"),
+    ):
+        findings.check_bounds(names, quantity, value, bounds, unit, base=base_mva)
 
 
 def _check_branches(

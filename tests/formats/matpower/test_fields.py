@@ -29,6 +29,8 @@ mpc.branch = [
  1 3 0.02 0.1 0.01 200 0 0 0 0 1 -30 30 0 0 0 0 0 0 0 0;
 ];
 mpc.gencost = [2 0 0 2 10 0 0 0; 2 0 0 2 50 0 0 0; 1 0 0 2 -200 -100 200 100; 2 0 0 3 0.1 0 0 0];
+mpc.dcline = [2 3 1 0 0 0 0 1 1 2 20 -5 6 -7 8 1 0.02 0 0 0 0 0 0];
+mpc.dclinecost = [2 0 0 2 3 0];
 """
 
 
@@ -88,6 +90,31 @@ def test_load_with_two_reactive_limits_keeps_a_free_power_factor_with_a_warning(
 def test_invalid_capability_curve_is_refused(curve, message):
     with pytest.raises(InputError, match=re.escape(f"gen 1 (bus 1): {message}")):
         parse_matpower(CASE.replace("10 250 -150 150 -50 60", curve), "case.m")
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("[2 3 1 0", "[2 2 1 0", "dcline 1 (2 to 2): both ends are on the same bus"),
+        ("2 20 -5", "21 20 -5", "dcline 1 (2 to 3): Pmin 21 is above Pmax 20"),
+        ("2 20 -5", "-0.5 0 -5", "no flow within Pmin -0.5 and Pmax 0 covers loss0 1"),
+        ("1 0.02 0 0 0", "1 2 0 0 0", "loss1 is 2; expected a fraction below 1"),
+        ("[2 0 0 2 3 0]", "[2 0 0 2 3 0; 2 0 0 2 3 0]", "mpc.dclinecost has shape (2, 6); expected 1 rows"),
+    ],
+)
+def test_invalid_dc_line_is_refused(old, new, message):
+    with pytest.raises(InputError, match=re.escape(message)):
+        parse_matpower(CASE.replace(old, new), "case.m")
+
+
+def test_reversible_dc_line_with_proportional_losses_gets_a_warning():
+    (warning,) = import_matpower(CASE.replace("2 20 -5", "-20 20 -5"), "case.m").warnings
+    assert "dcline 1: loss1 makes the losses negative in reverse flow" in warning
+
+
+def test_dc_line_supplies_an_island_with_its_own_reference():
+    buses = parse_matpower(CASE + "mpc.branch(2, 11) = 0; mpc.bus(3, 3) = 5;", "case.m").buses
+    assert buses.in_service.all() and buses.is_reference.tolist() == [True, False, True]
 
 
 VERSION_1_CASE = """function mpc = example

@@ -142,13 +142,13 @@ def test_every_problem_is_listed():
     with pytest.raises(InputError) as error:
         parse_matpower(CASE + changes, "case.m")
     assert error.value.problems == (
-        "case.m: mpc.dcline: DC lines are not supported; remove the field to solve without them",
         "case.m: bus 1: Pd is nan; expected a finite number",
         "case.m: bus 3: Vmin 1.2 is above Vmax 1.1",
         "case.m: gen 4 (bus 9): bus 9 is not in mpc.bus",
         "case.m: gen 2 (bus 7): Pmin 41 is above Pmax 40",
         "case.m: gencost 1: the piecewise-linear cost is not convex: its slopes are [20.0, 4.9] $/MWh",
         "case.m: branch 2 (7 to 3): zero impedance (r and x are both 0)",
+        "case.m: mpc.dcline has 3 columns; expected at least 17",
         "case.m: the island of bus 6 has 5 MW of load but no generator in service",
     )
 

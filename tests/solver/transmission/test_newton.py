@@ -11,7 +11,7 @@ from tdopf.solver.transmission.start import build_cold_start
 from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
 
 VARIANTS = ["base", "quartic_costs", "piecewise_costs", "two_islands", "fixed_generators", "binding_angles"]
-VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features"]
+VARIANTS += ["capability_curves", "dispatchable_load", "reactive_costs", "all_generator_features", "dc_lines"]
 
 
 def take_step(iterate, direction, primal_length, dual_length):

@@ -21,7 +21,7 @@ def parse_generator_costs(
     """Return the costs of active power, and those of reactive power unless they are absent or zero."""
     if len(gencost) not in (generator_count, 2 * generator_count) or gencost.shape[1] < _HEADER_WIDTH:
         problems.add(f"mpc.gencost has shape {gencost.shape}; expected {generator_count} rows of 4 or more columns")
-        gencost = create_zero_costs(generator_count)
+        gencost = build_quadratic_costs(*np.zeros((2, generator_count)))
     active, reactive = gencost[:generator_count], gencost[generator_count:]
     active_cost = parse_costs(active, "gencost", problems)
     if not np.nan_to_num(reactive[:, _HEADER_WIDTH:]).any():
@@ -29,8 +29,19 @@ def parse_generator_costs(
     return active_cost, parse_costs(reactive, "gencost", problems, first_row=generator_count + 1)
 
 
-def create_zero_costs(row_count: int) -> FloatArray:
-    return np.tile([_POLYNOMIAL, 0.0, 0.0, 0.0], (row_count, 1))
+def parse_dc_line_costs(dclinecost: FloatArray, line_count: int, problems: ProblemList) -> CostCurves:
+    if len(dclinecost) != line_count or dclinecost.shape[1] < _HEADER_WIDTH:
+        if dclinecost.size:
+            problems.add(
+                f"mpc.dclinecost has shape {dclinecost.shape}; expected {line_count} rows of 4 or more columns"
+            )
+        dclinecost = build_quadratic_costs(*np.zeros((2, line_count)))
+    return parse_costs(dclinecost, "dclinecost", problems)
+
+
+def build_quadratic_costs(per_mwh: FloatArray, per_mw2h: FloatArray) -> FloatArray:
+    """Return rows in the format of ``gencost``."""
+    return np.column_stack(np.broadcast_arrays(_POLYNOMIAL, 0, 0, 3, per_mw2h, per_mwh, 0))
 
 
 def parse_costs(matrix: FloatArray, field: str, problems: ProblemList, first_row: int = 1) -> CostCurves:

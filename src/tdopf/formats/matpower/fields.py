@@ -23,25 +23,27 @@ COLUMNS = {
         "ramp_agc ramp_10 ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
         "branch": "fbus tbus r x b rateA rateB rateC ratio angle status angmin angmax "
         "Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
+        "dcline": "fbus tbus status Pf Pt Qf Qt Vf Vt Pmin Pmax QminF QmaxF QminT QmaxT loss0 loss1 "
+        "mu_Pmin mu_Pmax mu_QminF mu_QmaxF mu_QminT mu_QmaxT",
     }.items()
 }
 # The columns that every case has. In version 1, all later columns are results.
-REQUIRED_COLUMN_COUNTS = {"bus": 13, "gen": 10, "branch": 11}
+REQUIRED_COLUMN_COUNTS = {"bus": 13, "gen": 10, "branch": 11, "dcline": 17}
 CAPABILITY_COLUMNS = COLUMNS["gen"][10:16]
 _COLUMNS_WITHOUT_EFFECT = {
     "bus": "area Vm Va zone lam_P lam_Q mu_Vmax mu_Vmin",
     "gen": "Pg Qg Vg mBase ramp_agc ramp_10 ramp_30 ramp_q apf mu_Pmax mu_Pmin mu_Qmax mu_Qmin",
     "branch": "rateB rateC Pf Qf Pt Qt mu_Sf mu_St mu_angmin mu_angmax",
+    "dcline": "Pf Pt Qf Qt Vf Vt mu_Pmin mu_Pmax mu_QminF mu_QmaxF mu_QminT mu_QmaxT",
 }
 
-_HONOURED_FIELDS = "version baseMVA bus gen branch gencost"
+_HONOURED_FIELDS = "version baseMVA bus gen branch gencost dcline dclinecost"
 _FIELDS_WITHOUT_EFFECT = (
     "areas bus_name bus_label gen_name branch_name gentype genfuel genloc emissions "  # Labels.
     "f et success iterations x order "  # Results.
-    "l u Cw H fparm z0 zl zu basekVA freq lc dclinecost"  # Parameters of refused fields.
+    "l u Cw H fparm z0 zl zu basekVA freq lc"  # Parameters of refused fields.
 )
 _REFUSED_FIELDS = {
-    "dcline": "DC lines",
     "A": "user-defined constraints",
     "user_constraints": "user-defined constraints",
     "N": "user-defined costs",
@@ -56,7 +58,6 @@ _REFUSED_FIELDS = {
         ("bus3p", "gen3p", "line3p", "load3p", "shunt3p", "xfmr3p", "buslink"), "three-phase elements in the case"
     ),
 }
-_DC_LINE_STATUS_COLUMN = 2
 
 
 def classify_field(name: str) -> Treatment | None:
@@ -75,7 +76,7 @@ def classify_column(matrix: str, column: str) -> Treatment:
 
 def list_refused_fields(fields: Variables) -> Iterator[str]:
     """Yield a problem for each refused field that has any data."""
-    used = (name.partition(".")[0] for name, value in fields.items() if _has_data(name, value))
+    used = (name.partition(".")[0] for name, value in fields.items() if _has_data(value))
     for name in dict.fromkeys(used):
         if classify_field(name) is Treatment.REFUSED:
             yield f"mpc.{name}: {_REFUSED_FIELDS[name]} are not supported; remove the field to solve without them"
@@ -85,7 +86,7 @@ def list_unknown_fields(fields: Variables) -> list[str]:
     return list(dict.fromkeys(name.partition(".")[0] for name in fields if classify_field(name) is None))
 
 
-def _has_data(name: str, value: np.ndarray | str) -> bool:
+def _has_data(value: np.ndarray | str) -> bool:
     if isinstance(value, str):
         return bool(value.strip("{} \t\n"))
-    return bool((value[:, _DC_LINE_STATUS_COLUMN:][:, :1] if name == "dcline" else value).any())
+    return bool(value.any())

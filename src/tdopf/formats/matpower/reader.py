@@ -6,19 +6,19 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.formats.matpower.costs import parse_generator_costs
+from tdopf.formats.matpower.dc_lines import build_dc_lines, describe_negative_losses
 from tdopf.formats.matpower.expression import Variables
 from tdopf.formats.matpower.fields import (
     CAPABILITY_COLUMNS,
     COLUMNS,
     REQUIRED_COLUMN_COUNTS,
-    Treatment,
-    classify_column,
     list_refused_fields,
     list_unknown_fields,
 )
+from tdopf.formats.matpower.matrix import Matrix
 from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.arrays import FloatArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
@@ -32,50 +32,6 @@ _VERSION_2_GEN_WIDTH = 21
 class ImportedNetwork(NamedTuple):
     network: TransmissionNetwork
     warnings: tuple[str, ...]
-
-
-class _Matrix:
-    """One matrix of a case, with the honoured columns by name and checks that report by element."""
-
-    def __init__(self, name: str, values: FloatArray, problems: ProblemList) -> None:
-        names = COLUMNS[name]
-        padded = np.zeros((len(names), len(values)))
-        padded[: values.shape[1]] = values.T[: len(names)]
-        self._columns = {
-            column: column_values
-            for column, column_values in zip(names, padded, strict=True)
-            if classify_column(name, column) is Treatment.HONOURED
-        }
-        self._name = name
-        self._problems = problems
-        self.checked_rows = np.ones(len(values), bool)  # Narrowed to the rows in service once those are known.
-
-    def __getitem__(self, column: str) -> FloatArray:
-        return self._columns[column]
-
-    def report_rows(self, is_invalid: BoolArray, template: str) -> None:
-        """Report ``template``, formatted with the row's columns, for each checked row where ``is_invalid``."""
-        self._problems.add_where(is_invalid & self.checked_rows, self._describe_row, template)
-
-    def _describe_row(self, row: int, template: str) -> str:
-        values = {name: f"{column[row]:.12g}" for name, column in self._columns.items()}
-        label = {"bus": "bus {bus_i}", "gen": "gen {row} (bus {bus})", "branch": "branch {row} ({fbus} to {tbus})"}
-        return f"{label[self._name]}: {template}".format(row=row + 1, **values)
-
-    def check_finite(self, *columns: str) -> None:
-        for column in columns:
-            self.report_rows(~np.isfinite(self[column]), f"{column} is {{{column}}}; expected a finite number")
-
-    def check_interval(self, lower: str, upper: str) -> None:
-        self.report_rows(~(self[lower] < np.inf), f"{lower} is {{{lower}}}; expected a number or -Inf")
-        self.report_rows(~(self[upper] > -np.inf), f"{upper} is {{{upper}}}; expected a number or Inf")
-        self.report_rows(self[lower] > self[upper], f"{lower} {{{lower}}} is above {upper} {{{upper}}}")
-
-    def find_buses(self, column: str, buses: Buses) -> IndexArray:
-        order = np.argsort(buses.number)
-        index = order[np.searchsorted(buses.number[order], self[column]).clip(max=len(order) - 1)]
-        self.report_rows(buses.number[index] != self[column], f"{column} {{{column}}} is not in mpc.bus")
-        return index.astype(np.int32)
 
 
 def read_matpower(path: Path | str) -> TransmissionNetwork:
@@ -109,16 +65,17 @@ def convert_case(fields: Variables, source: str) -> ImportedNetwork:
     if _get_version(fields) == "1":
         warnings += _remove_version_1_results(arrays)
 
-    buses = _build_buses(_Matrix("bus", arrays["bus"], problems))
-    generators = _build_generators(_Matrix("gen", arrays["gen"], problems), arrays["gencost"], buses, problems)
-    branches = _build_branches(_Matrix("branch", arrays["branch"], problems), buses)
-    network = TransmissionNetwork(arrays["baseMVA"].item(), buses, generators, branches)
+    buses = _build_buses(Matrix("bus", arrays["bus"], problems))
+    generators = _build_generators(Matrix("gen", arrays["gen"], problems), arrays["gencost"], buses, problems)
+    branches = _build_branches(Matrix("branch", arrays["branch"], problems), buses)
+    dc_lines = build_dc_lines(fields, buses, problems)
+    network = TransmissionNetwork(arrays["baseMVA"].item(), buses, generators, branches, dc_lines=dc_lines)
     try:
         network = resolve_islands(network, source)
     except InputError as error:
         problems.extend(error)
     problems.raise_if_any()
-    warnings += _describe_free_loads(generators)
+    warnings += _describe_free_loads(generators) + describe_negative_losses(dc_lines)
     return ImportedNetwork(network, tuple(f"{source}: {warning}" for warning in warnings))
 
 
@@ -153,7 +110,7 @@ def _check_structure(fields: Variables, problems: ProblemList) -> dict[str, Floa
     return arrays
 
 
-def _build_buses(bus: _Matrix) -> Buses:
+def _build_buses(bus: Matrix) -> Buses:
     is_valid_number = (bus["bus_i"] >= 0) & (bus["bus_i"] < 2**53) & (bus["bus_i"] == np.round(bus["bus_i"]))
     bus.report_rows(~is_valid_number, "bus_i must be a non-negative integer")
     is_repeated = np.ones(len(is_valid_number), bool)
@@ -179,7 +136,7 @@ def _build_buses(bus: _Matrix) -> Buses:
     )
 
 
-def _build_generators(gen: _Matrix, gencost: FloatArray, buses: Buses, problems: ProblemList) -> Generators:
+def _build_generators(gen: Matrix, gencost: FloatArray, buses: Buses, problems: ProblemList) -> Generators:
     bus_index = gen.find_buses("bus", buses)
     gen.check_finite("status")
     gen.checked_rows = (gen["status"] > 0) & buses.in_service[bus_index]
@@ -209,7 +166,7 @@ def _build_generators(gen: _Matrix, gencost: FloatArray, buses: Buses, problems:
     return generators
 
 
-def _build_capability_curves(gen: _Matrix) -> FloatArray | None:
+def _build_capability_curves(gen: Matrix) -> FloatArray | None:
     gen.check_finite(*CAPABILITY_COLUMNS)
     curve = np.column_stack([gen[column] for column in CAPABILITY_COLUMNS])
     is_trivial = (curve[:, 2:] == gen["Qmin"][:, None]).all(axis=1) & (gen["Qmin"] == gen["Qmax"])
@@ -222,7 +179,7 @@ def _build_capability_curves(gen: _Matrix) -> FloatArray | None:
     return np.where(has_curve[:, None], curve, 0.0) if has_curve.any() else None
 
 
-def _compute_load_power_factors(gen: _Matrix) -> FloatArray | None:
+def _compute_load_power_factors(gen: Matrix) -> FloatArray | None:
     """Return ``q_per_p``. A dispatchable load keeps the ratio of its one nonzero Q limit to ``Pmin``."""
     is_tied = (gen["Pmax"] == 0) & (gen["Pmin"] < 0) & ((gen["Qmin"] == 0) != (gen["Qmax"] == 0))
     with np.errstate(all="ignore"):
@@ -240,7 +197,7 @@ def _describe_free_loads(generators: Generators) -> list[str]:
     return [f"{warning}; the first is gen {rows[0] + 1}"] if len(rows) else []
 
 
-def _build_branches(branch: _Matrix, buses: Buses) -> Branches:
+def _build_branches(branch: Matrix, buses: Buses) -> Branches:
     from_index, to_index = branch.find_buses("fbus", buses), branch.find_buses("tbus", buses)
     branch.check_finite("status")
     branch.checked_rows = (branch["status"] > 0) & buses.in_service[from_index] & buses.in_service[to_index]

@@ -7,12 +7,14 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tdopf.formats.matpower.costs import build_gencost
+from tdopf.formats.matpower.costs import build_cost_matrix, build_gencost
 from tdopf.formats.matpower.fields import CAPABILITY_COLUMNS, COLUMNS, REQUIRED_COLUMN_COUNTS
 from tdopf.formats.matpower.reader import ISOLATED_BUS, PQ_BUS, PV_BUS, REFERENCE_BUS, UNLIMITED_ANGLE_DEG
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
+
+_COST_COLUMNS = ("model", "startup", "shutdown", "n")
 
 
 def write_matpower(path: Path, network: TransmissionNetwork) -> None:
@@ -38,7 +40,8 @@ def format_matpower(
             _format_columns("bus", _build_bus_columns(network, solution)),
             _format_columns("gen", _build_generator_columns(network, solution)),
             _format_columns("branch", _build_branch_columns(network, branch_flows_mva)),
-            _format_matrix("gencost", ("model", "startup", "shutdown", "n"), build_gencost(network.generators)),
+            _format_matrix("gencost", _COST_COLUMNS, build_gencost(network.generators)),
+            *_format_dc_lines(network, solution),
         )
     )
 
@@ -101,6 +104,20 @@ def _build_branch_columns(
     if flows_mva is not None:
         columns.update(Pf=flows_mva[0].real, Qf=flows_mva[0].imag, Pt=flows_mva[1].real, Qt=flows_mva[1].imag)
     return columns
+
+
+def _format_dc_lines(network: TransmissionNetwork, solution: TransmissionSolution | None) -> list[str]:
+    if (lines := network.dc_lines) is None:
+        return []
+    columns, number = _fill_required_columns("dcline", 0), network.buses.number
+    columns.update(fbus=number[lines.from_index], tbus=number[lines.to_index], status=lines.in_service, Vf=1, Vt=1)
+    columns.update(Pmin=lines.p_min_mw, Pmax=lines.p_max_mw, loss0=lines.loss_mw, loss1=lines.loss_per_mw)
+    columns.update(zip(("QminF", "QminT", "QmaxF", "QmaxT"), (*lines.q_min_mvar.T, *lines.q_max_mvar.T), strict=True))
+    if solution is not None and solution.dc_line_power is not None:
+        columns.update(zip(("Pf", "Pt", "Qf", "Qt"), solution.dc_line_power.T, strict=True))
+        columns.update(Vf=solution.voltage_pu[lines.from_index], Vt=solution.voltage_pu[lines.to_index])
+    costs = build_cost_matrix((lines.cost, lines.p_min_mw, lines.p_max_mw))
+    return [_format_columns("dcline", columns), _format_matrix("dclinecost", _COST_COLUMNS, costs)]
 
 
 def _format_columns(field: str, columns: Mapping[str, ArrayLike]) -> str:

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.result.files import FORMAT_VERSION, SUMMARY_FILE, decode_table
+from tdopf.formats.result.files import DC_LINES_FILE, FORMAT_VERSION, SUMMARY_FILE, decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_numpy
 from tdopf.model.arrays import encode_names
 from tdopf.model.conditions import get_device_names
@@ -16,12 +16,12 @@ from tdopf.model.errors import InputError
 from tdopf.model.grid import Feeder, GridHeader
 from tdopf.model.result import (
     FEEDER_SCHEMAS,
-    TRANSMISSION_SCHEMAS,
     Columns,
     Schema,
     Tables,
     build_feeder_solution,
     build_transmission_solution,
+    get_transmission_schemas,
 )
 from tdopf.model.solution import FeederSolution, TransmissionSolution
 
@@ -54,7 +54,7 @@ def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
 
 def decode_transmission_tables(files: Mapping[str, bytes]) -> Tables:
     tables = {}
-    for name, schema in TRANSMISSION_SCHEMAS.items():
+    for name, schema in get_transmission_schemas(DC_LINES_FILE in files).items():
         with _open_file(files, f"{name}.parquet") as data:
             tables[name] = convert_columns(decode_table(data), schema)
     return tables
@@ -91,7 +91,12 @@ def decode_transmission_solution(header: GridHeader, files: Mapping[str, bytes])
     tables = decode_transmission_tables(files)
     network = header.transmission
     generator_numbers = np.arange(1, len(network.generators.bus_index) + 1)
-    _check_row_keys(tables, network.buses.number, generator_numbers, encode_names(header.feeder_names))
+    keys = [network.buses.number, generator_numbers, encode_names(header.feeder_names)]
+    if network.dc_lines is not None:
+        keys.append(np.arange(1, len(network.dc_lines.from_index) + 1))
+    if len(keys) != len(tables):
+        raise InputError(f"{DC_LINES_FILE}: a result has this file exactly if its grid has DC lines")
+    _check_row_keys(tables, *keys)
     return build_transmission_solution(tables)
 
 

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from tdopf.formats.result.files import decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_arrow, join_names
 from tdopf.model.arrays import BoolArray, encode_names
-from tdopf.model.result import TRANSMISSION_SCHEMAS, Columns, Schema, Tables
+from tdopf.model.result import Columns, Schema, Tables, get_transmission_schemas
 
 # One entry per column: names each followed by a zero byte, or little-endian 64-bit numbers. This form is canonical,
 # so digests use it, and joining many feeders' rows is a concatenation of bytes.
@@ -46,7 +46,8 @@ def compute_tables_digest(tables: Tables, schemas: Mapping[str, Schema]) -> byte
 def compute_result_digest(summary: Mapping[str, Any], transmission: Tables, feeder_digests: Iterable[bytes]) -> str:
     """Return the summary's ``digest``: the root of a hash tree over the case's identity and the tables' values."""
     identity = msgspec.json.encode([summary.get(name) for name in _DIGEST_FIELDS])
-    leaves = [identity, compute_tables_digest(transmission, TRANSMISSION_SCHEMAS), *feeder_digests]
+    schemas = get_transmission_schemas("dc_lines" in transmission)
+    leaves = [identity, compute_tables_digest(transmission, schemas), *feeder_digests]
     return hashlib.sha256(b"".join(leaves)).hexdigest()
 
 

@@ -17,6 +17,7 @@ SUMMARY_FILE = "summary.json"
 NODES_FILE = "nodes.parquet"
 LIMITS_FILE = "limits.parquet"
 INITIAL_STATE_FILE = "initial_state.parquet"  # Present only if the case depended on the previous result.
+DC_LINES_FILE = "dc_lines.parquet"  # Present only if the grid has DC lines.
 RESULT_FILES = (
     SUMMARY_FILE,
     "buses.parquet",
@@ -27,6 +28,7 @@ RESULT_FILES = (
     LIMITS_FILE,
     NODES_FILE,
 )
+_OPTIONAL_FILES = (INITIAL_STATE_FILE, DC_LINES_FILE)
 _PENDING_SUMMARY_FILE = f"{SUMMARY_FILE}.tmp"
 
 
@@ -53,7 +55,7 @@ def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     (directory / SUMMARY_FILE).unlink(missing_ok=True)
     sync_path(directory)
-    for name in (*RESULT_FILES, INITIAL_STATE_FILE):
+    for name in RESULT_FILES + _OPTIONAL_FILES:
         (directory / name).unlink(missing_ok=True)
     for name, data in files.items():
         path = directory / (_PENDING_SUMMARY_FILE if name == SUMMARY_FILE else name)
@@ -68,5 +70,5 @@ def read_result_directory(directory: Path) -> dict[str, bytes]:
     """Return the result files that ``directory`` holds."""
     if not (directory / SUMMARY_FILE).is_file():
         raise InputError(f"{directory}: not a result directory; it has no {SUMMARY_FILE}")
-    paths = [directory / name for name in (*RESULT_FILES, INITIAL_STATE_FILE)]
+    paths = [directory / name for name in RESULT_FILES + _OPTIONAL_FILES]
     return {path.name: path.read_bytes() for path in paths if path.is_file()}

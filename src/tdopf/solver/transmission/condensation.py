@@ -69,14 +69,24 @@ def factor_generators(model: Formulation, curvature: FloatArray, weight: FloatAr
 
 
 @compile_kernel
-def subtract_generator_compliance(model: Formulation, factors: GeneratorFactors, diagonal: FloatArray) -> None:
-    """Subtract the generators' response to the prices from the price entries of each bus's block."""
+def subtract_generator_compliance(
+    model: Formulation, factors: GeneratorFactors, diagonal: FloatArray, off_diagonal: FloatArray
+) -> None:
+    """Subtract the generators' response to the prices from the price entries of each bus's block.
+
+    A DC line responds to two prices, so it also fills its own block of ``off_diagonal``.
+    """
     for generator, bus in enumerate(model.generator_bus):
         compliance, q_gain = factors.compliance[generator, 0], factors.q_response[generator] + model.q_per_p[generator]
         diagonal[bus, 2, 2] -= compliance
         diagonal[bus, 2, 3] -= compliance * q_gain
         diagonal[bus, 3, 2] -= compliance * q_gain
         diagonal[bus, 3, 3] -= compliance * q_gain**2 + factors.compliance[generator, 1]
+    for line, bus in enumerate(model.dc_to_bus):
+        edge, compliance = len(model.terminal_bus) // 2 + line, factors.compliance[model.dc_generator[line], 0]
+        diagonal[bus, 2, 2] -= compliance * model.dc_gain[line] ** 2
+        off_diagonal[edge] = 0.0
+        off_diagonal[edge, 2, 2] = -compliance * model.dc_gain[line]
 
 
 @compile_kernel
@@ -95,6 +105,10 @@ def build_right_hand_side(
         q_gain = factors.q_response[generator] + model.q_per_p[generator]
         result[bus, 2] += p_step
         result[bus, 3] += q_gain * p_step - factors.compliance[generator, 1] * q_gradient
+    for line, bus in enumerate(model.dc_to_bus):
+        generator = model.dc_generator[line]
+        p_gradient = _reduce_gradient(factors, gradient, balance.size, generator)[0]
+        result[bus, 2] -= model.dc_gain[line] * factors.compliance[generator, 0] * p_gradient
     return result
 
 
@@ -108,10 +122,13 @@ def expand_solution(
         for axis in range(2):
             dx[2 * bus + axis] = solution[bus, axis]
             dy[bus, axis] = solution[bus, 2 + axis]
+    remote_price_step = np.zeros(len(model.generator_bus))
+    for line, bus in enumerate(model.dc_to_bus):
+        remote_price_step[model.dc_generator[line]] = model.dc_gain[line] * dy[bus, 0]
     for generator, bus in enumerate(model.generator_bus):
         p_gradient, q_gradient = _reduce_gradient(factors, gradient, dy.size, generator)
         start, response = dy.size + 3 * generator, factors.q_response[generator]
-        price_step = dy[bus, 0] + (response + model.q_per_p[generator]) * dy[bus, 1]
+        price_step = dy[bus, 0] + (response + model.q_per_p[generator]) * dy[bus, 1] + remote_price_step[generator]
         dx[start] = factors.compliance[generator, 0] * (price_step - p_gradient)
         dx[start + 1] = factors.compliance[generator, 1] * (dy[bus, 1] - q_gradient) + response * dx[start]
         cost_step = factors.mean_slope[generator, 0] * dx[start] + factors.mean_slope[generator, 1] * dx[start + 1]

@@ -67,6 +67,8 @@ def evaluate_balance(model: Formulation, x: FloatArray, mutual: ComplexArray, ba
     for generator, bus in enumerate(model.generator_bus):
         active = generation[3 * generator]
         balance[bus] -= complex(active, generation[3 * generator + 1] + model.q_per_p[generator] * active)
+    for line, bus in enumerate(model.dc_to_bus):
+        balance[bus] -= model.dc_gain[line] * generation[3 * model.dc_generator[line]]
     for terminal in range(0, len(mutual), 2):
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal + 1]]
         rotation = complex(np.cos(difference), np.sin(difference))
@@ -109,6 +111,8 @@ def add_balance_gradient(
     for generator, bus in enumerate(model.generator_bus):
         result[y.size + 3 * generator] -= y[bus, 0] + model.q_per_p[generator] * y[bus, 1]
         result[y.size + 3 * generator + 1] -= y[bus, 1]
+    for line, bus in enumerate(model.dc_to_bus):
+        result[y.size + 3 * model.dc_generator[line]] -= model.dc_gain[line] * y[bus, 0]
     for terminal, bus in enumerate(model.terminal_bus):
         near, far = 2 * bus, 2 * model.terminal_bus[terminal ^ 1]
         price = complex(y[bus, 0], y[bus, 1])

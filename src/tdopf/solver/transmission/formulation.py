@@ -4,7 +4,8 @@
 
 ``x`` holds (angle, voltage) per bus, then (P, Q, epigraph) per generator, for every row of the network. The epigraph
 variable bounds a piecewise-linear cost from above. Out-of-service variables, and powers with equal bounds, are fixed.
-A generator injects ``P + j (Q + q_per_p * P)``; at a fixed power factor its Q variable is zero.
+A generator injects ``P + j (Q + q_per_p * P)``; at a fixed power factor its Q variable is zero. DC lines add
+generator rows, as ``converters.py`` describes.
 
 A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
 ``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in four groups:
@@ -20,8 +21,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.transmission import Branches, Buses, TransmissionNetwork
+from tdopf.solver.transmission.converters import append_converters, compute_dc_gains
 from tdopf.solver.transmission.generator_model import FIXED_WIDTH_PU, GeneratorModel, build_generator_model
 
 # Numba omits the negative-index check for unsigned indices.
@@ -42,6 +44,9 @@ class Formulation(NamedTuple):
     cost_polynomial: FloatArray  # $/h, in P per unit.
     reactive_cost_polynomial: FloatArray  # $/h, in Q per unit; no columns without reactive costs.
     epigraph_cost: FloatArray  # $/h per unit of the epigraph variable; zero without segments.
+    dc_generator: IntegerArray  # Per DC line: the row of its from end.
+    dc_to_bus: UnsignedArray
+    dc_gain: FloatArray
     terminal_bus: UnsignedArray
     self_admittance: ComplexArray  # Per terminal, conjugated; zero when out of service.
     mutual_admittance: ComplexArray
@@ -64,7 +69,11 @@ class Formulation(NamedTuple):
 
 def build_formulation(network: TransmissionNetwork) -> Formulation:
     buses, branches, base_mva = network.buses, network.branches, network.base_mva
-    generators = build_generator_model(network.generators, base_mva)
+    rows, dc_gain = network.generators, np.zeros(0)
+    if network.dc_lines is not None:
+        rows, dc_gain = append_converters(rows, network.dc_lines), compute_dc_gains(network.dc_lines)
+    dc_generator = len(network.generators.bus_index) + np.arange(len(dc_gain))
+    generators = build_generator_model(rows, base_mva)
     segments = generators.segments
 
     lower, upper = _build_variable_bounds(network.buses, generators)
@@ -86,11 +95,14 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
         is_free=is_free,
         load=np.where(buses.in_service, (buses.load_mw + 1j * buses.load_mvar) / base_mva, 0),
         shunt=np.where(buses.in_service, (buses.shunt_mw - 1j * buses.shunt_mvar) / base_mva, 0),
-        generator_bus=network.generators.bus_index.astype(np.uint32),
+        generator_bus=rows.bus_index.astype(np.uint32),
         q_per_p=generators.q_per_p,
         cost_polynomial=generators.cost_polynomial,
         reactive_cost_polynomial=generators.reactive_cost_polynomial,
         epigraph_cost=generators.epigraph_cost,
+        dc_generator=dc_generator,
+        dc_to_bus=rows.bus_index[dc_generator + len(dc_gain)].astype(np.uint32),
+        dc_gain=dc_gain,
         terminal_bus=_interleave_columns(branches.from_index, branches.to_index).astype(np.uint32),
         self_admittance=self_admittance,
         mutual_admittance=mutual_admittance,
@@ -110,6 +122,12 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
         flow_start=group_ends[2],
         inequality_count=group_ends[3],
     )
+
+
+def list_edges(model: Formulation) -> UnsignedArray:
+    """Return the pairs of buses that the KKT matrix couples: of each branch, then of each DC line."""
+    dc_ends = np.column_stack([model.generator_bus[model.dc_generator], model.dc_to_bus])
+    return np.concatenate([model.terminal_bus.reshape(-1, 2), dc_ends])
 
 
 def _interleave_columns(*columns: np.ndarray) -> np.ndarray:

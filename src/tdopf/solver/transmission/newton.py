@@ -107,7 +107,7 @@ class NewtonSystem:
             solver.diagonal,
         )
         self._generators = condensation.factor_generators(model, curvature, self._weight)
-        condensation.subtract_generator_compliance(model, self._generators, solver.diagonal)
+        condensation.subtract_generator_compliance(model, self._generators, solver.diagonal, solver.off_diagonal)
         negative_count = solver.factor_matrix()
         if negative_count is None:
             return False

@@ -18,7 +18,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.transmission import equations
 from tdopf.solver.transmission.block_ldl import BlockLDL
-from tdopf.solver.transmission.formulation import Formulation, build_formulation
+from tdopf.solver.transmission.formulation import Formulation, build_formulation, list_edges
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.secondary_costs import SecondaryCosts
 from tdopf.solver.units import PRICE_SCALE
@@ -43,10 +43,10 @@ class MasterProblem:
     def __init__(self, network: TransmissionNetwork, options: SolverOptions = DEFAULT_OPTIONS) -> None:
         self.network, self.options = network, options
         self.formulation = build_formulation(network)
-        self.secondary_costs = SecondaryCosts(network)
+        self.secondary_costs = SecondaryCosts(network, len(self.formulation.lower))
         self.bus_count = len(network.buses.number)
         self.cost_scale = _compute_cost_scale(self.formulation)
-        self.linear_solver = BlockLDL(self.bus_count, self.formulation.terminal_bus.reshape(-1, 2))
+        self.linear_solver = BlockLDL(self.bus_count, list_edges(self.formulation))
 
     def evaluate_point(
         self,

@@ -7,6 +7,7 @@ from scipy.sparse.csgraph import connected_components
 from tdopf.model.arrays import FloatArray
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.transmission.converters import compute_dc_line_power
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
@@ -16,14 +17,16 @@ def build_solution(
 ) -> TransmissionSolution:
     network = problem.network
     p_mw, q_mvar = iterate.generation[:, :2].T * network.base_mva
+    count, lines = len(network.generators.bus_index), network.dc_lines
     return TransmissionSolution(
         voltage_pu=iterate.voltage.copy(),
         angle_deg=np.degrees(_subtract_reference_angles(network, iterate.angle)),
         price_per_mwh=iterate.y[:, 0] / (problem.cost_scale * network.base_mva),
-        generator_p_mw=p_mw.copy(),
-        generator_q_mvar=q_mvar + problem.formulation.q_per_p * p_mw,
+        generator_p_mw=p_mw[:count].copy(),
+        generator_q_mvar=(q_mvar + problem.formulation.q_per_p * p_mw)[:count],
         boundary_p_mw=boundary_p_mw,
         boundary_q_mvar=boundary_q_mvar,
+        dc_line_power=None if lines is None else compute_dc_line_power(lines, p_mw[count:], q_mvar[count:]),
     )
 
 

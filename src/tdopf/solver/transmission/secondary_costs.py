@@ -9,9 +9,10 @@ from tdopf.model.transmission import TransmissionNetwork
 class SecondaryCosts:
     """The cost in $/h is ``constant + curvature @ (x - center)**2 / 2``, for the whole vector ``x`` in per unit."""
 
-    def __init__(self, network: TransmissionNetwork) -> None:
-        generator_start, costs = 2 * len(network.buses.number), network.secondary_costs
-        self.curvature, self._center = np.zeros((2, generator_start + 3 * len(network.generators.bus_index)))
+    def __init__(self, network: TransmissionNetwork, variable_count: int) -> None:
+        start, costs = 2 * len(network.buses.number), network.secondary_costs
+        generators = slice(start, start + 3 * len(network.generators.bus_index))
+        self.curvature, self._center = np.zeros((2, variable_count))
         self._constant = 0.0
         if costs is None:
             return
@@ -19,8 +20,8 @@ class SecondaryCosts:
         movement_share = np.divide(costs.movement_weight, weight, out=np.zeros_like(weight), where=weight > 0)
         distance = costs.origin - costs.reference
         center = costs.reference + movement_share * distance
-        self.curvature[generator_start:].reshape(-1, 3)[:, :2] = 2 * weight * network.base_mva**2
-        self._center[generator_start:].reshape(-1, 3)[:, :2] = center / network.base_mva
+        self.curvature[generators].reshape(-1, 3)[:, :2] = 2 * weight * network.base_mva**2
+        self._center[generators].reshape(-1, 3)[:, :2] = center / network.base_mva
         self._constant = float((costs.reference_weight * movement_share * distance**2).sum())
 
     def evaluate_cost(self, x: FloatArray) -> tuple[float, FloatArray]:

@@ -23,8 +23,10 @@ def build_cold_start(problem: MasterProblem, barrier: float = 1.0, draw: FloatAr
     iterate = MasterIterate(
         x, np.zeros((problem.bus_count, 2)), np.ones(model.inequality_count), np.ones(model.inequality_count)
     )
-    active_range = width[iterate.y.size :: 3]
+    active_range = width[iterate.y.size :: 3].copy()
+    active_range[model.dc_generator] = 0.0
     shortfall = model.load.real.sum() + (0.0 if draw is None else draw[:, 0].sum()) - iterate.generation[:, 0].sum()
+    shortfall -= model.dc_gain @ iterate.generation[model.dc_generator, 0]
     if active_range.any():
         iterate.generation[:, 0] += shortfall * active_range / active_range.sum()
     np.clip(
@@ -135,7 +137,7 @@ def _minimize_series_flows(
     solver.diagonal[:, 1, 1] = voltage_weight
     for axis, difference in enumerate([np.radians(branches.shift_deg), np.log(branches.tap_ratio)]):
         solver.diagonal[:, axis, axis] += degree
-        solver.off_diagonal[:, axis, axis] = -weight[::2]
+        solver.off_diagonal[: len(weight) // 2, axis, axis] = -weight[::2]
         right_hand_side[:, axis] += np.bincount(terminal_bus, weight * np.outer(difference, [1, -1]).ravel(), bus_count)
     solver.factor_matrix()
     solution = solver.solve_system(right_hand_side)
