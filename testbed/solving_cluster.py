@@ -1,9 +1,12 @@
 """Observes and reconfigures the coordinators of a ``RunningCluster``."""
 
+import dataclasses
+import hashlib
 import shutil
 import time
 import tomllib
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import psutil
 import tomli_w
@@ -13,6 +16,8 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.monitoring import get_health
 from tdopf.cluster.config.layout import merge_settings
 from tdopf.cluster.supervisor.status import get_process_states
+from tdopf.cluster.transport.tasks import map_concurrently
+from tdopf.formats.grid.model_blobs import compute_model_digest, decode_header, encode_header
 from tdopf.results.warm_starts import COLD_START
 from testbed.cluster import wait_until, wait_until_async
 
@@ -23,6 +28,26 @@ def copy_grid(source, destination, name):
     shutil.copytree(source, destination, ignore=shutil.ignore_patterns("forecasts"), dirs_exist_ok=True)
     path = destination / "grid.toml"
     path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {"name": name}))
+
+
+def register_grid_copies(cluster, source_name, names):
+    """Add copies of a grid without importing its feeders again."""
+
+    async def register_copy(context, catalog, manifest, header, name):
+        header_data = encode_header(dataclasses.replace(header, name=name))
+        digest = compute_model_digest(
+            hashlib.sha256(header_data).hexdigest(), (entry.digest for entry in manifest.feeders)
+        )
+        header_ref = await context.blobs.put(header_data)
+        await catalog.register_model(replace(manifest, grid=name, header=header_ref, model_digest=digest))
+
+    async def register_copies(context):
+        catalog = Catalog(context.etcd, context.blobs)
+        manifest = await catalog.read_model_manifest((await catalog.get_grid(source_name)).model)
+        header = decode_header(await context.blobs.get(manifest.header))
+        await map_concurrently(partial(register_copy, context, catalog, manifest, header), names, 16)
+
+    cluster.run(register_copies)
 
 
 def get_leader(cluster, grid_name):

@@ -9,6 +9,7 @@ load until a small grid's new forecast is published and read. A request that fai
 """
 
 import argparse
+import json
 import math
 import os
 import statistics
@@ -20,16 +21,15 @@ from pathlib import Path
 
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob
-from benchmarks.measurement import print_report, summarize_values
+from benchmarks.measurement import summarize_values
 from benchmarks.overload.clients import FeederController, RepeatingClient, Response, run_clients
 from benchmarks.overload.floods import FLOODS, Floods
 from tdopf.api.errors import UnavailableError
-from tdopf.client import Client
 from tdopf.service.limits import GatewaySettings
 from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import RunningCluster
 from testbed.service import encode_forecast
-from testbed.solving_cluster import copy_grid, wait_until_replicated
+from testbed.solving_cluster import copy_grid, register_grid_copies, wait_until_replicated
 
 SCENARIOS = ("readers", "latest", "grids", *FLOODS)
 
@@ -111,21 +111,14 @@ class Benchmark:
         source = self._work_directory / "small"
         if not source.exists():
             generate_grid(source, bus_count=30, feeder_count=3, forecast_count=1, seed=self._options.seed)
-
-        def add_grid(index: int) -> Path:
-            directory = self._work_directory / f"small-{index}"
+        directories = [self._work_directory / f"small-{index}" for index in range(self._options.grids)]
+        for directory in directories:
             copy_grid(source, directory, directory.name)
-            with Client([self._cluster.urls[index % len(self._cluster.urls)]], self._cluster.tokens.admin) as client:
-                while directory.name not in [grid.name for grid in client.list_grids()]:
-                    try:
-                        client.add_grid(directory)
-                    except UnavailableError:
-                        time.sleep(0.5)
-                client.update_policy(directory.name, is_priority=False)
-            return directory
-
-        with ThreadPoolExecutor(4 * len(self._cluster.urls)) as executor:
-            return list(executor.map(add_grid, range(self._options.grids)))
+        self._job.client.add_grid(directories[0])
+        register_grid_copies(self._cluster, directories[0].name, [directory.name for directory in directories[1:]])
+        for directory in directories:
+            self._job.client.update_policy(directory.name, is_priority=False)
+        return directories
 
     def _time_pairs(self, pair_count: int | None = None) -> list[float]:
         """Return the mean latency of each pair of the priority grid's forecasts."""
@@ -183,10 +176,13 @@ def main() -> None:
     ):
         benchmark = Benchmark(options, cluster, work_directory)
         for name in options.scenarios:
-            report |= benchmark.measure_flood(name) if name in FLOODS else getattr(benchmark, f"measure_{name}")()
-        terms = sum(cluster.read_log(node).count("leading a grid") for node in cluster.get_node_names())
-        report["leadership"] = {"grids": options.grids + 1, "terms": terms}
-    print_report(report, None, options.json)
+            figures = benchmark.measure_flood(name) if name in FLOODS else getattr(benchmark, f"measure_{name}")()
+            cluster_job.print_report(figures, None, None)
+            report |= figures
+        term_count = sum(cluster.read_log(node).count("leading a grid") for node in cluster.get_node_names())
+        print(f"{term_count} leader terms for {options.grids + 1} grids")
+    if options.json:
+        options.json.write_text(json.dumps(report, indent=1))
 
 
 if __name__ == "__main__":

@@ -1,10 +1,12 @@
 """The typed client of the HTTP API."""
 
 import os
+import secrets
 import tempfile
 import time
 import uuid
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -15,9 +17,10 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from tdopf.api import types
-from tdopf.api.errors import InvalidRequestError, NotFoundError, UnavailableError, create_error
+from tdopf.api.errors import AccessDeniedError, InvalidRequestError, NotFoundError, UnavailableError, create_error
 from tdopf.api.gateways import GatewayPool, format_path
 from tdopf.api.result import Result
+from tdopf.model.forecast_time import format_revision
 
 if TYPE_CHECKING:
     import pandas
@@ -86,6 +89,10 @@ class Client:
     def get_grid(self, grid: str) -> types.GridInfo:
         return self._gateways.request_json("GET", format_path("grids", grid), types.GridInfo)
 
+    def delete_grid(self, grid: str) -> None:
+        """Delete ``grid`` with all of its model versions, cases and results. This cannot be undone."""
+        self._gateways.send_request("DELETE", format_path("grids", grid), httpx.Response.read)
+
     def list_model_versions(self, grid: str) -> list[types.ModelInfo]:
         return self._gateways.request_json("GET", format_path("grids", grid, "models"), list[types.ModelInfo])
 
@@ -114,6 +121,22 @@ class Client:
         """Submit a CSV or Parquet file, its bytes, or a data frame. Returns once the forecast is durable."""
         path = format_path("grids", grid, "forecasts", _format_case_id(forecast_time))
         return self._send_table("PUT", path, forecast, {"deadline": deadline})
+
+    def correct_forecast(
+        self, grid: str, forecast: ForecastTable, forecast_time: str | datetime, *, deadline: float | None = None
+    ) -> types.Case:
+        """Submit the next revision of the newest forecast. Its result replaces the earlier one as ``latest``."""
+        forecast_time = self.get_case(grid, forecast_time).forecast_time
+        revision = 1
+        with suppress(NotFoundError):
+            while self.get_case(grid, format_revision(forecast_time, revision)):
+                revision += 1
+        return self.submit_forecast(grid, forecast, format_revision(forecast_time, revision), deadline=deadline)
+
+    def withdraw_case(self, grid: str, case_id: CaseId) -> types.Case:
+        """End an unpublished case, so that it neither blocks earlier forecast times nor makes ``latest`` stale."""
+        path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
+        return self._gateways.request_json("DELETE", path, types.Case)
 
     def submit_study(
         self,
@@ -190,7 +213,7 @@ class Client:
                 return None
 
     def get_result(self, grid: str, case_id: CaseId = types.LATEST) -> Result:
-        """Return the result of a published case; by default, of the latest one."""
+        """Return the result of a published case; by default, the latest. A bare time follows corrections."""
         path = format_path("grids", grid, "results", _format_case_id(case_id))
         return Result(self._gateways, self._gateways.request_json("GET", path, types.ResultInfo))
 
@@ -204,6 +227,29 @@ class Client:
     def acknowledge_metadata_loss(self, grid: str) -> None:
         """Resume serving ``grid`` although etcd has lost some of its publications."""
         self._gateways.send_request("POST", format_path("grids", grid, "acknowledge-loss"), httpx.Response.read)
+
+    def rotate_token(
+        self,
+        scope: types.TokenScope,
+        token: str | None = None,
+        *,
+        overlap_seconds: float = types.DEFAULT_OVERLAP_SECONDS,
+    ) -> str:
+        """Return the new token: ``token`` or a random one. Earlier ones expire within ``overlap_seconds``."""
+        token = token or f"{scope}-{secrets.token_hex(24)}"
+        body = msgspec.json.encode(types.TokenUpdate(token, overlap_seconds))
+        send_update = partial(
+            self._gateways.send_request, "PUT", format_path("tokens", scope), httpx.Response.read, body=body
+        )
+        headers = {"Content-Type": types.JSON_MEDIA_TYPE}
+        try:
+            send_update(headers=headers)
+        except AccessDeniedError as error:
+            if scope != "admin" or error.status_code != 401:
+                raise
+            # An attempt whose response was lost may have revoked this client's own token.
+            send_update(headers=headers | {"Authorization": f"Bearer {token}"})
+        return token
 
     def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
         if isinstance(forecast, str | os.PathLike):

@@ -6,7 +6,7 @@ from collections import defaultdict
 from datetime import datetime
 from itertools import accumulate
 
-from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Operation, Phase
+from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Operation, Phase, split_case_id
 
 _STALE_AFTER_SECONDS = 600.0  # Two default intervals.
 
@@ -26,6 +26,12 @@ class CaseHistory:
         self.accepted_before = min((event.ended for event in self.successes), default=math.inf)
         self.final_after = max((event.started for event in pending), default=self.submitted_after)
         self.final_before = min((event.ended for event in finals), default=math.inf)
+        withdrawals = [event for event in events if event.operation is Operation.WITHDRAW]
+        # A request without a response may still be applied, at any later time.
+        self.withdrawn_after = min(
+            (event.started for event in withdrawals if event.status_code not in (404, 409)), default=math.inf
+        )
+        self.withdrawn_before = min((event.ended for event in withdrawals if event.is_success), default=math.inf)
         self.final_record = next((event.body for event in finals if "deadline_seconds" in event.body), None)
 
     def select_successes(self, operation):
@@ -58,9 +64,23 @@ def check_latest_order(events, cases):
             yield f"{case_id} was published after the newer {newest}"
 
 
+def check_revision_order(events, cases):
+    """A read by forecast time returns no older revision than one that any client had seen published."""
+    published = defaultdict(list)
+    for case_id, case in cases.items():
+        if case.is_published:
+            published[split_case_id(case_id)[0]].append((case_id, case.final_before))
+    for event in events:
+        if event.operation is Operation.READ_BY_TIME and event.status_code in (200, 404):
+            for case_id, seen_at in published[split_case_id(event.case_id)[0]]:
+                if seen_at < event.started and (event.status_code == 404 or event.case_id < case_id):
+                    yield f"{event.url} gave {event.status_code} for {event.case_id} at {event.started} after {case_id}"
+
+
 def check_acceptance(cases):
-    """A time has one table, which was submitted and not refused, and times are accepted in order."""
-    get_newest = index_newest_case({case_id: case.accepted_before for case_id, case in cases.items()})
+    """A time has one table, which was submitted and not refused, and times are accepted in order unless withdrawn."""
+    blocking = {case_id: case for case_id, case in cases.items() if case.withdrawn_after == math.inf}
+    get_newest = index_newest_case({case_id: case.accepted_before for case_id, case in blocking.items()})
     for case_id, case in cases.items():
         stored = {event.digest for event in case.successes if event.digest and not event.file_name}
         candidates = {event.digest for event in case.submissions if event.status_code not in (409, 422)}
@@ -75,6 +95,8 @@ def check_final_status(cases):
     for case_id, case in cases.items():
         if len(case.final_statuses) > 1:
             yield f"{case_id} has several final statuses: {sorted(case.final_statuses)}"
+        if case.is_published and case.withdrawn_before < math.inf:
+            yield f"{case_id} was published although its withdrawal was acknowledged"
         if case.submissions and case.final_after > case.final_before:
             yield f"{case_id} was pending at {case.final_after} after it was final at {case.final_before}"
 
@@ -89,6 +111,8 @@ def check_durability(cases):
 
         published_before = case.final_before if case.is_published else math.inf
         for event in case.events:
+            if event.operation is Operation.READ_BY_TIME:
+                continue
             is_result = event.operation in (Operation.READ_FILE, Operation.READ_INFO)
             saved_before = published_before if is_result else case.accepted_before
             if event.status_code in (404, 410) and event.started > saved_before:
@@ -116,9 +140,12 @@ def check_stale_flag(events, cases, clock_tolerance_seconds):
         result = cases[event.case_id]
         if event.body["stale"]:
             may_be_old = event.ended - result.submitted_after > _STALE_AFTER_SECONDS - clock_tolerance_seconds
-            if not may_be_old and not any(case.final_after < event.ended for case in failures):
+            if not may_be_old and not any(
+                case.final_after < event.ended and event.started < case.withdrawn_before for case in failures
+            ):
                 yield f"latest={event.case_id} was stale at {event.started} with no cause: {event.body['stale_reason']}"
         else:
+            failures = [case for case in failures if case.withdrawn_after > event.ended]
             expiries = [case.accepted_before + case.final_record["deadline_seconds"] for case in failures]
             expiry = min([*expiries, result.final_before + _STALE_AFTER_SECONDS]) + clock_tolerance_seconds
             if event.started > min([expiry, *(case.final_before for case in failures)]):

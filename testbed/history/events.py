@@ -7,17 +7,29 @@ from typing import Any
 
 import msgspec
 
-FINAL_STATUSES = ("published", "failed", "missed_deadline", "superseded")
+FINAL_STATUSES = ("published", "failed", "missed_deadline", "superseded", "withdrawn")
 TABLE_NAMES = ("buses", "generators", "boundaries", "ders", "devices", "nodes", "limits")
 RESULT_FILES = ("summary.json", *(f"{name}.parquet" for name in TABLE_NAMES))
 
 
+def split_case_id(case_id):
+    """Return the forecast time and the revision."""
+    time, _, revision = case_id.partition("-r")
+    return time, int(revision or 0)
+
+
+def join_case_id(time, revision):
+    return f"{time}-r{revision}" if revision else time
+
+
 class Operation(StrEnum):
     SUBMIT = "submit"
+    WITHDRAW = "withdraw"
     READ_STATUS = "read_status"
     READ_LATEST = "read_latest"
     READ_TABLE = "read_table"
     READ_INFO = "read_info"
+    READ_BY_TIME = "read_by_time"  # The result that a bare forecast time stands for.
     READ_FILE = "read_file"
 
 
@@ -34,7 +46,7 @@ class Event(msgspec.Struct, omit_defaults=True):
     started: float
     ended: float
     status_code: int | None  # None: no response, so the outcome is unknown.
-    case_id: str = ""  # For READ_LATEST, the case that was returned.
+    case_id: str = ""  # For READ_LATEST and READ_BY_TIME, the case that was returned. IDs sort in forecast order.
     body: dict[str, Any] = {}
     digest: str = ""  # Of the table sent, or of the table or file received.
     file_name: str = ""
@@ -50,7 +62,8 @@ class Event(msgspec.Struct, omit_defaults=True):
         """The status of ``case_id`` that the response implies, if any."""
         if not self.is_success or self.operation is Operation.READ_TABLE:
             return None
-        return self.body["status"] if self.operation in (Operation.SUBMIT, Operation.READ_STATUS) else "published"
+        has_status = self.operation in (Operation.SUBMIT, Operation.WITHDRAW, Operation.READ_STATUS)
+        return self.body["status"] if has_status else "published"
 
 
 class History:

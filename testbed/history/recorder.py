@@ -11,19 +11,22 @@ from datetime import UTC, datetime
 
 import httpx
 
-from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Event, Operation, Phase
+from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Event, Operation, Phase, join_case_id, split_case_id
 
 INFEASIBLE_TABLE = b"feeder,element,scale\n,bus.*,50\n"
 _FIRST_CASE_ID = "2025-01-01T00:00:00Z"
+_MAX_REVISION = 9  # Up to here, case IDs sort as text.
 _REQUEST_TIMEOUT_SECONDS = 3.0
 _RECOVERY_TIMEOUT_SECONDS = 180.0
 _PATHS = {
-    Operation.SUBMIT: "forecasts/{case_id}",
+    Operation.SUBMIT: "forecasts/{time}-r{revision}",
+    Operation.WITHDRAW: "forecasts/{case_id}",
+    Operation.READ_BY_TIME: "results/{time}",
     Operation.READ_STATUS: "forecasts/{case_id}",
     Operation.READ_LATEST: "latest",
     Operation.READ_TABLE: "forecasts/{case_id}/table",
-    Operation.READ_INFO: "results/{case_id}",
-    Operation.READ_FILE: "results/{case_id}/{file_name}",
+    Operation.READ_INFO: "results/{time}-r{revision}",
+    Operation.READ_FILE: "results/{time}-r{revision}/{file_name}",
 }
 
 
@@ -42,7 +45,7 @@ class Recorder:
             trust_env=False,
         )
         self._case_ids = sorted({event.case_id for event in history.read_events()} - {""})
-        newest = datetime.fromisoformat(max(self._case_ids, default=_FIRST_CASE_ID))
+        newest = datetime.fromisoformat(split_case_id(max(self._case_ids, default=_FIRST_CASE_ID))[0])
         self._timestamps = itertools.count(int(newest.timestamp()) + 300, 300)
 
     def allocate_case_id(self):
@@ -50,8 +53,16 @@ class Recorder:
         self._case_ids.append(case_id)
         return case_id
 
+    def allocate_correction_id(self):
+        forecast_time, revision = split_case_id(max(self._case_ids))
+        case_id = join_case_id(forecast_time, min(revision + 1, _MAX_REVISION))
+        self._case_ids.append(case_id)
+        return case_id
+
     def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0):
-        path = f"{url}/v1/grids/{self.grid_name}/" + _PATHS[operation].format(case_id=case_id, file_name=file_name)
+        forecast_time, revision = split_case_id(case_id)
+        names = {"case_id": case_id, "time": forecast_time, "revision": revision, "file_name": file_name}
+        path = f"{url}/v1/grids/{self.grid_name}/" + _PATHS[operation].format(**names)
         event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, phase=self.phase)
         try:
             if operation is Operation.SUBMIT:
@@ -59,7 +70,7 @@ class Recorder:
                 headers = {"Content-Type": "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"}
                 response = self._http.put(path, content=table, params={"deadline": deadline}, headers=headers)
             else:
-                response = self._http.get(path)
+                response = self._http.request("DELETE" if operation is Operation.WITHDRAW else "GET", path)
         except httpx.HTTPError as error:
             event.ended, event.body = time.time(), {"error": repr(error)}
         else:
@@ -69,7 +80,9 @@ class Recorder:
             else:
                 event.body = response.json() if event.is_success else {"error": response.text}
             if event.is_success and operation is Operation.READ_LATEST:
-                event.case_id = event.body["forecast_time"]
+                event.case_id = join_case_id(event.body["forecast_time"], event.body["revision"])
+            if event.is_success and operation is Operation.READ_BY_TIME:
+                event.case_id = event.body["case"]["case_id"]
         if event.case_status == "published":
             self.published_ids.add(event.case_id)
         self.history.append_event(event)
@@ -93,8 +106,8 @@ class Recorder:
             event = self.retry_request(Operation.READ_STATUS, event.case_id, urls)
         return event
 
-    def solve_table(self, table, deadline=600.0):
-        case_id = self.allocate_case_id()
+    def solve_table(self, table, deadline=600.0, is_correction=False):
+        case_id = self.allocate_correction_id() if is_correction else self.allocate_case_id()
         return self.wait_for_case(self.retry_request(Operation.SUBMIT, case_id, table=table, deadline=deadline))
 
     def record_reference(self):
@@ -150,9 +163,14 @@ class Recorder:
             # A deadline near the solve time makes expiry race with publication.
             deadline = generator.uniform(0.05, 1.0) if generator.random() < 0.15 else 90.0
             reuses_time = self._case_ids and generator.random() < 0.1
-            case_id = generator.choice(self._case_ids[-3:]) if reuses_time else self.allocate_case_id()
+            allocate_id = (
+                self.allocate_correction_id if self._case_ids and generator.random() < 0.2 else self.allocate_case_id
+            )
+            case_id = generator.choice(self._case_ids[-3:]) if reuses_time else allocate_id()
             for _ in range(generator.choice([1, 1, 1, 2])):
                 event = self.retry_request(Operation.SUBMIT, case_id, urls, table=table, deadline=deadline)
+            if generator.random() < 0.08:  # A withdrawal races with the publication.
+                self.retry_request(Operation.WITHDRAW, case_id, urls)
             self.wait_for_case(event, urls)
 
     def _run_reader(self, index, generator, is_stopped):
@@ -163,5 +181,6 @@ class Recorder:
             if self._case_ids and generator.random() < 0.3:
                 case_id = generator.choice(self._case_ids[-generator.choice([3, len(self._case_ids)]) :])
                 self.send_request(url, Operation.READ_STATUS, case_id)
+                self.send_request(url, Operation.READ_BY_TIME, case_id)
                 for result_id in (case_id, latest.case_id or case_id):
                     self.send_request(url, Operation.READ_FILE, result_id, generator.choice(RESULT_FILES))

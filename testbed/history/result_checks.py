@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tdopf.local.verify import verify_result_directory
 from tdopf.model.errors import InputError
-from testbed.history.events import Operation, Phase
+from testbed.history.events import Operation, Phase, split_case_id
 
 OBJECTIVE_TOLERANCE = 1e-6
 
@@ -42,7 +42,7 @@ def check_summaries(cases, history):
         for digest in {event.digest for event in case.successes if event.file_name == "summary.json"}:
             stored = json.loads(history.get_blob_path(digest).read_bytes())
             fields = {name for summary in summaries for name in stored if summary.get(name) != stored[name]}
-            if fields or stored["forecast_time"] != case_id:
+            if fields or stored["forecast_time"] != split_case_id(case_id)[0]:
                 yield f"{case_id}: summary.json is of {stored['forecast_time']}; responses differ in {sorted(fields)}"
 
 

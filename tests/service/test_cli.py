@@ -61,7 +61,7 @@ def test_cluster_result_verifies_and_equals_the_one_machine_solve(tdopf, forecas
     assert set(files) == set(RESULT_FILES)
     assert files == read_result_directory(tmp_path / "result")
     assert summary == json.loads(files["summary.json"])
-    assert latest == summary | {"stale": False, "stale_reason": None}
+    assert latest == summary | {"stale": False, "stale_reason": None, "revision": 0}
 
     assert run_tdopf("verify", grid_directory, tmp_path / "latest", "--forecast", forecast_path, "--json")["passed"]
     assert "failed" in run_tdopf("verify", grid_directory, tmp_path / "latest", expected_status=1)

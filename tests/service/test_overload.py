@@ -6,14 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import aiohttp
-from msgspec.structs import replace
 
-from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import LEADERS
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.messages import Delete
 from testbed.service import FEEDER_ROWS, format_interval, publish_forecast, run_forecast, run_tdopf, write_grid
-from testbed.solving_cluster import get_leader
+from testbed.solving_cluster import get_leader, register_grid_copies
 
 
 def test_crowd_of_readers_is_served_by_forecast_time(cluster, client, grid):
@@ -33,13 +31,7 @@ def test_crowd_of_readers_is_served_by_forecast_time(cluster, client, grid):
 
 def test_many_grids_publish_at_once_under_one_lease_per_coordinator(cluster, client, grid):
     names = [f"{grid}-{index}" for index in range(60)]
-
-    async def register_copies(context):
-        catalog = Catalog(context.etcd, context.blobs)
-        manifest = await catalog.read_model_manifest((await catalog.get_grid(grid)).model)
-        await asyncio.gather(*(catalog.register_model(replace(manifest, grid=name)) for name in names))
-
-    cluster.run(register_copies)
+    register_grid_copies(cluster, grid, names)
     with ThreadPoolExecutor(len(names)) as executor:
         assert {case.status for case in executor.map(lambda name: run_forecast(client, name, 0), names)} == {
             "published"

@@ -55,9 +55,13 @@ def test_table_has_its_columns_and_the_same_bytes_on_every_gateway(cluster, resu
 
 
 def test_latest_is_the_summary_with_staleness(http, client, result):
-    expected = msgspec.json.decode(result.read_file("summary.json")) | {"stale": False, "stale_reason": None}
+    expected = msgspec.json.decode(result.read_file("summary.json")) | {
+        "stale": False,
+        "stale_reason": None,
+        "revision": 0,
+    }
     assert http.get("/v1/grids/solved/latest").json() == expected
-    assert msgspec.to_builtins(client.get_latest("solved")) == expected
+    assert msgspec.json.decode(msgspec.json.encode(client.get_latest("solved"))) == expected
 
 
 def test_every_read_operation_matches_the_openapi_document(http, result):

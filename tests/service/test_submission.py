@@ -153,8 +153,8 @@ def test_invalid_time_is_refused(http, empty_grid, time):
     assert time in response.json()["error"]
 
 
-def test_time_over_an_hour_ahead_is_refused(http, empty_grid):
-    response = put_forecast(http, empty_grid, (datetime.now(UTC) + timedelta(minutes=70)).isoformat())
+def test_time_55_minutes_ahead_is_refused(http, empty_grid):
+    response = put_forecast(http, empty_grid, (datetime.now(UTC) + timedelta(minutes=55)).isoformat())
     assert response.status_code == 422
     assert "max_future_seconds" in response.json()["error"]
 

@@ -27,7 +27,7 @@ class Result:
 
     def __init__(self, gateways: GatewayPool, info: ResultInfo) -> None:
         self._gateways = gateways
-        self._format_path = partial(format_path, "grids", info.case.grid, "results", info.case.case_id)
+        self._format_path = partial(format_path, "grids", info.case.grid, "results", info.case.result_id)
         self.info = info
         self.case = info.case
         self.summary = info.summary

@@ -3,9 +3,11 @@
 import zlib
 from datetime import datetime
 from enum import StrEnum
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
+
+from tdopf.model.forecast_time import format_revision
 
 CSV_MEDIA_TYPE = "text/csv"
 PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
@@ -16,6 +18,9 @@ JSON_LINES_MEDIA_TYPE = "application/x-ndjson"
 DEFAULT_DEADLINE_SECONDS = 90.0
 LATEST = "latest"  # Accepted in place of a forecast time.
 
+DEFAULT_OVERLAP_SECONDS = 86400.0
+
+TokenScope = Literal["read", "submit", "admin"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e10)]
 
 
@@ -77,6 +82,13 @@ class PolicyUpdate(Struct, frozen=True, forbid_unknown_fields=True):
     nodes_retention_seconds: PositiveSeconds | UnsetType | None = UNSET
 
 
+class TokenUpdate(Struct, frozen=True, forbid_unknown_fields=True):
+    """The client chooses the token, so that the request can be repeated."""
+
+    token: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._~+/=-]{32,256}$(?!\n)")]
+    overlap_seconds: Annotated[float, Meta(ge=0, le=1e10)] = DEFAULT_OVERLAP_SECONDS
+
+
 class ImportProgress(Struct, frozen=True, tag="progress"):
     completed_count: int
     total_count: int | None
@@ -106,6 +118,7 @@ class CaseStatus(StrEnum):
     FAILED = "failed"
     MISSED_DEADLINE = "missed_deadline"
     SUPERSEDED = "superseded"
+    WITHDRAWN = "withdrawn"
 
     @property
     def is_final(self) -> bool:
@@ -113,7 +126,11 @@ class CaseStatus(StrEnum):
 
 
 class Case(Struct, frozen=True):
-    """A submitted forecast, study or replay. ``case_id`` is the forecast time, or starts with ``study-``."""
+    """A submitted forecast, study or replay.
+
+    ``case_id`` is the forecast time, has a suffix such as ``-r1`` for a
+    correction, or starts with ``study-``.
+    """
 
     grid: str
     case_id: str
@@ -128,6 +145,12 @@ class Case(Struct, frozen=True):
     latency_seconds: Annotated[float | None, Meta(description="From the submission's arrival to its final status.")]
     objective: Annotated[float | None, Meta(description="$/h")]
     master_iterations: int | None
+    revision: Annotated[int, Meta(description="From 1 for the corrections of a forecast.")] = 0
+
+    @property
+    def result_id(self) -> str:
+        """The name of this case's own result, whereas a bare forecast time follows corrections."""
+        return format_revision(self.forecast_time, self.revision) if self.kind is CaseKind.FORECAST else self.case_id
 
 
 class Summary(Struct, frozen=True):
@@ -160,6 +183,7 @@ class LatestSummary(Summary, frozen=True, kw_only=True):
 
     stale: bool
     stale_reason: str | None
+    revision: Annotated[int, Meta(description="From 1 if the forecast was corrected.")] = 0
 
 
 def format_latest_etag(digest: str, stale_reason: str | None) -> str:

@@ -26,14 +26,29 @@ _wait_option = click.option("--wait", is_flag=True, help="Wait until the case is
 @click.argument("grid")
 @click.argument("file", type=INPUT_FILE)
 @click.option("--time", required=True, help="Forecast time, such as 2025-06-21T10:05:00Z.")
+@click.option("--correct", is_flag=True, help="Replace the newest forecast, which has this time, by a new revision.")
 @_deadline_option
 @_wait_option
 @pass_client
 def submit_forecast(
-    client: "Client", grid: str, file: Path, time: str, deadline: float, wait: bool, as_json: bool
+    client: "Client", grid: str, file: Path, time: str, correct: bool, deadline: float, wait: bool, as_json: bool
 ) -> None:
     """Submit the CSV or Parquet forecast FILE for GRID. Submitting the same file again is safe."""
-    _report_case(client, client.submit_forecast(grid, file, time, deadline=deadline), wait, as_json)
+    submit = client.correct_forecast if correct else client.submit_forecast
+    _report_case(client, submit(grid, file, time, deadline=deadline), wait, as_json)
+
+
+@click.command("withdraw")
+@click.argument("grid")
+@click.argument("time")
+@pass_client
+def withdraw_case(client: "Client", grid: str, time: str, as_json: bool) -> None:
+    """Withdraw the unpublished case for TIME, so that it neither blocks earlier times nor makes the result stale."""
+    case = client.withdraw_case(grid, time)
+    if as_json:
+        print_json(case)
+    else:
+        print_case(case)
 
 
 @click.command("study")

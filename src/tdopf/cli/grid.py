@@ -1,4 +1,4 @@
-"""``tdopf grid``: add, check, list and configure grids."""
+"""``tdopf grid``: add, check, list, configure and delete grids."""
 
 import math
 import sys
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 @click.group("grid")
 def command() -> None:
-    """Add, check, list and configure grids."""
+    """Add, check, list, configure and delete grids."""
 
 
 @command.command("add")
@@ -144,6 +144,21 @@ def update_policy(client: "Client", grid: str, as_json: bool, **options: Any) ->
         print_json(info)
     else:
         _print_grid(info)
+
+
+@command.command("delete")
+@click.argument("grid")
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+@pass_client
+def delete_grid(client: "Client", grid: str, is_confirmed: bool, as_json: bool) -> None:
+    """Delete GRID with all of its model versions, cases and results. This cannot be undone."""
+    if not is_confirmed:
+        click.confirm(f"Delete grid {grid} and all of its results?", abort=True, err=True)
+    client.delete_grid(grid)
+    if as_json:
+        print_json({"deleted": grid})
+    else:
+        click.echo(f"Deleted grid {grid}.")
 
 
 @command.command("acknowledge-loss")

@@ -22,11 +22,13 @@ COMMAND_SECTIONS = {
     "Running a cluster": {
         "cluster": ("cluster:command", "Start, inspect and stop a cluster on this machine."),
         "node": ("node:command", "Run this host's nodes of a multi-host cluster."),
+        "token": ("tokens:command", "Rotate the access tokens."),
         "health": ("monitoring:show_health", "Show node health and replication."),
     },
     "Using a cluster": {
-        "grid": ("grid:command", "Add, check, list and configure grids."),
+        "grid": ("grid:command", "Add, check, list, configure and delete grids."),
         "submit": ("cases:submit_forecast", "Submit a forecast."),
+        "withdraw": ("cases:withdraw_case", "Withdraw a case that is not published."),
         "status": ("cases:show_case", "Show the status of one case."),
         "progress": ("monitoring:show_convergence", "Show the convergence of the running case."),
         "cases": ("cases:list_cases", "List the cases of a grid."),

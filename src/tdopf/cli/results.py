@@ -10,6 +10,7 @@ from tdopf.cli.output import CommandError, print_json
 from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
 from tdopf.cli.summaries import print_summary
 from tdopf.cli.terminal import print_fields, print_table, show_progress
+from tdopf.model.forecast_time import format_revision
 
 if TYPE_CHECKING:
     from tdopf.api.result import Result
@@ -33,12 +34,14 @@ def show_latest(client: "Client", grid: str, output_directory: Path | None, foll
         raise CommandError(f"grid {grid!r} has no published result")
     while latest:
         if output_directory and latest.forecast_time:
-            _download_result(client.get_result(grid, latest.forecast_time), output_directory)
+            _download_result(
+                client.get_result(grid, format_revision(latest.forecast_time, latest.revision)), output_directory
+            )
         if as_json:
             print_json(latest, indent=-1 if follow else 2)
         else:
             stale = f"yes: {latest.stale_reason}" if latest.stale else "no"
-            print_summary(latest, stale=stale, files=output_directory)
+            print_summary(latest, revision=latest.revision or None, stale=stale, files=output_directory)
         latest = client.wait_for_latest(grid, latest) if follow else None
 
 
@@ -49,10 +52,13 @@ def show_latest(client: "Client", grid: str, output_directory: Path | None, foll
 @pass_client
 def show_result(client: "Client", grid: str, time: str, output_directory: Path | None, as_json: bool) -> None:
     """Show the result of GRID for TIME, which is a forecast time or a study ID."""
-    case = client.get_case(grid, time)
-    if case.status != "published":
-        raise CommandError(f"case {case.case_id} is {case.status}: {case.reason or 'it has no result yet'}")
-    result = client.get_result(grid, case.case_id)
+    from tdopf.api.errors import NotFoundError
+
+    try:
+        result = client.get_result(grid, time)
+    except NotFoundError:
+        case = client.get_case(grid, time)
+        raise CommandError(f"case {case.case_id} is {case.status}: {case.reason or 'it has no result yet'}") from None
     if output_directory:
         _download_result(result, output_directory)
     if as_json:

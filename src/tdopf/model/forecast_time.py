@@ -1,8 +1,11 @@
-"""Forecast times as RFC 3339 text."""
+"""Forecast times as RFC 3339 text, and the IDs of a forecast's revisions."""
 
+import re
 from datetime import UTC, datetime
 
 from tdopf.model.errors import InputError
+
+_REVISION_SUFFIX = re.compile(r"-r([0-9]{1,3})\Z", re.IGNORECASE)
 
 
 def parse_time(text: str) -> datetime:
@@ -19,3 +22,18 @@ def parse_time(text: str) -> datetime:
 def format_time(time: datetime) -> str:
     """Return the canonical RFC 3339 spelling of ``time``, which is also the case ID of its forecast."""
     return time.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+
+def parse_revision(text: str) -> tuple[datetime, int | None]:
+    """Parse a time with an optional suffix such as ``-r1``. The revision is None without the suffix."""
+    suffix = _REVISION_SUFFIX.search(text)
+    return (parse_time(text[: suffix.start()]), int(suffix[1])) if suffix else (parse_time(text), None)
+
+
+def format_revision(time: datetime, revision: int) -> str:
+    """Return the name of exactly one revision. Revision 0 is the forecast that was submitted first."""
+    return f"{format_time(time)}-r{revision}"
+
+
+def format_case_id(time: datetime, revision: int) -> str:
+    return format_revision(time, revision) if revision else format_time(time)

@@ -8,10 +8,10 @@ from pathlib import Path
 
 from aiohttp import web
 
-from tdopf.service.access import Access, authorize_request
+from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
-from tdopf.service.handlers import cases, feeders, grids, monitoring, results
+from tdopf.service.handlers import cases, feeders, grids, monitoring, results, tokens
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -19,7 +19,7 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
-ROUTES = (*cases.ROUTES, *results.ROUTES, *feeders.ROUTES, *grids.ROUTES, *monitoring.ROUTES)
+ROUTES = (*cases.ROUTES, *results.ROUTES, *feeders.ROUTES, *grids.ROUTES, *tokens.ROUTES, *monitoring.ROUTES)
 
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
 _MAX_JSON_BODY_BYTES = 1 << 16
@@ -60,7 +60,7 @@ class _Dispatcher:
         try:
             if route.access:
                 authorization = request.headers.get("Authorization", "")
-                level = authorize_request(self._gateway.context.tokens, authorization, route.access)
+                level = await self._gateway.access.authorize_request(authorization, route.access)
             REQUEST_ACCESS.set(level)
             priority_grid = self._find_priority_grid(route, request)
             await self._gateway.admission.admit_request(level, is_read=is_read, priority_grid=priority_grid)

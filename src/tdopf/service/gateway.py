@@ -32,11 +32,13 @@ async def run_gateway(context: NodeContext) -> None:
     runner = web.AppRunner(create_application(gateway), access_log=None, shutdown_timeout=0.5)
     await runner.setup()
     try:
+        await gateway.access.refresh_rotations()
         tls_context = context.create_https_context()
         await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(gateway.catalog.follow_grids())
             tasks.create_task(gateway.parsers.monitor_launcher())
+            tasks.create_task(gateway.access.follow_rotations())
             tasks.create_task(_prefetch_models(gateway))
     finally:
         await runner.cleanup()

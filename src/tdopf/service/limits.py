@@ -19,7 +19,7 @@ _MIN_BODY_BYTES_PER_SECOND = 16 << 10  # On average, after the first _BODY_IDLE_
 class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """``[settings.gateway]`` in ``cluster.toml``. Every limit applies to each gateway separately."""
 
-    max_future_seconds: float = 3600.0
+    max_future_seconds: float | None = None  # By default, two intervals of the grid and at least ten minutes.
     max_forecast_bytes: int = 512 << 20
     max_buffered_bytes: int = (
         1 << 30

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from typing import TypeVar, TypeVarTuple
 
@@ -15,8 +16,8 @@ from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
-from tdopf.model.forecast_time import format_time, parse_time
-from tdopf.service.access import Access
+from tdopf.model.forecast_time import format_case_id, parse_revision
+from tdopf.service.access import Access, AccessControl
 from tdopf.service.admission import AdmissionControl
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
@@ -29,6 +30,7 @@ Arguments = TypeVarTuple("Arguments")
 
 _VIEW_THREAD_COUNT = 2
 _MAX_PENDING_VIEWS = 128
+_MAX_VALIDATIONS = 256
 _MAX_VALIDATIONS_PER_GRID = 16
 
 
@@ -43,12 +45,16 @@ class Gateway:
         self.metrics = RequestMetrics()
         self.health = HealthProbe(context, self.catalog)
         self.upload_directory = context.data_directory / "uploads"
+        self.access = AccessControl(context)
         self.admission = AdmissionControl(self.settings)
-        # These two are keyed by whether the table is a priority grid's forecast, the second also by grid.
+        # These quotas are keyed by whether the table is a priority grid's forecast.
         self.buffered_bytes = {
             is_priority: Quota("max_buffered_bytes", self.settings.max_buffered_bytes) for is_priority in (False, True)
         }
-        self.validations: dict[tuple[str, bool], Quota] = defaultdict(
+        self._validations = {
+            is_priority: Quota("tables in validation", _MAX_VALIDATIONS) for is_priority in (False, True)
+        }
+        self._grid_validations: dict[tuple[str, bool], Quota] = defaultdict(
             partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID)
         )
         self.bundle_bytes = Quota(
@@ -63,6 +69,11 @@ class Gateway:
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
 
+    @contextmanager
+    def reserve_validation(self, grid: str, *, is_priority: bool) -> Iterator[None]:
+        with self._validations[is_priority].reserve(), self._grid_validations[grid, is_priority].reserve():
+            yield
+
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Run a reader's computation off the event loop, in a queue that submissions never wait in."""
         with self._pending_views.reserve():
@@ -74,6 +85,17 @@ class Gateway:
             return (await self.catalog.get_latest(grid)).case
         return await self._cases.find_case(grid, parse_case_id(case_name))
 
+    async def find_result(self, grid: str, case_name: str) -> CaseRecord:
+        """Like ``find_case``, but a time without a revision suffix stands for its newest published revision."""
+        if case_name != LATEST and not case_name.startswith(STUDY_ID_PREFIX):
+            time, revision = parse_revision(case_name)
+            if revision is None:
+                return await self._cases.find_current_revision(grid, time)
+        return await self.find_case(grid, case_name)
+
 
 def parse_case_id(text: str) -> str:
-    return text if text.startswith(STUDY_ID_PREFIX) else format_time(parse_time(text))
+    if text.startswith(STUDY_ID_PREFIX):
+        return text
+    time, revision = parse_revision(text)
+    return format_case_id(time, revision or 0)

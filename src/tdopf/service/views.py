@@ -52,4 +52,5 @@ def describe_case(case: CaseRecord) -> Case:
         latency_seconds=None if case.finished_at is None else max(case.finished_at - case.received_at, 0.0),
         objective=case.objective,
         master_iterations=case.master_iterations,
+        revision=case.revision,
     )

@@ -71,7 +71,10 @@ def test_planted_acknowledgement_before_majority_fsync_is_reported(audit, cluste
 
 
 def test_each_corruption_of_a_correct_history_is_reported(audit, tmp_path):
-    published_id = audit.solve_table(audit.tables[0]).case_id
+    corrected_id = audit.solve_table(audit.tables[1]).case_id
+    published_id = audit.solve_table(audit.tables[0], is_correction=True).case_id
+    by_time = audit.retry_request(Operation.READ_BY_TIME, corrected_id)
+    assert by_time.case_id == published_id == f"{corrected_id}-r1"
     failed_id = audit.solve_table(INFEASIBLE_TABLE).case_id
     audit.record_read_back()
     assert audit.find_violations() == {}
@@ -93,6 +96,8 @@ def test_each_corruption_of_a_correct_history_is_reported(audit, tmp_path):
         ("deadlines", replace(failure, body=failure.body | {"status": "solving"})),
         ("latest_order", replace(latest, case_id=older_id)),
         ("latest_order", replace(latest, case_id="", status_code=404)),
+        ("revision_order", replace(by_time, case_id=corrected_id)),
+        ("final_status", replace(newest[published_id, Operation.READ_STATUS], operation=Operation.WITHDRAW)),
         ("stale_flag", replace(latest, body=latest.body | {"stale": False})),
         ("status_codes", replace(failure, status_code=500)),
         ("summaries", replace(latest, body=latest.body | summary)),

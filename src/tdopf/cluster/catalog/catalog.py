@@ -5,6 +5,7 @@ import logging
 import uuid
 from collections import defaultdict
 from collections.abc import AsyncGenerator
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -27,11 +28,12 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import wait_for_event
-from tdopf.model.forecast_time import format_time
+from tdopf.model.forecast_time import format_case_id
 
 logger = logging.getLogger(__name__)
 
 _REFRESH_SECONDS = 2.0
+_FORECASTS_SEARCHED_FOR_FAILURE = 100
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +41,17 @@ class Latest:
     case: CaseRecord
     manifest: ResultManifest
     stale_reason: str | None  # None if the result is fresh.
+
+
+@dataclass(frozen=True, slots=True)
+class SubmissionPlan:
+    existing_cases: list[CaseRecord]  # The submission repeats the one of these that has its bytes.
+    new_revision: int | None  # What other bytes become; None if they are a conflict.
+
+
+def select_current_revision(revisions: list[CaseRecord]) -> CaseRecord:
+    """Return the newest published one of ``revisions``, which are in order, or else the newest."""
+    return max(revisions, key=lambda case: (case.status is CaseStatus.PUBLISHED, case.revision))
 
 
 class Catalog(ManifestReader):
@@ -89,7 +102,9 @@ class Catalog(ManifestReader):
             created_at=CLUSTER_CLOCK.get_time(),
             blob_format_version=manifest.blob_format_version,
         )
-        first = await self.store.record_metadata_loss(GridRecord(manifest.grid, model, GridPolicy()))
+        incarnation = await self.store.read_next_incarnation(manifest.grid)
+        first = GridRecord(manifest.grid, model, GridPolicy(), incarnation=incarnation)
+        first = await self.store.record_metadata_loss(first)
         if await self.store.commit_change(0, Change(first, has_new_model=True)):
             return first
         change = await self.store.update_grid(manifest.grid, lambda grid: transitions.set_model(grid, model))
@@ -130,6 +145,17 @@ class Catalog(ManifestReader):
         announcement = Put(keys.ANNOUNCEMENTS + grid, json.encode(forecast))
         await self._etcd.transact([], [announcement], traffic_class=TrafficClass.PRIORITY)
 
+    async def plan_submission(self, grid: str, forecast_time: datetime, revision: int | None) -> SubmissionPlan:
+        """Without a ``revision``, a submission is the first for its time, or follows one that was withdrawn."""
+        cases = await self._read_revisions(grid, forecast_time)
+        if revision is None:
+            is_vacant = not cases or cases[-1].sequence_time in (await self.get_grid(grid)).withdrawn_times
+            return SubmissionPlan(cases, len(cases) if is_vacant else None)
+        if revision > len(cases):
+            missing_id = format_case_id(forecast_time, revision - 1)
+            raise ConflictError(f"grid {grid!r} has no case {missing_id} for revision {revision} to correct")
+        return SubmissionPlan(cases[revision : revision + 1], revision if revision == len(cases) else None)
+
     async def accept_forecast(
         self,
         grid: str,
@@ -139,11 +165,12 @@ class Catalog(ManifestReader):
         model: ModelVersion,
         received_at: float,
         deadline_seconds: float,
+        revision: int = 0,
     ) -> CaseRecord:
-        identity = (grid, format_time(forecast_time), CaseKind.FORECAST)
+        identity = (grid, format_case_id(forecast_time, revision), CaseKind.FORECAST)
         timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
         return await self._accept_case(
-            CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED)
+            CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED, revision=revision)
         )
 
     async def accept_study(
@@ -179,14 +206,30 @@ class Catalog(ManifestReader):
         case = CaseRecord(*identity, *content, *timing, CaseStatus.QUEUED)
         return await self._accept_case(replace(case, initial_state=original.initial_state, replay_of=original.case_id))
 
+    async def withdraw_case(self, grid: str, case_id: str) -> CaseRecord:
+        while True:
+            # In this order, a change to any case after the first read makes the commit fail.
+            current = await self.store.read_grid(grid)
+            case = await self._find_case(current.record, case_id)
+            limit = len(current.record.withdrawn_times) + _FORECASTS_SEARCHED_FOR_FAILURE
+            forecasts = await self.store.read_cases(grid, studies=False, before=None, limit=limit)
+            change = transitions.withdraw_case(current.record, case, forecasts, CLUSTER_CLOCK.get_time())
+            if change.grid == current.record or await self.store.commit_change(current.revision, change):
+                return next(iter(change.cases), case)
+
     async def get_case(self, grid: str, case_id: str) -> CaseRecord:
+        return await self._find_case(await self.get_grid(grid), case_id)
+
+    async def get_current_revision(self, grid: str, forecast_time: datetime) -> CaseRecord:
+        """Return the revision of a forecast that ``select_current_revision`` chooses."""
         record = await self.get_grid(grid)
-        known = [*record.pending, *([record.latest.case] if record.latest else [])]
-        case = next((case for case in known if case.case_id == case_id), None)
-        case = case or await self.store.read_case(grid, case_id)
-        if case is None:
-            raise NotFoundError(f"grid {grid!r} has no case {case_id}")
-        return transitions.apply_retention(record, case, CLUSTER_CLOCK.get_bounds().earliest)
+        if record.latest and record.latest.case.forecast_time == forecast_time:
+            return record.latest.case
+        if cases := await self._read_revisions(grid, forecast_time):
+            return transitions.apply_retention(
+                record, select_current_revision(cases), CLUSTER_CLOCK.get_bounds().earliest
+            )
+        raise NotFoundError(f"grid {grid!r} has no case {format_case_id(forecast_time, 0)}")
 
     async def list_cases(
         self, grid: str, *, studies: bool = False, before: str | None = None, limit: int = 100
@@ -208,6 +251,22 @@ class Catalog(ManifestReader):
             transitions.get_stale_reason(record, case, CLUSTER_CLOCK.get_time()),
         )
 
+    async def _find_case(self, grid: GridRecord, case_id: str) -> CaseRecord:
+        known = [*grid.pending, *([grid.latest.case] if grid.latest else [])]
+        case = next((case for case in known if case.case_id == case_id), None)
+        case = case or await self.store.read_case(grid.name, case_id)
+        if case is None or case.case_id != case_id:
+            raise NotFoundError(f"grid {grid.name!r} has no case {case_id}")
+        return transitions.apply_retention(grid, case, CLUSTER_CLOCK.get_bounds().earliest)
+
+    async def _read_revisions(self, grid: str, forecast_time: datetime) -> list[CaseRecord]:
+        cases: list[CaseRecord] = []
+        while True:
+            case = await self.store.read_case(grid, format_case_id(forecast_time, len(cases)))
+            if case is None or case.forecast_time != forecast_time:
+                return cases
+            cases.append(case)
+
     def _apply_snapshot(self, items: dict[str, KeyValue]) -> None:
         """Decode only the records that changed, and wake only their waiters."""
         revisions = {name: item.mod_revision for name, item in items.items()}
@@ -224,7 +283,12 @@ class Catalog(ManifestReader):
         self._any_change = asyncio.Event()
 
     async def _read_grid_list(self, _: list[None]) -> list[list[GridRecord]]:
-        return [await asyncio.gather(*(self.get_grid(grid.name) for grid in await self.store.read_all_grids()))]
+        async def read_unless_deleted(grid: GridRecord) -> GridRecord | None:
+            with suppress(NotFoundError):
+                return await self.get_grid(grid.name)
+            return None
+
+        return [list(filter(None, await asyncio.gather(*map(read_unless_deleted, await self.store.read_all_grids()))))]
 
     async def _accept_case(self, case: CaseRecord) -> CaseRecord:
         accept = transitions.accept_forecast if case.kind is CaseKind.FORECAST else transitions.accept_study
@@ -232,7 +296,7 @@ class Catalog(ManifestReader):
             # In this order, a case that is created after the second read makes the commit fail.
             current = await self.store.read_grid(case.grid)
             existing = await self.store.read_case(case.grid, case.case_id)
-            if existing and existing.forecast != case.forecast:
+            if existing and (existing.case_id, existing.forecast) != (case.case_id, case.forecast):
                 raise ConflictError(f"grid {case.grid!r} already has a different forecast for {case.case_id}")
             if existing:
                 return existing

@@ -9,7 +9,7 @@ from msgspec import json
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.case_sweep import CaseSweep
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.references import iterate_case_blobs, iterate_model_blobs
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, TimeRange
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
@@ -57,7 +57,10 @@ async def collect_garbage(context: ClusterContext, catalog: Catalog, grace_secon
 async def _list_live_blobs(
     context: ClusterContext, catalog: Catalog, grid_name: str, get_bounds: Callable[[], TimeRange]
 ) -> AsyncIterator[BlobRef | None]:
-    current = await catalog.store.read_grid(grid_name)
+    try:
+        current = await catalog.store.read_grid(grid_name)
+    except NotFoundError:  # It was deleted. A grid that etcd has lost raises MetadataBehindError instead.
+        return
     grid, sweep = current.record, CaseSweep(context, catalog.store, current, get_bounds)
     models = {grid.model, *await catalog.list_model_versions(grid_name)}
     yield grid.latest.warm_state if grid.latest else None

@@ -5,7 +5,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
 
 from msgspec import json
 from msgspec.structs import replace
@@ -14,19 +13,15 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import CaseArchive
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindError, NotFoundError
+from tdopf.cluster.catalog.marks import Mark, compute_mark, merge_stored_marks
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, Get, KeyValue, Put, get_prefix_end
+from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, get_prefix_end
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.messages import merge_marks
 from tdopf.model.forecast_time import format_time
-
-# A high-water mark is a forecast time in microseconds since this instant, so that every mark is positive.
-_MARK_ORIGIN = datetime.min.replace(tzinfo=UTC)
-_MICROSECOND = timedelta(microseconds=1)
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,20 +59,21 @@ class GridStore:
         self._etcd = etcd
         self._blobs = blobs
         self.archive = CaseArchive(etcd, blobs)
-        self._marks: dict[str, int] | None = None
+        self._marks: dict[str, Mark] | None = None
         self._deadlines: dict[str, DeadlineTracker] = defaultdict(DeadlineTracker)
 
     async def read_grid(self, name: str, *, check_mark: bool = True) -> VersionedGrid:
         """Return the grid's record with no overdue case in it: a missed deadline is committed before it is reported."""
         while True:
             # A mark is raised after its commit, so a mark known before the read never exceeds an intact etcd.
-            mark = (await self.get_marks()).get(name, 0)
+            mark = await self._get_mark(name)
             read_started = time.monotonic()
             item = await self._etcd.get(keys.GRIDS + name)
             grid = self._observe_grid(item, read_started) if item else None
-            if check_mark and compute_mark(grid) < mark:
+            position = compute_mark(grid) if grid else Mark(await self.read_next_incarnation(name))
+            if check_mark and position < mark:
                 raise MetadataBehindError(
-                    f"the storage nodes record a result of grid {name!r} for {format_time(_decode_mark(mark))} that "
+                    f"the storage nodes record a result of grid {name!r} for {format_time(mark.sequence_time)} that "
                     "etcd does not have: etcd has lost data; see docs/guarantees.md"
                 )
             if item is None or grid is None:
@@ -137,28 +133,59 @@ class GridStore:
             if change.grid == current.record or await self.commit_change(current.revision, change, leadership):
                 return change
 
-    async def get_marks(self) -> dict[str, int]:
+    async def delete_grid(self, name: str) -> None:
+        """Delete every key of the grid in one transaction, which also ends its leader's term."""
+        while item := await self._etcd.get(keys.GRIDS + name):
+            incarnations = [
+                json.decode(item.value, type=GridRecord).incarnation,
+                (await self._get_mark(name)).incarnation,
+            ]
+            tombstone = max(max(incarnations) + 1, await self.read_next_incarnation(name))
+            prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS)
+            deletions = [Delete(prefix + name) for prefix in prefixes]
+            deletions += [Delete(start, end) for start, end in keys.list_grid_ranges(name)]
+            writes: list[Operation] = [*deletions, Put(keys.TOMBSTONES + name, json.encode(tombstone))]
+            if (await self._etcd.transact([Compare.mod_revision(item.key, item.mod_revision)], writes)).succeeded:
+                return
+        if not await self.read_next_incarnation(name):
+            raise NotFoundError(f"no grid is named {name!r}")
+
+    async def read_next_incarnation(self, name: str) -> int:
+        item = await self._etcd.get(keys.TOMBSTONES + name)
+        return json.decode(item.value, type=int) if item else 0
+
+    async def get_marks(self) -> dict[str, Mark]:
         return self._marks if self._marks is not None else await self.refresh_marks()
 
-    async def refresh_marks(self) -> dict[str, int]:
-        marks = await self._blobs.read_marks()
-        self._marks = merge_marks(self._marks or {}, marks)
+    async def refresh_marks(self) -> dict[str, Mark]:
+        stored = await self._blobs.read_marks()
+        self._marks = merge_stored_marks(self._marks or {}, stored)
         return self._marks
 
     async def record_metadata_loss(self, grid: GridRecord) -> GridRecord:
         """Return ``grid`` brought up to its high-water mark, without the ``latest`` that clients have seen replaced."""
-        mark = (await self.refresh_marks()).get(grid.name, 0)
+        mark = (await self.refresh_marks()).get(grid.name, Mark())
         if compute_mark(grid) >= mark:
             return grid
-        lost_until = _decode_mark(mark)
+        lost_until = mark.sequence_time
         newest_time = max(grid.newest_accepted_time or lost_until, lost_until)
-        return replace(grid, latest=None, lost_until=lost_until, newest_accepted_time=newest_time)
+        return replace(
+            grid, latest=None, lost_until=lost_until, newest_accepted_time=newest_time, incarnation=mark.incarnation
+        )
 
     async def advance_marks(self, grids: list[GridRecord]) -> None:
         """Raise each stored mark that is behind its grid's newest publication."""
-        marks = await self.get_marks()
-        behind = [grid for grid in grids if compute_mark(grid) > marks.get(grid.name, 0)]
-        await asyncio.gather(*(self._blobs.advance_mark(grid.name, compute_mark(grid)) for grid in behind))
+        stored, marks = await self.get_marks(), {grid.name: compute_mark(grid) for grid in grids}
+        await asyncio.gather(
+            *(
+                self._blobs.advance_mark(mark.format_stored_name(name), mark.microseconds)
+                for name, mark in marks.items()
+                if mark.microseconds and mark > stored.get(name, Mark())
+            )
+        )
+
+    async def _get_mark(self, name: str) -> Mark:
+        return (await self.get_marks()).get(name, Mark())
 
     def _observe_grid(self, item: KeyValue, read_started: float) -> GridRecord:
         grid = json.decode(item.value, type=GridRecord)
@@ -166,12 +193,3 @@ class GridStore:
         earliest_time = CLUSTER_CLOCK.get_bounds().earliest
         tracker.observe_grid(grid, read_started=read_started, now=time.monotonic(), earliest_time=earliest_time)
         return grid
-
-
-def compute_mark(grid: GridRecord | None) -> int:
-    published_until = grid and (grid.latest.case.forecast_time if grid.latest else grid.lost_until)
-    return (published_until - _MARK_ORIGIN) // _MICROSECOND if published_until else 0
-
-
-def _decode_mark(mark: int) -> datetime:
-    return _MARK_ORIGIN + mark * _MICROSECOND

@@ -5,8 +5,9 @@ Case keys sort newest first, because etcd answers a descending range by loading 
 
 from datetime import UTC, datetime, timedelta
 
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, compute_sequence_time
 from tdopf.cluster.etcd.messages import get_prefix_end
+from tdopf.model.forecast_time import parse_revision
 
 ROOT = "tdopf/v1/"
 
@@ -16,6 +17,8 @@ ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: the BlobRef of the forecast t
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
+TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
+TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation
 LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
 RESTORATION = ROOT + "restoration"  # Exists, under a lease, while a backup is being restored
 
@@ -38,7 +41,8 @@ def format_case_key(grid: str, case_id: str) -> str:
     """Return the key at which a CaseRecord is found by its ID."""
     if case_id.startswith(STUDY_ID_PREFIX):
         return f"{ROOT}studies/{grid}/{case_id}"
-    return format_list_prefix(grid, studies=False) + _format_descending(datetime.fromisoformat(case_id))
+    time, revision = parse_revision(case_id)
+    return format_list_prefix(grid, studies=False) + _format_descending(compute_sequence_time(time, revision or 0))
 
 
 def format_list_key(case: CaseRecord) -> str:

@@ -1,6 +1,6 @@
 """The values stored in etcd, as JSON. Timestamps named ``*_at`` are Unix seconds of cluster time."""
 
-from datetime import datetime
+from datetime import datetime, timedelta
 from enum import StrEnum
 
 from msgspec import Struct, field
@@ -21,10 +21,16 @@ class CaseStatus(StrEnum):
     FAILED = "failed"
     MISSED_DEADLINE = "missed_deadline"
     SUPERSEDED = "superseded"
+    WITHDRAWN = "withdrawn"
 
     @property
     def is_final(self) -> bool:
         return self not in (CaseStatus.QUEUED, CaseStatus.SOLVING)
+
+
+def compute_sequence_time(forecast_time: datetime, revision: int) -> datetime:
+    """Return the one value that orders forecasts and their revisions in keys, grid records and high-water marks."""
+    return forecast_time + timedelta(microseconds=revision)
 
 
 class ModelVersion(Struct, frozen=True):
@@ -40,7 +46,7 @@ class ModelVersion(Struct, frozen=True):
 
 class CaseRecord(Struct, frozen=True, omit_defaults=True):
     grid: str
-    case_id: str  # format_time(forecast_time) for a forecast, "study-..." for a study or a replay.
+    case_id: str  # format_case_id(...) for a forecast, "study-..." for a study or a replay.
     kind: CaseKind
     forecast_time: datetime
     forecast: BlobRef
@@ -65,6 +71,11 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     # Set by retention.
     nodes_expired: bool = False
     result_expired: bool = False
+    revision: int = 0  # From 1 for the corrections of a forecast.
+
+    @property
+    def sequence_time(self) -> datetime:
+        return compute_sequence_time(self.forecast_time, self.revision)
 
 
 class Publication(Struct, frozen=True):
@@ -89,11 +100,13 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     model: ModelVersion
     policy: GridPolicy
     pending: tuple[CaseRecord, ...] = ()  # The queued and solving cases, in order of acceptance.
-    newest_accepted_time: datetime | None = None
+    newest_accepted_time: datetime | None = None  # Like this record's other times, a sequence time.
     latest: Publication | None = None
     last_failure: CaseRecord | None = None  # The newest forecast that failed or missed its deadline.
-    # Publications up to this forecast time are missing from etcd, and an operator has acknowledged it.
+    # Publications up to this time are missing from etcd, and an operator has acknowledged it.
     lost_until: datetime | None = None
+    withdrawn_times: tuple[datetime, ...] = ()  # Of the withdrawn forecasts that are newer than ``latest``.
+    incarnation: int = 0  # Increases when a grid is added under the name of a deleted one.
 
 
 class IterationRecord(Struct, frozen=True):

@@ -1,13 +1,13 @@
 """The state machine of a grid's cases, as pure functions of its record.
 
-    queued --> solving --> published | failed | missed_deadline
-       '-----> superseded | missed_deadline
+    queued --> solving --> published | failed | missed_deadline | withdrawn
+       '-----> superseded | missed_deadline | withdrawn
 
 Only a case in ``GridRecord.pending`` can change status, and a final status removes it from there. Since each change
 is committed by compare-and-swap on the grid record, a case reaches exactly one final status.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -49,7 +49,7 @@ def set_model(grid: GridRecord, model: ModelVersion) -> Change:
 
 def accept_forecast(grid: GridRecord, case: CaseRecord) -> Change:
     """Queue a forecast that has no record yet, superseding an older one that is still queued."""
-    if grid.newest_accepted_time is not None and case.forecast_time <= grid.newest_accepted_time:
+    if grid.newest_accepted_time is not None and case.sequence_time <= grid.newest_accepted_time:
         raise ConflictError(
             f"forecast time {case.case_id} is not after the newest accepted forecast of grid {grid.name!r}, "
             f"{format_time(grid.newest_accepted_time)}"
@@ -60,7 +60,7 @@ def accept_forecast(grid: GridRecord, case: CaseRecord) -> Change:
         for older in grid.pending
         if older.kind is CaseKind.FORECAST and older.status is CaseStatus.QUEUED
     ]
-    return _write_cases(replace(grid, newest_accepted_time=case.forecast_time), [case, *superseded])
+    return _write_cases(replace(grid, newest_accepted_time=case.sequence_time), [case, *superseded])
 
 
 def accept_study(grid: GridRecord, case: CaseRecord) -> Change:
@@ -85,9 +85,10 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | 
     """Record the published ``case``. A forecast comes with its ``publication``, which becomes ``latest``."""
     get_pending_case(grid, case.case_id)
     if case.kind is CaseKind.FORECAST:
-        if grid.latest is not None and case.forecast_time <= grid.latest.case.forecast_time:
+        if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
             raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
-        grid = replace(grid, latest=publication)
+        withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
+        grid = replace(grid, latest=publication, withdrawn_times=withdrawn_times)
     return _write_cases(grid, [case])
 
 
@@ -111,10 +112,36 @@ def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) 
     return _write_cases(grid, missed)
 
 
+def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence[CaseRecord], now: float) -> Change:
+    """End ``case`` if it is pending, and undo its effect on the order of forecasts and on the stale flag.
+
+    A case that has already ended unpublished keeps its status.
+    """
+    if case.status is CaseStatus.PUBLISHED:
+        raise ConflictError(f"case {case.case_id} of grid {grid.name!r} is published; it can only be corrected")
+    ended = [] if case.status.is_final else [replace(case, status=CaseStatus.WITHDRAWN, finished_at=now)]
+    published_until = grid.latest.case.sequence_time if grid.latest else grid.lost_until
+    if case.kind is CaseKind.FORECAST and (published_until is None or case.sequence_time > published_until):
+        withdrawn_times = tuple(sorted({*grid.withdrawn_times, case.sequence_time}))
+        remaining = [
+            other
+            for other in (*grid.pending, *newest_forecasts)
+            if other.kind is CaseKind.FORECAST and other.sequence_time not in withdrawn_times
+        ]
+        times = [time for time in (published_until, *(other.sequence_time for other in remaining)) if time]
+        grid = replace(
+            grid,
+            withdrawn_times=withdrawn_times,
+            newest_accepted_time=max(times, default=None),
+            last_failure=_find_last_failure(remaining),
+        )
+    return _write_cases(grid, ended)
+
+
 def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | None:
     """Return why the grid's ``latest`` case is stale, or None if it is fresh."""
     failure = grid.last_failure
-    if failure is not None and failure.forecast_time > latest.forecast_time:
+    if failure is not None and failure.sequence_time > latest.sequence_time:
         outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
         return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
     # A publication that is dated far in the future was written while no majority of clocks agreed.
@@ -166,16 +193,20 @@ def get_pending_case(grid: GridRecord, case_id: str) -> CaseRecord:
     raise CaseEndedError(f"case {case_id} of grid {grid.name!r} is not pending")
 
 
-def _write_cases(grid: GridRecord, cases: list[CaseRecord]) -> Change:
-    pending = {case.case_id: case for case in (*grid.pending, *cases)}
+def _find_last_failure(cases: Iterable[CaseRecord | None]) -> CaseRecord | None:
     failures = [
         case
-        for case in (grid.last_failure, *cases)
+        for case in cases
         if case and case.kind is CaseKind.FORECAST and case.status in (CaseStatus.FAILED, CaseStatus.MISSED_DEADLINE)
     ]
+    return max(failures, key=lambda case: case.sequence_time, default=None)
+
+
+def _write_cases(grid: GridRecord, cases: list[CaseRecord]) -> Change:
+    pending = {case.case_id: case for case in (*grid.pending, *cases)}
     grid = replace(
         grid,
         pending=tuple(case for case in pending.values() if not case.status.is_final),
-        last_failure=max(failures, key=lambda case: case.forecast_time, default=None),
+        last_failure=_find_last_failure([grid.last_failure, *cases]),
     )
     return Change(grid, tuple(cases))

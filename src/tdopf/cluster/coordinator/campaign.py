@@ -3,12 +3,14 @@
 import asyncio
 import logging
 import math
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.errors import CatalogError, NotFoundError
 from tdopf.cluster.catalog.grid_store import Leadership, acquire_leadership
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.priority import is_priority_case
@@ -16,7 +18,10 @@ from tdopf.cluster.coordinator.grid_leader import lead_grid
 from tdopf.cluster.coordinator.readiness import InputPreloader
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, KeyValue
+from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
+from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import cancel_tasks, run_until_first_completes
+from tdopf.results.warm_starts import COLD_START
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +29,8 @@ _MIN_LEASE_SECONDS = 2
 # A burst of one message per worker delays the renewal, so a large cluster needs a longer lease.
 _WORKERS_PER_LEASE_SECOND = 250
 _CAMPAIGN_DELAY_SECONDS = 0.2
+_DELETED_POLL_SECONDS = 60.0
+_UNLOAD_TIMEOUT_SECONDS = 5.0
 # After losing a grid, a coordinator lets the others campaign first.
 _RESIGNATION_SECONDS = 1.0
 # During an upgrade, a coordinator whose build more workers run has this long to win the grid.
@@ -83,6 +90,12 @@ class Campaign:
         last_epoch = 0
         while True:
             silent_leader_key = await self._wait_for_vacancy(grid, lease)
+            is_deleted = grid not in self._services.catalog.watched_grids
+            if is_deleted and not self._leader_keys.get(grid):
+                await self._services.catalog.wait_for_change(
+                    grid, self._services.catalog.get_change_count(grid), _DELETED_POLL_SECONDS
+                )
+                continue
             try:
                 if silent_leader_key:
                     await self._end_term(grid, silent_leader_key.create_revision)
@@ -138,6 +151,18 @@ class Campaign:
             logger.warning("leadership ended", extra={"grid": grid}, exc_info=True)
         finally:
             del self.led_grids[grid]
+        with suppress(CatalogError, EtcdError, StorageError):
+            await self._unload_if_deleted(leadership)
+
+    async def _unload_if_deleted(self, leadership: Leadership) -> None:
+        """Free the workers' memory. They refuse this if the grid was added again and has a later leader."""
+        try:
+            await self._services.catalog.get_grid(leadership.grid)
+        except NotFoundError:
+            membership = self._services.membership
+            assignment = Assignment(GridVersion(leadership.grid, leadership.epoch, COLD_START), sys.maxsize, {}, {})
+            for worker in membership.reachable_workers:
+                membership.call_node(worker, ASSIGN_FEEDERS, assignment, _UNLOAD_TIMEOUT_SECONDS)
 
     async def _wait_for_end(self, leadership: Leadership) -> None:
         """Return once the watch has shown the term's key, and then its deletion."""

@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from tdopf.cluster.catalog.tokens import read_current_tokens
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.schema import NodeConfig, Role
 from tdopf.cluster.etcd.recovery import survey_members
@@ -65,15 +66,18 @@ async def get_process_states(context: ClusterContext) -> dict[str, ProcessState]
 
 async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
     config = context.config
-    processes, statuses, resume_command = await asyncio.gather(
-        get_process_states(context), context.get_node_statuses(config.nodes), _find_resume_command(context)
+    tokens, processes, statuses, resume_command = await asyncio.gather(
+        read_current_tokens(context),
+        get_process_states(context),
+        context.get_node_statuses(config.nodes),
+        _find_resume_command(context),
     )
     nodes = [_build_report(node, processes.get(node.name), statuses[node.name]) for node in config.nodes]
     return ClusterStatus(
         ready=all(node.state in ("ready", "draining") for node in nodes),
         urls=config.get_gateway_urls(),
-        token=context.tokens.admin,
-        tokens=context.tokens,
+        token=tokens.admin,
+        tokens=tokens,
         ca_file=str(context.directory.authority_certificate_path),
         nodes=nodes,
         resume_command=resume_command,

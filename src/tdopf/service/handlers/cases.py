@@ -19,7 +19,7 @@ from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.model.errors import InputError
-from tdopf.model.forecast_time import format_time, parse_time
+from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
 from tdopf.service.limits import iterate_body
@@ -32,10 +32,12 @@ from tdopf.service.views import describe_case
 ROUTES = RouteTable("Cases")
 
 _TABLE_MEDIA_TYPES = (CSV_MEDIA_TYPE, PARQUET_MEDIA_TYPE)
+_MIN_FUTURE_LIMIT_SECONDS = 600.0
 _NOTICE_TIMEOUT_SECONDS = 1.0
 _SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types": _TABLE_MEDIA_TYPES}
 
 ForecastTime = Annotated[str, Meta(description="The forecast time (RFC 3339).")]
+Revision = Annotated[str, Meta(description="The forecast time (RFC 3339); for a correction, with -r1, -r2 and so on.")]
 TableName = Annotated[str, Meta(max_length=255, description="What error messages call the table.")]
 PageStart = Annotated[str, Meta(description="The last case_id of the previous page.")]
 
@@ -45,37 +47,52 @@ async def submit_forecast(
     gateway: Gateway,
     request: web.Request,
     grid: GridName,
-    time: ForecastTime,
+    time: Revision,
     deadline: Deadline = DEFAULT_DEADLINE_SECONDS,
     file_name: TableName = "forecast",
 ) -> Case:
-    """Submit a forecast.
+    """Submit a forecast, or a correction of the newest one.
 
     Replies once the table is validated and on a majority of the storage nodes. The same bytes again give the same case.
     Other bytes for that time, or a time older than the newest accepted one, give 409.
     """
     received_at = CLUSTER_CLOCK.get_time()
-    forecast_time = parse_time(time)
-    case_id = format_time(forecast_time)
-    if forecast_time.timestamp() - received_at > gateway.settings.max_future_seconds:
-        raise InputError(
-            f"forecast time {case_id} is more than max_future_seconds = {gateway.settings.max_future_seconds:g} ahead"
-        )
-    record, existing = await asyncio.gather(
-        gateway.catalog.get_grid(grid), gateway.catalog.store.read_case(grid, case_id)
-    )
-    if record.policy.is_priority and not existing:
+    forecast_time, revision = parse_revision(time)
+    record = await gateway.catalog.get_grid(grid)
+    _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
+    plan = await gateway.catalog.plan_submission(grid, forecast_time, revision)
+    if record.policy.is_priority and plan.new_revision is not None:
         _pause_background_work(gateway)
     async with _receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
-        if existing:  # It is not validated again, because the model may have changed since it was accepted.
-            if await asyncio.to_thread(compute_blob_ref, table) != existing.forecast:
-                raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
-            return describe_case(await gateway.catalog.get_case(grid, case_id))
+        if plan.existing_cases:  # A repetition is not validated again, because the model may have changed.
+            ref = await asyncio.to_thread(compute_blob_ref, table)
+            if existing := next((case for case in plan.existing_cases if case.forecast == ref), None):
+                return describe_case(await gateway.catalog.get_case(grid, existing.case_id))
+        if plan.new_revision is None:
+            case_id = format_case_id(forecast_time, revision or 0)
+            raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
         forecast = await _validate_and_store(gateway, record, table, file_name, is_priority=record.policy.is_priority)
     case = await gateway.catalog.accept_forecast(
-        grid, forecast_time, forecast, model=record.model, received_at=received_at, deadline_seconds=deadline
+        grid,
+        forecast_time,
+        forecast,
+        model=record.model,
+        received_at=received_at,
+        deadline_seconds=deadline,
+        revision=plan.new_revision,
     )
     return describe_case(case)
+
+
+@ROUTES.add("DELETE", "/v1/grids/{grid}/forecasts/{time}", Access.SUBMIT, other_statuses=(409,))
+async def withdraw_case(gateway: Gateway, grid: GridName, time: CaseName) -> Case:
+    """Withdraw a forecast, study or replay that is not published.
+
+    A pending case ends as `withdrawn`; any other keeps its status. A withdrawn forecast neither blocks earlier times
+    nor makes `latest` stale, and its time can be submitted again.
+    """
+    case = await gateway.find_case(grid, time)
+    return describe_case(await gateway.catalog.withdraw_case(grid, case.case_id))
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/forecasts/{time}", Access.READ)
@@ -204,6 +221,18 @@ def _pause_background_work(gateway: Gateway) -> None:
         gateway.context.rpc.call(coordinator.address, EXPECT_FORECAST, None, timeout=_NOTICE_TIMEOUT_SECONDS)
 
 
+def _check_not_too_far_ahead(gateway: Gateway, grid: GridRecord, forecast_time: datetime, now: float) -> None:
+    """A mistyped time would be published as fresh, and would block every forecast until that time."""
+    max_seconds = gateway.settings.max_future_seconds
+    if max_seconds is None:
+        max_seconds = max(2 * grid.policy.interval_seconds, _MIN_FUTURE_LIMIT_SECONDS)
+    if (seconds := forecast_time.timestamp() - now) > max_seconds:
+        raise InputError(
+            f"forecast time {format_time(forecast_time)} is {seconds:.0f} s ahead of the cluster's time, which is more "
+            f"than max_future_seconds = {max_seconds:g}; submit a study to look further ahead"
+        )
+
+
 @asynccontextmanager
 async def _receive_table(gateway: Gateway, request: web.Request, *, is_priority: bool) -> AsyncIterator[bytes]:
     """Yield the request body, which counts against ``max_buffered_bytes`` until the context exits."""
@@ -229,7 +258,7 @@ async def _validate_and_store(
         await gateway.catalog.announce_forecast(grid.name, forecast)
         return forecast
 
-    with gateway.validations[grid.name, is_priority].reserve():
+    with gateway.reserve_validation(grid.name, is_priority=is_priority):
         if not is_priority:
             await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
             return await gateway.context.blobs.put(table)

@@ -23,7 +23,7 @@ _PATH = "/v1/grids/{grid}/results/{time}/feeders/{feeder}"
 @ROUTES.add("GET", _PATH, Access.READ, other_statuses=(410,))
 async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> FeederSetpoints:
     """Get one feeder's boundary values, DER setpoints and device settings."""
-    case = await gateway.find_case(grid, time)
+    case = await gateway.find_result(grid, time)
     await gateway.inputs.find_feeder_index(case, feeder)
     return await _read_setpoints(gateway, case, feeder.lower())
 
@@ -31,7 +31,7 @@ async def get_feeder_setpoints(gateway: Gateway, grid: GridName, time: CaseName,
 @ROUTES.add("GET", f"{_PATH}/voltages", Access.READ, other_statuses=(410,))
 async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> VoltageProfile:
     """Get one feeder's node voltages, with their distance from the source."""
-    case = await gateway.find_case(grid, time)
+    case = await gateway.find_result(grid, time)
     feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
     node_part = await gateway.catalog.read_node_part(case, feeder_index)
     model, conditions = await gateway.inputs.load_feeder(case, feeder_index)
@@ -41,7 +41,7 @@ async def get_voltage_profile(gateway: Gateway, grid: GridName, time: CaseName, 
 @ROUTES.add("GET", f"{_PATH}/opendss", Access.READ, other_statuses=(410,), response_media_types=("text/plain",))
 async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feeder: FeederName) -> web.Response:
     """Export a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
-    case = await gateway.find_case(grid, time)
+    case = await gateway.find_result(grid, time)
     feeder_index = await gateway.inputs.find_feeder_index(case, feeder)
     setpoints = await _read_setpoints(gateway, case, feeder.lower())
     model, conditions = await gateway.inputs.load_feeder(case, feeder_index)

@@ -67,6 +67,15 @@ async def get_grid(gateway: Gateway, grid: GridName) -> GridInfo:
     return describe_grid(await gateway.catalog.get_grid(grid))
 
 
+@ROUTES.add("DELETE", "/v1/grids/{grid}", Access.ADMIN, status=204)
+async def delete_grid(gateway: Gateway, grid: GridName) -> None:
+    """Delete a grid with all of its model versions, cases and results.
+
+    The next garbage collection frees their disk space. A grid that is added under the same name starts empty.
+    """
+    await gateway.catalog.store.delete_grid(grid)
+
+
 @ROUTES.add("GET", "/v1/grids/{grid}/models", Access.READ)
 async def list_model_versions(gateway: Gateway, grid: GridName) -> list[ModelInfo]:
     """List a grid's model versions, oldest first."""

@@ -5,7 +5,13 @@ from typing import Annotated
 from msgspec import Meta
 
 GridName = Annotated[str, Meta(pattern=r"^[^/]+$", max_length=128, description="The name in grid.toml.")]
-CaseName = Annotated[str, Meta(max_length=128, description="A forecast time (RFC 3339), a study ID, or 'latest'.")]
+CaseName = Annotated[
+    str,
+    Meta(
+        max_length=128,
+        description="A forecast time (RFC 3339), one with a revision such as -r1, a study ID, or 'latest'.",
+    ),
+]
 FeederName = Annotated[str, Meta(description="The name in feeders.csv, in any letter case.")]
 Deadline = Annotated[float, Meta(gt=0, le=86400, description="Seconds from the arrival of this request.")]
 Wait = Annotated[float, Meta(ge=0, le=600, description="The longest time, in seconds, to hold the request.")]

@@ -60,8 +60,12 @@ async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wai
     latest = await poll_until(gateway, request, grid, read_latest, is_new, wait)
     if isinstance(latest, NotFoundError):
         raise latest
-    staleness = {"stale": latest.stale_reason is not None, "stale_reason": latest.stale_reason}
-    response = create_json_response(latest.manifest.summary | staleness) if is_new(latest) else web.Response(status=304)
+    state = {
+        "stale": latest.stale_reason is not None,
+        "stale_reason": latest.stale_reason,
+        "revision": latest.case.revision,
+    }
+    response = create_json_response(latest.manifest.summary | state) if is_new(latest) else web.Response(status=304)
     response.headers["ETag"] = f'"{_format_etag(latest)}"'
     return response
 
@@ -69,7 +73,7 @@ async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wai
 @ROUTES.add("GET", "/v1/grids/{grid}/results/{time}", Access.READ, other_statuses=(410,))
 async def get_result(gateway: Gateway, grid: GridName, time: CaseName) -> ResultInfo:
     """Get a result's summary, its files, and the iterations and timing of its solve."""
-    case = await gateway.find_case(grid, time)
+    case = await gateway.find_result(grid, time)
     manifest = await gateway.catalog.read_result_manifest(case)
     expired_files = (NODES_FILE,) if case.nodes_expired else ()
     return ResultInfo(
@@ -95,7 +99,7 @@ async def list_binding_limits(
 
     `limits.parquet` has all of them.
     """
-    case = await gateway.find_case(grid, time)
+    case = await gateway.find_result(grid, time)
     if feeder:
         await gateway.inputs.find_feeder_index(case, feeder)
     data = await gateway.results.read_small_file(case, LIMITS_FILE)
@@ -111,7 +115,7 @@ async def list_binding_limits(
 )
 async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> web.Response:
     """Export a result as a solved MATPOWER case, with the feeders' draws added to the bus loads."""
-    case = await gateway.find_case(grid, time)
+    case = await gateway.find_result(grid, time)
     names = ("buses.parquet", "generators.parquet", "boundaries.parquet")
     files = {name: await gateway.results.read_small_file(case, name) for name in names}
     model = await gateway.inputs.load_model(grid, case.model)
@@ -132,7 +136,7 @@ async def get_result_file(
     gateway: Gateway, request: web.Request, grid: GridName, time: CaseName, file: str
 ) -> web.StreamResponse:
     """Download a result file. It has the same bytes every time."""
-    async with gateway.results.open_file(await gateway.find_case(grid, time), file) as data:
+    async with gateway.results.open_file(await gateway.find_result(grid, time), file) as data:
         return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
 
 

@@ -37,6 +37,9 @@ class CaseInputs(InputLoader):
         # Nothing is published between two starts of a forecast, so a new leader keeps its initial state.
         if case.kind is CaseKind.REPLAY or (case.kind is CaseKind.FORECAST and case.initial_state):
             return case.initial_state
+        # A correction replaces the result that it corrects, so it moves from the same state.
+        if case.kind is CaseKind.FORECAST and grid.latest and grid.latest.case.forecast_time == case.forecast_time:
+            return grid.latest.case.initial_state
         settings = (await self.load_model(case.model)).header.settings
         if grid.latest is None or not needs_initial_state(settings):
             return None

@@ -1,0 +1,22 @@
+from tdopf.cluster.catalog.tokens import compute_token_digest, resolve_rotations, rotate_token
+from tdopf.cluster.config.directory import Tokens
+
+FILE_TOKENS = Tokens("read", "submit", "admin")
+
+
+def test_later_rotation_shortens_but_never_extends_an_overlap():
+    first = rotate_token(resolve_rotations(FILE_TOKENS, {})["read"], "second", overlap_seconds=100, now=0)
+    repeated = rotate_token(first, "second", overlap_seconds=100, now=50)
+    assert repeated.expiry_times == first.expiry_times == {compute_token_digest("read"): 100}
+    assert set(rotate_token(first, "third", overlap_seconds=10, now=50).expiry_times.values()) == {60}
+    assert rotate_token(first, "third", overlap_seconds=0, now=50).expiry_times == {}
+
+
+def test_edit_of_the_file_overrides_the_rotation_of_that_token_only():
+    rotations = {
+        scope: rotate_token(state, f"rotated {scope}", 100, 0)
+        for scope, state in resolve_rotations(FILE_TOKENS, {}).items()
+    }
+    resolved = resolve_rotations(Tokens("read", "submit", "edited"), rotations)
+    assert [state.token for state in resolved.values()] == ["rotated read", "rotated submit", "edited"]
+    assert resolved["admin"].expiry_times == {}
