@@ -5,26 +5,31 @@
 
 The clients run on cores of their own. The priority grid alternates between two tables, so that every pair of forecasts
 is the same work; a slowdown compares the pairs under load with those just before it. Recovery lasts from the end of a
-load until a small grid's new forecast is published and read. A request that fails counts as infinite latency.
+load until a small grid's new forecast is accepted, and until it is published, after any accepted ones.
+ A request that fails counts as infinite latency.
 """
 
 import argparse
 import json
 import math
+import multiprocessing
 import os
 import statistics
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob
 from benchmarks.measurement import summarize_values
-from benchmarks.overload.clients import FeederController, RepeatingClient, Response, run_clients
+from benchmarks.overload.clients import FeederController, RepeatingReader, Response, run_clients
 from benchmarks.overload.floods import FLOODS, Floods
 from tdopf.api.errors import UnavailableError
+from tdopf.client import Client
 from tdopf.service.limits import GatewaySettings
 from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import RunningCluster
@@ -63,7 +68,7 @@ class Benchmark:
         return {"readers: from publication to the feeder's setpoints, s": summarize_values(delays)}
 
     def measure_latest(self) -> Report:
-        readers = [RepeatingClient("GET", [f"{url}/latest"], 0.5) for url in self._grid_urls] * 100
+        readers = [RepeatingReader(f"{url}/latest", 0.5) for url in self._grid_urls] * 100
         with run_clients(readers, self._cluster.tokens.read, self._options.client_cores) as responses:
             self._time_pairs()
         cases = self._job.client.list_cases(self._job.name, limit=2 * self._options.pairs)
@@ -75,14 +80,19 @@ class Benchmark:
         return {"latest: during a solve, ms": summarize_values(milliseconds)}
 
     def measure_grids(self) -> Report:
-        with ThreadPoolExecutor(len(self._small_grids)) as executor:
-            cold = list(executor.map(self._publish_small_forecast, self._small_grids))
+        names = [directory.name for directory in self._small_grids]
+        publish_all = partial(_publish_at_once, self._cluster.urls, self._cluster.tokens.submit, names)
+        spawn, cores = multiprocessing.get_context("spawn"), self._options.client_cores
+        with ProcessPoolExecutor(1, spawn, os.sched_setaffinity, (0, cores)) as executor:
+            cold = executor.submit(publish_all).result()
+            time.sleep(2)
             alone = self._time_pairs()
-            warm = executor.map(self._publish_small_forecast, self._small_grids)
+            warm = executor.submit(publish_all)
+            time.sleep(0.2)
             loaded = self._time_pairs(1)
             return {
                 "grids: cold latency, s": summarize_values(cold),
-                "grids: warm latency beside the priority grid, s": summarize_values(warm),
+                "grids: warm latency beside the priority grid, s": summarize_values(warm.result()),
                 "grids: priority grid": _compare_latencies(alone, loaded),
             }
 
@@ -94,17 +104,26 @@ class Benchmark:
         ]
         clients = [client for gateway_clients, _ in floods for client in gateway_clients]
         alone = self._time_pairs()
-        with run_clients(clients, getattr(self._cluster.tokens, floods[0][1]), self._options.client_cores) as responses:
+        recovery: dict[str, float] = {}
+
+        def measure_recovery() -> None:
+            recovery["accepted, s"], recovery["published, s"] = _publish_forecast(
+                self._job.client, self._small_grids[0].name
+            )
+
+        token = getattr(self._cluster.tokens, floods[0][1])
+        with run_clients(clients, token, self._options.client_cores, measure_recovery) as responses:
             started_at = time.time()
             loaded = self._time_pairs()
             ended_at = time.time()
-        self._publish_small_forecast(self._small_grids[0])
-        recovery_seconds = time.time() - ended_at
-        responses = [response for response in responses if response.start_time >= started_at]
+        responses = [
+            response for response in responses if started_at <= response.start_time + response.seconds <= ended_at
+        ]
         return {
             f"{name}: responses/s by status": _compute_rates(responses, ended_at - started_at),
             f"{name}: 429, ms": summarize_values(1e3 * item.seconds for item in responses if item.status == 429),
-            f"{name}: priority grid": _compare_latencies(alone, loaded) | {"recovery, s": recovery_seconds},
+            f"{name}: priority grid": _compare_latencies(alone, loaded),
+            f"{name}: recovery": recovery,
         }
 
     def _add_small_grids(self) -> list[Path]:
@@ -128,19 +147,26 @@ class Benchmark:
             wait_until_replicated(self._cluster, self._job.name)
         return [statistics.mean(pair) for pair in zip(latencies[::2], latencies[1::2], strict=True)]
 
-    def _publish_small_forecast(self, grid_directory: Path) -> float:
-        """Return the latency. A refused submission is repeated for up to 90 s."""
-        started, forecast_time = time.monotonic(), _format_present_time()
-        while time.monotonic() - started < 90:
-            try:
-                case = self._job.client.submit_forecast(grid_directory.name, encode_forecast(0.8), forecast_time)
-                if self._job.client.wait_for_case(case).status != "published":
-                    break
-                self._job.client.get_latest(grid_directory.name)
-                return time.monotonic() - started
-            except UnavailableError:
-                pass
-        return math.inf
+
+def _publish_forecast(client: Client, grid: str) -> tuple[float, float]:
+    """Return the seconds until acceptance and until publication. A refused submission is repeated for up to 90 s."""
+    started, forecast_time = time.monotonic(), _format_present_time()
+    while time.monotonic() - started < 90:
+        with suppress(UnavailableError):
+            case = client.submit_forecast(grid, encode_forecast(0.8), forecast_time)
+            accepted_seconds = time.monotonic() - started
+            is_published = client.wait_for_case(case).status == "published" and client.get_latest(grid)
+            return accepted_seconds, time.monotonic() - started if is_published else math.inf
+    return math.inf, math.inf
+
+
+def _publish_at_once(urls: list[str], token: str, grids: list[str]) -> list[float]:
+    def publish_with_own_client(index: int) -> float:
+        with Client(urls[index % len(urls) :] + urls[: index % len(urls)], token) as client:
+            return _publish_forecast(client, grids[index])[1]
+
+    with ThreadPoolExecutor(len(grids)) as executor:
+        return list(executor.map(publish_with_own_client, range(len(grids))))
 
 
 def _format_present_time() -> str:

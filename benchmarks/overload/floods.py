@@ -1,13 +1,14 @@
 """Clients that exceed one limit of every gateway tenfold."""
 
 import itertools
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from benchmarks.overload.clients import RepeatingClient
+from benchmarks.overload.clients import HttpClient, RepeatingClient, RepeatingReader
 from tdopf.formats.grid.bundle import pack_grid_bundle
 from tdopf.service.limits import GatewaySettings
 from testbed.service import encode_forecast
@@ -30,25 +31,24 @@ class Floods:
     small_grids: list[Path]  # Directories, named after their grids.
     work_directory: Path
 
-    def create_readers(self) -> tuple[list[RepeatingClient], str]:
+    def create_readers(self) -> tuple[Sequence[HttpClient], str]:
         interval_seconds = _CONNECTION_COUNT / (OVERLOAD_FACTOR * self.settings.reads_per_second)
-        client = RepeatingClient("GET", [self._format_url(self.priority_grid, "/latest")], interval_seconds)
+        client = RepeatingReader(self._format_url(self.priority_grid, "/latest"), interval_seconds)
         return [client] * _CONNECTION_COUNT, "read"
 
-    def create_writers(self) -> tuple[list[RepeatingClient], str]:
+    def create_writers(self) -> tuple[Sequence[HttpClient], str]:
         interval_seconds = _CONNECTION_COUNT / (OVERLOAD_FACTOR * self.settings.writes_per_second)
         table_path = self.work_directory / "small.csv"
         table_path.write_bytes(encode_forecast(0.9))
         urls = [self._format_url(grid.name, "/forecasts/{now}") for grid in self._repeat_grids(_CONNECTION_COUNT)]
         return [RepeatingClient("PUT", [url], interval_seconds, [table_path]) for url in urls], "submit"
 
-    def create_long_polls(self) -> tuple[list[RepeatingClient], str]:
+    def create_long_polls(self) -> tuple[Sequence[HttpClient], str]:
         url = self._format_url(self.priority_grid, "/latest?wait=90")
-        return [RepeatingClient("GET", [url], _RETRY_SECONDS, etag="*")] * (
-            OVERLOAD_FACTOR * self.settings.max_long_polls
-        ), "read"
+        client = RepeatingReader(url, _RETRY_SECONDS, "If-None-Match: *\r\n")
+        return [client] * (OVERLOAD_FACTOR * self.settings.max_long_polls), "read"
 
-    def create_imports(self) -> tuple[list[RepeatingClient], str]:
+    def create_imports(self) -> tuple[Sequence[HttpClient], str]:
         grids = self._repeat_grids(OVERLOAD_FACTOR * self.settings.max_concurrent_imports)
         clients = [
             RepeatingClient("PUT", [self._format_url(grid.name)], _RETRY_SECONDS, _pack_two_bundles(grid))
@@ -56,20 +56,20 @@ class Floods:
         ]
         return clients, "admin"
 
-    def create_large_tables(self) -> tuple[list[RepeatingClient], str]:
+    def create_large_tables(self) -> tuple[Sequence[HttpClient], str]:
         table_path = self.work_directory / "large.csv"
         table_path.write_bytes(b"1,2,3,4\n" * (_LARGE_TABLE_BYTES // 8))
         return self._create_studies(
             table_path, OVERLOAD_FACTOR * self.settings.max_buffered_bytes // _LARGE_TABLE_BYTES
         )
 
-    def create_expanding_tables(self) -> tuple[list[RepeatingClient], str]:
+    def create_expanding_tables(self) -> tuple[Sequence[HttpClient], str]:
         table_path = self.work_directory / "expanding.parquet"
         table = pa.table({"element": pa.repeat("bus.1", 1_000_000), "scale": pa.repeat(1.0, 1_000_000)})
         pq.write_table(pa.concat_tables([table] * 49), table_path)
         return self._create_studies(table_path, OVERLOAD_FACTOR * _EXPANDING_TABLE_COUNT)
 
-    def _create_studies(self, table_path: Path, client_count: int) -> tuple[list[RepeatingClient], str]:
+    def _create_studies(self, table_path: Path, client_count: int) -> tuple[Sequence[HttpClient], str]:
         url = self._format_url(self.small_grids[0].name, "/studies")
         return [RepeatingClient("POST", [url], _RETRY_SECONDS, [table_path])] * client_count, "submit"
 

@@ -1,6 +1,7 @@
 """The entry point of a gateway node."""
 
 import asyncio
+import gc
 import logging
 import shutil
 import sys
@@ -9,6 +10,7 @@ from aiohttp import web
 
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.service.application import create_application
 from tdopf.service.state import Gateway
@@ -26,6 +28,7 @@ def preload() -> None:
 async def run_gateway(context: NodeContext) -> None:
     """Serve the HTTP API until cancelled: over plain HTTP on loopback, over HTTPS elsewhere."""
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)  # A full collection pauses a gateway with thousands of connections.
     gateway = Gateway(context)
     shutil.rmtree(gateway.upload_directory, ignore_errors=True)
     gateway.upload_directory.mkdir(parents=True, exist_ok=True)

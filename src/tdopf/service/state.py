@@ -24,6 +24,7 @@ from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
 from tdopf.service.metrics import RequestMetrics
 from tdopf.service.result_reader import ResultReader
+from tdopf.service.table_writer import BackgroundTableWriter
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -57,6 +58,7 @@ class Gateway:
         self._grid_validations: dict[tuple[str, bool], Quota] = defaultdict(
             partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID)
         )
+        self.table_writer = BackgroundTableWriter(self.catalog, context.blobs)
         self.bundle_bytes = Quota(
             "max_concurrent_imports * max_bundle_bytes",
             self.settings.max_concurrent_imports * self.settings.max_bundle_bytes,

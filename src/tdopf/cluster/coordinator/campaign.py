@@ -12,8 +12,8 @@ from contextlib import aclosing, suppress
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError, NotFoundError
 from tdopf.cluster.catalog.grid_store import Leadership, acquire_leadership
+from tdopf.cluster.catalog.priority import is_priority_case
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
-from tdopf.cluster.coordinator.cases.priority import is_priority_case
 from tdopf.cluster.coordinator.grid_leader import lead_grid
 from tdopf.cluster.coordinator.readiness import InputPreloader
 from tdopf.cluster.coordinator.services import Services

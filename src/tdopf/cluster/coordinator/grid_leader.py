@@ -10,9 +10,9 @@ from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.errors import CaseEndedError, LeadershipLostError, MetadataBehindError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
+from tdopf.cluster.catalog.priority import is_priority_case
 from tdopf.cluster.catalog.records import CaseRecord, CaseStatus, GridRecord
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
-from tdopf.cluster.coordinator.cases.priority import is_priority_case
 from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError

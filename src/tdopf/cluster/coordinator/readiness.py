@@ -3,9 +3,9 @@
 import asyncio
 from contextlib import aclosing, suppress
 
+from tdopf.cluster.catalog.priority import has_priority_case, is_priority_case
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
-from tdopf.cluster.coordinator.cases.priority import has_priority_case, is_priority_case
 from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.storage.messages import StorageError

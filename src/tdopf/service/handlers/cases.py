@@ -261,7 +261,7 @@ async def _validate_and_store(
     with gateway.reserve_validation(grid.name, is_priority=is_priority):
         if not is_priority:
             await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
-            return await gateway.context.blobs.put(table)
+            return await gateway.table_writer.write_table(table)
         storing = asyncio.create_task(store_table())
         try:
             await gateway.inputs.validate_table(grid, table, file_name, is_priority=True)

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.manifests import ResultManifest
+from tdopf.cluster.catalog.priority import is_priority_case, pause_for_priority_cases
 from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridRecord, Publication
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
-from tdopf.cluster.coordinator.cases.priority import is_priority_case, pause_for_priority_cases
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
 from tdopf.cluster.coordinator.cases.result_storage import store_files
 from tdopf.cluster.coordinator.replication.placement import update_costs

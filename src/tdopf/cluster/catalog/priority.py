@@ -1,6 +1,7 @@
 """Makes other cases wait for the priority grids' forecasts. See journal/priority.md."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 
 from tdopf.cluster.catalog.catalog import Catalog
@@ -30,8 +31,15 @@ async def pause_for_priority_cases(catalog: Catalog, case: CaseRecord) -> None:
     if not _must_pause(catalog.watched_grids, case):
         return
     timeout_seconds = min(_MAX_PAUSE_SECONDS, case.received_at + case.deadline_seconds / 2 - CLUSTER_CLOCK.get_time())
+    await wait_while(catalog, lambda grids: _must_pause(grids, case), timeout_seconds)
+
+
+async def wait_while(
+    catalog: Catalog, condition: Callable[[dict[str, GridRecord]], bool], timeout_seconds: float
+) -> None:
+    """Return when the watched grids do not meet ``condition``, or after ``timeout_seconds``."""
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds), aclosing(catalog.watch_grids()) as snapshots:
             async for grids in snapshots:
-                if not _must_pause(grids, case):
+                if not condition(grids):
                     return

@@ -6,8 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from tdopf.cluster.catalog.priority import pause_for_priority_cases
 from tdopf.cluster.catalog.records import CaseKind, GridPolicy
-from tdopf.cluster.coordinator.cases.priority import pause_for_priority_cases
+from tdopf.service.table_writer import BackgroundTableWriter
 from tests.support.simulated_cluster import run_in_virtual_time
 
 
@@ -60,3 +61,16 @@ def test_forecast_whose_grid_gets_priority_during_its_solve_does_not_wait_for_it
     monkeypatch.setattr(time, "time", lambda: 0.0)
     catalog = FakeCatalog(True, CaseKind.FORECAST, 60.0)
     assert run_in_virtual_time(measure_pause(catalog, catalog.case)) == 0
+
+
+@pytest.mark.parametrize(
+    ("table_count", "pending_seconds", "expected_seconds"), [(4, 60.0, 0.2), (20, 2.0, 2.9), (20, 60.0, 4.9)]
+)
+def test_only_a_backlog_of_tables_waits_for_a_priority_forecast(table_count, pending_seconds, expected_seconds):
+    async def write_tables():
+        catalog = FakeCatalog(True, CaseKind.FORECAST, pending_seconds)
+        writer = BackgroundTableWriter(catalog, SimpleNamespace(put=lambda _: asyncio.sleep(0.1)))
+        await asyncio.gather(*(writer.write_table(b"") for _ in range(table_count)))
+        return asyncio.get_running_loop().time()
+
+    assert run_in_virtual_time(write_tables()) == pytest.approx(expected_seconds, abs=0.25)
