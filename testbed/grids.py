@@ -11,6 +11,7 @@ from testbed.public_data import PUBLIC_DATA_DIRECTORY
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "tests" / "fixtures"
 SMALL_GRID_DIRECTORY = FIXTURE_DIRECTORY / "small_grid"  # Every fixture feeder on four buses.
+RAW_TRANSMISSION = SMALL_GRID_DIRECTORY.parent / "five_bus.raw"
 SMALL_TRANSMISSION = SMALL_GRID_DIRECTORY / "transmission.m"  # Buses 1, 2, 3 and 10.
 FEEDER_FIXTURES = {
     path.stem: path for path in sorted((FIXTURE_DIRECTORY / "feeders").glob("*.dss")) if path.stem != "line_codes"

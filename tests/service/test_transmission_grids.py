@@ -1,9 +1,11 @@
-"""Transmission features on a real cluster: ramp limits after failures, warnings and DC lines."""
+"""Transmission features on a real cluster: ramp limits after failures, warnings, DC lines, RAW and CGMES."""
 
 import pytest
 
-from testbed.grids import SMALL_TRANSMISSION, write_grid_directory
+from tdopf.formats.matpower.script import evaluate_case
+from testbed.grids import RAW_TRANSMISSION, SMALL_TRANSMISSION, write_grid_directory
 from testbed.service import (
+    FEEDER_ROWS,
     encode_forecast,
     format_interval,
     publish_forecast,
@@ -80,9 +82,27 @@ def test_dc_line_is_published_verified_and_exported(client, tmp_path):
     (row,) = results[1].read_table("dc_lines").itertuples()
     assert (row.dcline, row.from_bus, row.to_bus) == (1, 1, 10) and 20 <= row.p_from_mw <= 30
     assert row.p_to_mw == pytest.approx(0.99 * row.p_from_mw - 1)
+    assert evaluate_case(results[1].export_matpower(), "export")["dcline"][0, 3:5].tolist() == list(row[4:6])
 
     results[1].download_files(tmp_path / "result")
     verify = ("verify", tmp_path, tmp_path / "result", "--forecast", tmp_path / "forecast.csv", "--json")
     assert run_tdopf(*verify)["passed"]
     (tmp_path / "result" / "dc_lines.parquet").unlink()
     assert run_tdopf(*verify, expected_status=1)["violations"][0]["element"] == "dc_lines.parquet"
+
+
+@pytest.mark.parametrize("suffix", ["raw", "zip"])
+def test_raw_and_cgmes_models_are_added_and_solved_with_a_feeder(cluster, client, tmp_path, suffix):
+    powsybl, path, settings = pytest.importorskip("pypowsybl.network"), RAW_TRANSMISSION, {}
+    if suffix == "zip":
+        powsybl.load(RAW_TRANSMISSION).save(path := tmp_path / "model.zip", "CGMES")
+        (tmp_path / "buses.csv").write_text("id,bus\nEAST,30\n")
+        settings["bus_numbers"] = "buses.csv"
+    (tmp_path / "costs.csv").write_text("generator,cost_per_mwh\n*,20\n")
+    feeders = [FEEDER_ROWS[0] | {"bus": 30}]
+    write_grid_directory(tmp_path, path, feeders, name=suffix, generator_costs="costs.csv", **settings)
+    assert {"element": "bus.30", "id": "B30", "name": "EAST"} in run_tdopf("grid", "elements", tmp_path, "--json")
+    run_tdopf("grid", "add", tmp_path, cluster=cluster)
+    result = publish_forecast(client, suffix, 0, b"element,p_mw\nbus.30,60\n")
+    demand_mw = 110 + result.read_table("boundaries")["p_mw"].sum()
+    assert demand_mw < get_generation_mw(result).sum() < 1.03 * demand_mw

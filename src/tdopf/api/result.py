@@ -15,7 +15,7 @@ from tdopf.api.types import BindingLimits, FeederInfo, FeederSetpoints, ResultIn
 if TYPE_CHECKING:
     import pandas
 
-TableName = Literal["buses", "generators", "boundaries", "ders", "devices", "nodes", "limits"]
+TableName = Literal["buses", "generators", "boundaries", "dc_lines", "ders", "devices", "nodes", "limits"]
 
 _CONCURRENT_DOWNLOADS = 4
 _CONCURRENT_EXPORTS_PER_GATEWAY = 4

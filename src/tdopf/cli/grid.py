@@ -77,6 +77,20 @@ def check_directory(grid_directory: Path, process_count: int | None, uses_cache:
         sys.exit(ExitStatus.FAILED)
 
 
+@command.command("elements")
+@grid_directory_argument
+@json_option
+def list_elements(grid_directory: Path, as_json: bool) -> None:
+    """List the bus numbers and rows that the elements of a RAW or CGMES model get. Needs no cluster."""
+    from tdopf.formats.grid.definition import list_element_names
+
+    names = list_element_names(grid_directory)
+    if as_json:
+        print_json(names)
+    else:
+        print_table(["Element", "Identifier", "Name"], [[name.element, name.id, name.name] for name in names])
+
+
 @command.command("list")
 @pass_client
 def list_grids(client: "Client", as_json: bool) -> None:

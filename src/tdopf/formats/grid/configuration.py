@@ -14,6 +14,7 @@ CONFIGURATION_FILE = "grid.toml"
 
 _NAME_RULE = "expected text of up to 64 letters, digits, '.', '_' and '-' that starts with a letter or a digit"
 
+_Voltage = Annotated[float, msgspec.Meta(gt=0, le=10)]
 _MoveCount = Annotated[int, msgspec.Meta(ge=0, le=1_000_000)]
 
 
@@ -27,6 +28,10 @@ class ItdConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class GridConfiguration(msgspec.Struct, frozen=True):
     name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
     transmission: str
+    # These three keys are only for a RAW or CGMES model.
+    generator_costs: str | None = None
+    bus_numbers: str | None = None
+    transmission_voltage_limits_pu: tuple[_Voltage, _Voltage] | None = None
     feeders: str | None = None
     der_costs: str | None = None
     held_devices: str | None = None

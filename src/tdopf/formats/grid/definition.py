@@ -14,7 +14,9 @@ from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_conf
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
 from tdopf.formats.grid.tables import Record
-from tdopf.formats.matpower.reader import import_matpower
+from tdopf.formats.matpower.reader import ImportedNetwork, import_matpower
+from tdopf.formats.powsybl import reader as powsybl
+from tdopf.formats.powsybl.types import ConvertedCase, ElementName
 from tdopf.formats.tables.reader import Column, Table, parse_table
 from tdopf.model.errors import InputError
 from tdopf.model.grid import GridHeader, GridSettings
@@ -24,6 +26,7 @@ from tdopf.model.transmission import TransmissionNetwork
 T = TypeVar("T")
 
 MAX_LISTED_PROBLEMS = 1000
+_POWSYBL_KEYS = ("generator_costs", "bus_numbers", "transmission_voltage_limits_pu")
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,11 +48,20 @@ def raise_problems(problems: list[str]) -> None:
 
 def read_grid_definition(path: Path | str, *, root: Path | None = None) -> GridDefinition:
     """Read the grid directory, or its TOML file, at ``path``. With ``root``, no file outside ``root`` is read."""
+    return _open_reader(path, root).read_definition()
+
+
+def list_element_names(path: Path | str) -> list[ElementName]:
+    """Return the identifiers and names that the grid's RAW or CGMES model has for each element."""
+    return _open_reader(path, None).convert_model().names
+
+
+def _open_reader(path: Path | str, root: Path | None) -> "_DefinitionReader":
     tree = FileTree() if root is None else FileTree(str(root.absolute()))
     configuration_path = tree.get_tree_path(Path(path))
     if not Path(path).is_file():
         configuration_path = tree.resolve_reference(configuration_path, CONFIGURATION_FILE)
-    return _DefinitionReader(tree, configuration_path).read_definition()
+    return _DefinitionReader(tree, configuration_path)
 
 
 class _DefinitionReader:
@@ -133,10 +145,29 @@ class _DefinitionReader:
     def _read_transmission(self) -> TransmissionNetwork | None:
         with self._collect_problems():
             path = self._add_source(self._configuration.transmission)
-            network, warnings = import_matpower(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+            network, warnings = self._import_network(path)
             self._warnings += [*warnings, *(f"{path}: {warning}" for warning in describe_unserved_load(network))]
             return network
         return None
+
+    def _import_network(self, path: str) -> ImportedNetwork:
+        configuration = self._configuration
+        if powsybl.get_model_format(path) is None:
+            if keys := [key for key in _POWSYBL_KEYS if getattr(configuration, key) is not None]:
+                raise InputError(f"{self._configuration_path}: {keys[0]} is only for a RAW or CGMES model")
+            return import_matpower(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+        if configuration.generator_costs is None:
+            raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
+        costs = self._read_table(configuration.generator_costs, powsybl.GENERATOR_COST_COLUMNS)
+        return powsybl.build_network(self.convert_model(), costs, path)
+
+    def convert_model(self) -> ConvertedCase:
+        configuration, numbers = self._configuration, None
+        path = self._add_source(configuration.transmission)
+        if configuration.bus_numbers is not None:
+            numbers = self._read_table(configuration.bus_numbers, powsybl.BUS_NUMBER_COLUMNS)
+        limits_pu = configuration.transmission_voltage_limits_pu
+        return powsybl.convert_file(self._tree.read_bytes(path), path, numbers, limits_pu)
 
     def _read_feeder_rows(self) -> dict[str, Record]:
         """Return the rows by a description of their origin."""

@@ -28,13 +28,17 @@ Result = TypeVar("Result")
 TASK_TIMEOUT_SECONDS = 120
 MAX_PROCESS_MEMORY_BYTES = 8 << 30
 
+_ENGINE_NAME = "the OpenDSS engine"
 _PENDING_TASKS_PER_PROCESS = 8  # Bounds the results held in memory behind a slow task or a slow consumer.
 
 
 class _Subprocess:
     """One child process, started on first use and again after a crash."""
 
-    def __init__(self, function: Callable[[Any], Any], scratch_directory: str, timeout_seconds: int) -> None:
+    def __init__(
+        self, function: Callable[[Any], Any], scratch_directory: str, timeout_seconds: int, library_name: str
+    ) -> None:
+        self._library_name = library_name
         self._function_name = f"{function.__module__}:{function.__name__}"
         self._result_type = get_type_hints(function)["return"]
         self._scratch_directory = scratch_directory
@@ -73,10 +77,10 @@ class _Subprocess:
             exit_code = process.wait()
             self.close()
         if exit_code == -signal.SIGALRM:
-            return InputError(f"the OpenDSS engine exceeded the timeout of {self._timeout_seconds} s on this model")
+            return InputError(f"{self._library_name} exceeded the timeout of {self._timeout_seconds} s on this model")
         if not is_fresh:  # An earlier model may have corrupted the engine's heap.
             return self.run_task(task)
-        return InputError(f"the OpenDSS engine process crashed on this model with exit code {exit_code}")
+        return InputError(f"{self._library_name} process crashed on this model with exit code {exit_code}")
 
     def cancel(self) -> None:
         """End the running task from another thread."""
@@ -97,6 +101,7 @@ def map_in_subprocesses(
     tasks: Sequence[Task],
     process_count: int | None = None,
     timeout_seconds: int = TASK_TIMEOUT_SECONDS,
+    library_name: str = _ENGINE_NAME,
 ) -> Generator[Result | InputError, None, None]:
     """Yield the result of the module-level ``function`` for each task in order, or the task's ``InputError``."""
     process_count = max(1, min(process_count or count_cores(), len(tasks)))
@@ -110,7 +115,9 @@ def map_in_subprocesses(
             idle_processes.put(process)
 
     with tempfile.TemporaryDirectory(prefix="tdopf-engine-") as scratch_directory:
-        processes = [_Subprocess(function, scratch_directory, timeout_seconds) for _ in range(process_count)]
+        processes = [
+            _Subprocess(function, scratch_directory, timeout_seconds, library_name) for _ in range(process_count)
+        ]
         for process in processes:
             idle_processes.put(process)
         executor = ThreadPoolExecutor(process_count)
@@ -131,9 +138,9 @@ def map_in_subprocesses(
                 process.close()
 
 
-def run_in_subprocess(function: Callable[[Task], Result], task: Task) -> Result:
+def run_in_subprocess(function: Callable[[Task], Result], task: Task, library_name: str = _ENGINE_NAME) -> Result:
     """Return ``function(task)``, computed in a child process."""
-    (result,) = map_in_subprocesses(function, [task])
+    (result,) = map_in_subprocesses(function, [task], library_name=library_name)
     if isinstance(result, InputError):
         raise result
     return result

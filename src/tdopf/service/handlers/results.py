@@ -25,6 +25,7 @@ from tdopf.formats.result.files import (
     decode_table,
 )
 from tdopf.local import export
+from tdopf.model.result import get_transmission_schemas
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.long_poll import poll_until
@@ -116,9 +117,9 @@ async def list_binding_limits(
 async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> web.Response:
     """Export a result as a solved MATPOWER case, with the feeders' draws added to the bus loads."""
     case = await gateway.find_result(grid, time)
-    names = ("buses.parquet", "generators.parquet", "boundaries.parquet")
-    files = {name: await gateway.results.read_small_file(case, name) for name in names}
     model = await gateway.inputs.load_model(grid, case.model)
+    names = [f"{name}.parquet" for name in get_transmission_schemas(model.header.transmission.dc_lines is not None)]
+    files = {name: await gateway.results.read_small_file(case, name) for name in names}
     forecast = await gateway.inputs.load_forecast(case)
     text = await gateway.compute_view(export.export_matpower, model.header, forecast.transmission, files)
     return web.Response(text=text)

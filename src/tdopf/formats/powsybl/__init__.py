@@ -1,0 +1,1 @@
+"""PSS/E RAW and CGMES transmission models, read by the optional library pypowsybl."""
