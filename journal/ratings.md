@@ -44,3 +44,6 @@ CPU time on a shared machine, three alternating runs, the same grid with and wit
 | without | 0 | 50 | 142-192 | 15.2-20.5 | 56 |
 
 The time of a linearization is within the noise. The solves differ because some of the new limits are near their bounds.
+
+Over 12 consecutive forecasts of four further generated grids (seeds 7311 to 7314, 40 feeders, secondary costs on), the cold
+solves took 15 to 20 iterations with the ratings and 16 to 20 without; the warm medians were 9 to 10 and 9.

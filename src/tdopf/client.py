@@ -163,13 +163,14 @@ class Client:
     def wait_for_case(self, case: types.Case) -> types.Case:
         """Return ``case`` once its status is final. An outage is waited out for as long as the case's deadline."""
         expiry = time.monotonic() + case.deadline_seconds
+        warnings = case.warnings
         while not case.status.is_final:
             try:
                 case = self.get_case(case.grid, case.case_id, wait=_POLL_SECONDS)
             except UnavailableError:
                 if time.monotonic() > expiry:
                     raise
-        return case
+        return msgspec.structs.replace(case, warnings=warnings)
 
     def list_cases(
         self, grid: str, *, studies: bool = False, before: CaseId | None = None, limit: int | None = None

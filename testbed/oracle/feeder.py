@@ -7,6 +7,8 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
+from tdopf.model.feeder_limits import compute_voltage_bounds
+from tdopf.model.ratings import scale_ratings
 from testbed.oracle.loads import compute_port_current, define_load_current
 from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
 
@@ -18,7 +20,8 @@ class FeederModel:
     """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
 
     def __init__(self, feeder, conditions, edge_width_pu=1e-3):
-        self._circuit = circuit = feeder.circuit
+        scale = conditions.rating_scale
+        self._circuit = circuit = feeder.circuit if scale is None else scale_ratings(feeder.circuit, scale)
         self._conditions = conditions
         node_count, conductor_count = len(circuit.nodes.name), len(circuit.lines.from_node)
         state_count, der_count = node_count + conductor_count + len(circuit.source.node), len(circuit.ders.name)
@@ -66,7 +69,9 @@ class FeederModel:
         limits = circuit.voltage_limits
         port_voltage = self._build_port_matrix(limits.port) @ self.voltage
         base = np.where(limits.is_line_to_line, np.sqrt(3), 1)
-        self._limit_magnitudes(port_voltage, base, conditions.voltage_min_pu**2, conditions.voltage_max_pu**2)
+        self._limit_magnitudes(
+            port_voltage, base, *np.broadcast_to(compute_voltage_bounds(conditions), (2, len(base))) ** 2
+        )
         self._limit_magnitudes(terminal_current, conditions.ampacity_scale * np.append(line_limit, to_end_limit))
         rated_amps = _assemble_rated_rows(circuit, conditions) @ self.voltage
         self._limit_magnitudes(rated_amps, conditions.ampacity_scale * circuit.elements.rated.max_amps)

@@ -24,7 +24,7 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
     ):
         expected = json.loads((tmp_path / "expected.json").read_text())
         assert [case["status"] for case in expected["cases"]] == ["published", "failed", "published", "published"]
-        expected["cases"] = [{"revision": 0} | case for case in expected["cases"]]  # Version 1 had no corrections.
+        expected["cases"] = [{"revision": 0, "warnings": []} | case for case in expected["cases"]]  # Not in version 1.
         assert read_contents(client) == expected
 
         first_case, latest_case = (client.get_case(GRID_NAME, format_interval(index)) for index in (0, 2))

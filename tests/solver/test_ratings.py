@@ -161,3 +161,16 @@ def test_overload_is_named_and_grid_check_admits_it(tmp_path, commands, phrases,
         assert ("the engine's default" in reason) == is_default
     admitted = update_conditions(grid, "f", ampacity_scale=finding.ampacity_scale)
     assert np.isfinite(json.loads(solve_grid(admitted, None, process_count=1)["summary.json"])["objective"])
+
+
+def test_optimized_regulator_leaves_the_held_one_of_its_bank_unchanged(tmp_path):
+    (tmp_path / "held.csv").write_text("feeder,element\nf,transformer.u\n")
+    commands, ratings = CASES["open-delta regulators"]
+    grid = read_grid(
+        tmp_path, commands, optimize_discrete_controls=True, held_devices="held.csv", secondary_cost_scale=0
+    )
+    files = solve_grid(grid, None, process_count=1)
+    moves = decode_feeder_solution(grid.feeders[0], files).device_setting - grid.feeders[0].conditions.device_setting
+    assert moves[0] != 0 == moves[1]
+    amps = compute_engine_amps(tmp_path, grid, files, "transformer.t")
+    assert max(amps[key] / rating for key, rating in ratings.items()) == pytest.approx(1, rel=2e-5)

@@ -146,6 +146,7 @@ class Case(Struct, frozen=True):
     objective: Annotated[float | None, Meta(description="$/h")]
     master_iterations: int | None
     revision: Annotated[int, Meta(description="From 1 for the corrections of a forecast.")] = 0
+    warnings: Annotated[tuple[str, ...], Meta(description="About the table; only in the reply to its submission.")] = ()
 
     @property
     def result_id(self) -> str:
@@ -258,10 +259,12 @@ class NodeVoltage(Struct, frozen=True):
     va_deg: float
     depth: Annotated[int, Meta(description="The count of branches between the source bus and the node's bus.")]
     is_limited: Annotated[bool, Meta(description="Whether a voltage limit involves the node; false for a neutral.")]
+    voltage_min_pu: Annotated[float | None, Meta(description="The node's own bound, with the margin.")] = None
+    voltage_max_pu: float | None = None
 
 
 class VoltageProfile(Struct, frozen=True):
-    """One feeder's voltages to ground, with the limits that applied to the case."""
+    """One feeder's voltages to ground, with the lowest and the highest bound that applied to any node in the case."""
 
     feeder: str
     voltage_min_pu: float

@@ -105,6 +105,8 @@ def list_cases(client: "Client", grid: str, studies: bool, before: str | None, l
 
 
 def _report_case(client: "Client", case: "Case", wait: bool, as_json: bool) -> None:
+    for warning in case.warnings:
+        click.echo(f"Warning: {warning}", err=True)
     if wait:
         with show_progress(f"Solving {case.case_id}"):
             case = client.wait_for_case(case)

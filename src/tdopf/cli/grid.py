@@ -71,6 +71,8 @@ def check_directory(grid_directory: Path, process_count: int | None, uses_cache:
         click.echo("\nThese values in feeders.csv would admit them:")
         columns = ["feeder", "voltage_min_pu", "voltage_max_pu", "ampacity_scale"]
         print_table(columns, [[getattr(finding, column) for column in columns] for finding in findings])
+        if names := ", ".join(finding.feeder for finding in findings if finding.replaces_voltage_levels):
+            click.echo(f"\nFor {names}, the voltage limits must be the feeder's only row in the voltage_levels table.")
     else:
         click.echo(f"Grid {grid.header.name} is valid, and the limits of all {len(grid.feeders)} feeders can hold.")
     if findings:

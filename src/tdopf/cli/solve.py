@@ -111,11 +111,12 @@ def solve_locally(
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
     initial_state = _load_initial_state(initial_state_path, grid, forecast_time) if initial_state_path else None
+    forecast = read_forecast(forecast_path, grid) if forecast_path else None
     try:
         with show_progress("Solving, iteration") as report_progress:
             files = solve_grid(
                 grid,
-                read_forecast(forecast_path, grid) if forecast_path else None,
+                forecast,
                 model_digest=model_digest,
                 forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
                 forecast_time=forecast_time,
@@ -127,6 +128,8 @@ def solve_locally(
     except SolveError as error:
         if as_json:
             print_json({"grid": grid.header.name, "status": "failed", "reason": str(error)})
+        for warning in forecast.warnings if forecast else ():  # Those of a result are in its summary.
+            click.echo(f"Warning: {warning}", err=True)
         click.echo(f"Error: {error}", err=True)
         sys.exit(ExitStatus.FAILED)
     write_result_directory(output_directory, files)

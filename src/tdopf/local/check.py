@@ -5,8 +5,9 @@ from dataclasses import dataclass, fields, replace
 import numpy as np
 
 from tdopf.local.solve import LocalSolver
+from tdopf.model.feeder_limits import get_voltage_limits
 from tdopf.model.forecast import FeederOverrides
-from tdopf.model.grid import Grid
+from tdopf.model.grid import Feeder, Grid
 from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.boundary import Attachment
@@ -28,6 +29,7 @@ class FeederFinding:
     voltage_min_pu: float
     voltage_max_pu: float
     ampacity_scale: float  # Zero means unlimited.
+    replaces_voltage_levels: bool = False  # The voltage limits must also replace the feeder's limits by level.
 
 
 def _isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
@@ -42,6 +44,19 @@ def _isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
         ),
         Branches(*(getattr(network.branches, field.name)[:0] for field in fields(Branches))),
     )
+
+
+def _create_finding(feeder: Feeder, reason: str, overrides: FeederOverrides) -> FeederFinding:
+    own, changes = feeder.conditions, overrides.columns
+    low, high, scale = (float(changes[name][0] if name in changes else getattr(own, name)) for name in _LIMIT_NAMES)
+    replaces_levels = own.port_voltage_limits_pu is not None and changes.keys() != {"ampacity_scale"}
+    if replaces_levels:  # A row for all levels replaces both sides, so the unchanged one must admit every level.
+        lower, upper = get_voltage_limits(own)
+        low, high = (
+            (low if "voltage_min_pu" in changes else float(lower.min())),
+            (high if "voltage_max_pu" in changes else float(upper.max())),
+        )
+    return FeederFinding(feeder.name, reason, low, high, 0.0 if np.isinf(scale) else scale, replaces_levels)
 
 
 def check_grid(grid: Grid, process_count: int | None = None) -> list[FeederFinding]:
@@ -63,11 +78,11 @@ def check_grid(grid: Grid, process_count: int | None = None) -> list[FeederFindi
             indices = list_infeasible_feeders(iterate)
             all_limits = pool.call_shards("compute_admitting_limits", np.isin(range(len(overrides)), indices))
             for index, reason in zip(indices, pool.describe_violations(indices), strict=True):
-                limits = dict(zip(_LIMIT_NAMES, all_limits[index], strict=True))
-                overrides[index] = FeederOverrides({name: np.array([value]) for name, value in limits.items()})
-                limits["ampacity_scale"] = float(np.nan_to_num(limits["ampacity_scale"], posinf=0.0))
+                values = zip(_LIMIT_NAMES, all_limits[index], strict=True)
+                changes = {name: np.array([value]) for name, value in values if not np.isnan(value)}
+                overrides[index] = FeederOverrides(overrides[index].columns | changes)
                 first_reason = findings[index].reason if index in findings else reason
-                findings[index] = FeederFinding(header.feeder_names[index], first_reason, **limits)
+                findings[index] = _create_finding(grid.feeders[index], first_reason, overrides[index])
             pool.call_shards("begin_case", overrides)
     names = ", ".join(finding.feeder for finding in findings.values())
     raise ConvergenceError(f"did not converge: no limits were found that admit the infeasible feeders {names}")

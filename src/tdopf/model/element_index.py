@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray, encode_names
 from tdopf.model.conditions import get_device_names, get_device_ranges
 from tdopf.model.errors import InputError
+from tdopf.model.feeder_limits import get_voltage_limits
 from tdopf.model.grid import Feeder, Grid, GridHeader
 from tdopf.model.name_hashing import HashArray, NameTable, build_name_table, hash_names
 from tdopf.model.transmission import TransmissionNetwork
@@ -49,7 +50,8 @@ class FeederIndex:
     load_count: int
     capacity_kwh: FloatArray  # Per DER.
     device_range: FloatArray  # [device, 3]: the lowest setting, the highest and the step.
-    voltage_limits_pu: tuple[float, float]
+    voltage_limits_pu: tuple[float, float]  # The highest minimum and the lowest maximum of any port.
+    voltage_margin_pu: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,13 +63,19 @@ class GridIndex:
     class_target: IndexArray  # Per target: its owner's target for the whole class.
     sections: IntegerArray  # [feeder, 5]: the first target of the loads, DERs, devices, limits and classes.
     transmission_start: int  # The first of the buses, which the generators and the branches follow.
-    capacity_kwh: FloatArray  # These three concatenate the fields of every FeederIndex.
+    capacity_kwh: FloatArray  # These four concatenate the fields of every FeederIndex.
     device_range: FloatArray
     voltage_limits_pu: FloatArray
+    voltage_margin_pu: FloatArray
 
     def list_generator_targets(self) -> IntegerArray:
         network = self.header.transmission
         return self.transmission_start + len(network.buses.number) + np.arange(len(network.generators.bus_index))
+
+    def list_branch_targets(self) -> IntegerArray:
+        network = self.header.transmission
+        first = self.transmission_start + len(network.buses.number) + len(network.generators.bus_index)
+        return first + np.arange(len(network.branches.from_index))
 
     def list_targets(self, section: int) -> IntegerArray:
         """Return every feeder's targets in the given column of ``sections``."""
@@ -94,13 +102,15 @@ def build_feeder_index(feeder: Feeder) -> FeederIndex:
     )
     if not np.diff(np.sort(hashes)).all():
         raise InputError(f"feeder {feeder.name}: two element names are equal when letter case is ignored")
+    lower, upper = get_voltage_limits(conditions)
     return FeederIndex(
         name_hashes=hashes,
         element_class=element_class,
         load_count=len(circuit.loads.name),
         capacity_kwh=circuit.ders.capacity_kwh,
         device_range=get_device_ranges(circuit),
-        voltage_limits_pu=(conditions.voltage_min_pu, conditions.voltage_max_pu),
+        voltage_limits_pu=(float(lower.max(initial=0.0)), float(upper.min(initial=np.inf))),
+        voltage_margin_pu=conditions.voltage_margin_pu,
     )
 
 
@@ -138,6 +148,7 @@ def build_grid_index(header: GridHeader, feeder_indexes: Sequence[FeederIndex]) 
         capacity_kwh=np.concatenate([np.empty(0), *(item.capacity_kwh for item in feeder_indexes)]),
         device_range=np.concatenate([np.empty((0, 3)), *(item.device_range for item in feeder_indexes)]),
         voltage_limits_pu=np.array([item.voltage_limits_pu for item in feeder_indexes], float).reshape(-1, 2),
+        voltage_margin_pu=np.array([item.voltage_margin_pu for item in feeder_indexes], float),
     )
 
 

@@ -1,15 +1,20 @@
 """A forecast resolved against a grid, and its effect on a feeder's conditions and on the transmission network."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.der_bounds import compute_der_bounds
+from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, TransmissionNetwork
+
+_DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,11 +22,17 @@ class FeederOverrides:
     """The values of each forecast column in use, per element in the model's order. NaN keeps the grid's own value.
 
     ``scale`` and ``p_mw`` list the loads, then the DERs. ``q_mvar`` lists the loads; the costs and ``stored_kwh`` the
-    DERs; ``setting`` and ``hold`` the devices. Each limit has one value. ``previous_mva`` comes from the initial
+    DERs; ``setting`` and ``hold`` the devices. ``in_service`` lists the DERs and devices, and last
+    the feeder. Each limit has one value. ``previous_mva`` comes from the initial
     state, and is [DER, (P, Q)].
     """
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
+    limit_rows: tuple[LimitRow, ...] = ()  # In ascending order of precedence.
+
+    @property
+    def in_service(self) -> bool:
+        return "in_service" not in self.columns or bool(self.columns["in_service"][-1] != 0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,6 +48,11 @@ def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
     network = add_generator_costs(header.transmission, header.settings.secondary_cost_scale)
     return Forecast(network, (FeederOverrides(),) * len(header.feeder_names))
+
+
+def list_connected_buses(header: GridHeader, feeders: Sequence[FeederOverrides]) -> list[int]:
+    """Return the bus number of each feeder that is in service."""
+    return [bus for bus, overrides in zip(header.feeder_bus_numbers, feeders, strict=True) if overrides.in_service]
 
 
 def override_values(own: np.ndarray | float, values: FloatArray | None, factor: float = 1.0) -> FloatArray:
@@ -58,6 +74,14 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     columns = overrides.columns.copy()
     previous_mva = columns.pop("previous_mva", None)
     conditions = _override_conditions(feeder, columns, settings)
+    if overrides.limit_rows:
+        conditions = apply_limit_rows(feeder.circuit, conditions, overrides.limit_rows)
+    if not overrides.in_service:
+        return replace(conditions, in_service=False)
+    if "in_service" in columns:
+        is_out = columns["in_service"][: len(feeder.circuit.ders.name)] == 0
+        bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in _DER_BOUND_FIELDS}
+        conditions = replace(conditions, **bounds)
     return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
 
 
@@ -76,10 +100,12 @@ def _override_conditions(feeder: Feeder, columns: dict[str, FloatArray], setting
         **compute_der_bounds(ders, nominal_kw, stored_kwh),
         der_cost_per_mwh=override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")),
         der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),
-        voltage_min_pu=override_values(own.voltage_min_pu, columns.get("voltage_min_pu")).item(),
-        voltage_max_pu=override_values(own.voltage_max_pu, columns.get("voltage_max_pu")).item(),
+        voltage_margin_pu=override_values(own.voltage_margin_pu, columns.get("voltage_margin_pu")).item(),
         ampacity_scale=override_values(own.ampacity_scale, columns.get("ampacity_scale")).item() or np.inf,
     )
+    if "voltage_min_pu" in columns or "voltage_max_pu" in columns:
+        band = (override_values(np.nan, columns.get(name)).item() for name in ("voltage_min_pu", "voltage_max_pu"))
+        conditions = replace_voltage_band(conditions, *band)
     if "setting" not in columns and "hold" not in columns:
         return conditions
     setting = override_values(own.device_setting, columns.get("setting"))
@@ -104,7 +130,11 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
         in_service=in_service,
         load_mw=_override_power(buses.load_mw, bus_columns, "p_mw"),
         load_mvar=_override_power(buses.load_mvar, bus_columns, "q_mvar"),
+        voltage_min_pu=override_values(buses.voltage_min_pu, bus_columns.get("voltage_min_pu")),
+        voltage_max_pu=override_values(buses.voltage_max_pu, bus_columns.get("voltage_max_pu")),
     )
+    rating_mva = branches.rating_mva * override_values(1.0, branch_columns.get("rating_scale"))
+    branches = replace(branches, rating_mva=override_values(rating_mva, branch_columns.get("rating_mva")))
     return replace(network, buses=buses, generators=generators, branches=replace(branches, in_service=is_closed))
 
 

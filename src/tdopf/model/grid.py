@@ -29,6 +29,11 @@ class FeederConditions:
     # The whole settings that bound this interval's move. Both equal device_setting for a device that is not optimized.
     device_setting_min: FloatArray
     device_setting_max: FloatArray
+    # [(minimum, maximum), port of Circuit.voltage_limits]. NaN stands for voltage_min_pu or voltage_max_pu.
+    port_voltage_limits_pu: FloatArray | None = None
+    voltage_margin_pu: float = 0.0  # By how much every voltage must stay inside its limits.
+    rating_scale: FloatArray | None = None  # Per rating index of model.ratings; it multiplies ampacity_scale.
+    in_service: bool = True
     # The secondary costs, which only a case's conditions have.
     der_secondary_costs: ControlCosts | None = None
     device_operation_cost: float = 0.0  # $/h per tap or capacitor step.
@@ -62,6 +67,9 @@ class GridHeader:
     transmission: TransmissionNetwork
     feeder_names: tuple[str, ...]
     feeder_bus_numbers: tuple[int, ...]
+    # Per row of the case, or none. An empty name identifies nothing.
+    generator_names: tuple[str, ...] = ()
+    branch_names: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

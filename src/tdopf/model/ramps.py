@@ -6,7 +6,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.capability import compute_active_power_range
-from tdopf.model.forecast import Forecast, override_values
+from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unloaded_islands
 
@@ -22,7 +22,9 @@ def apply_ramp_limits(
     if header.settings.generator_ramp_mw is None:
         return forecast
     network, generators = forecast.transmission, forecast.transmission.generators
-    is_unloaded = find_unloaded_islands(network, header.feeder_bus_numbers)[generators.bus_index] >= 0
+    is_unloaded = (
+        find_unloaded_islands(network, list_connected_buses(header, forecast.feeders))[generators.bus_index] >= 0
+    )
     origin_mw = np.where(is_unloaded, np.nan, origin_mw)
     reach_mw = header.settings.generator_ramp_mw * interval_count
     power_range = compute_active_power_range(generators)

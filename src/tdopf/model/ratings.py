@@ -1,5 +1,8 @@
-"""The description of a feeder's current ratings in messages."""
+"""A feeder's current ratings."""
 
+from dataclasses import replace
+
+from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import Circuit
 
 # A rating index counts the lines, then the rated currents of the admittance elements.
@@ -12,7 +15,21 @@ def get_rated_element(circuit: Circuit, rating_index: int) -> str:
     return elements.name[elements.rated.element_index[rating_index - len(lines.name)]].decode()
 
 
-def describe_rating(circuit: Circuit, rating_index: int) -> str:
+def scale_ratings(circuit: Circuit, rating_scale: FloatArray) -> Circuit:
+    lines, elements, count = circuit.lines, circuit.elements, len(circuit.lines.name)
+    rated = replace(elements.rated, max_amps=elements.rated.max_amps * rating_scale[count:])
+    lines = replace(lines, current_max_pu=lines.current_max_pu * rating_scale[:count])
+    return replace(circuit, lines=lines, elements=replace(elements, rated=rated))
+
+
+def describe_rating(circuit: Circuit, rating_index: int, rating_scale: FloatArray | None) -> str:
+    description = _describe_model_rating(circuit, rating_index)
+    if rating_scale is None or rating_scale[rating_index] == 1:
+        return description
+    return f"the forecast's rating_scale is {rating_scale[rating_index]:g}, and {description}"
+
+
+def _describe_model_rating(circuit: Circuit, rating_index: int) -> str:
     """Return the rating before any scale, with the property that sets it."""
     lines, rated = circuit.lines, circuit.elements.rated
     if (index := rating_index - len(lines.name)) < 0:

@@ -21,6 +21,7 @@ from tdopf.formats.forecast.initial_state import (
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import INTERVAL_HOURS
 from tdopf.model.element_index import GridIndex
+from tdopf.model.feeder_outage import create_outage_solution
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
 from tdopf.model.grid import Feeder, GridHeader, GridSettings
 from tdopf.model.ramps import describe_ramp_limits
@@ -52,7 +53,9 @@ class LoadedFeeder:
 
     def finalize_case(self, bus_voltage_pu: float, base_mva: float) -> tuple[FeederResult, bytes]:
         """Encode and verify the solver's present iterate; return its result and its node part."""
-        return self._finalizer.finalize_solution(self._conditions, self.solver.get_solution(), bus_voltage_pu, base_mva)
+        circuit, conditions = self._feeder.circuit, self._conditions
+        solution = self.solver.get_solution() if conditions.in_service else create_outage_solution(circuit, conditions)
+        return self._finalizer.finalize_solution(conditions, solution, bus_voltage_pu, base_mva)
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,16 +8,20 @@ from tdopf.api.types import NodeVoltage, VoltageProfile
 from tdopf.formats.result.files import decode_table
 from tdopf.model.arrays import IntegerArray
 from tdopf.model.circuit import Circuit
+from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.grid import Feeder, FeederConditions
 
 
 def build_voltage_profile(feeder: Feeder, conditions: FeederConditions, node_part: bytes) -> VoltageProfile:
     """Combine ``node_part``, whose rows are in the circuit's node order, with the feeder's topology."""
     table = decode_table(node_part)
-    is_limited = np.isin(np.arange(table.num_rows), feeder.circuit.voltage_limits.port)
+    port, bounds = feeder.circuit.voltage_limits.port, compute_voltage_bounds(conditions)
+    node_bounds = np.full((2, table.num_rows + 1), None)  # GROUND is the last column.
+    node_bounds[:, port[:, 0]] = node_bounds[:, port[:, 1]] = bounds
+    is_limited = np.isin(np.arange(table.num_rows), port)
     columns = [table[name].to_pylist() for name in ("node", "vm_pu", "va_deg")]
-    nodes = map(NodeVoltage, *columns, compute_node_depths(feeder.circuit).tolist(), is_limited.tolist())
-    return VoltageProfile(feeder.name, float(conditions.voltage_min_pu), float(conditions.voltage_max_pu), tuple(nodes))
+    nodes = map(NodeVoltage, *columns, compute_node_depths(feeder.circuit).tolist(), is_limited.tolist(), *node_bounds)
+    return VoltageProfile(feeder.name, float(bounds[0].min()), float(bounds[1].max()), tuple(nodes))
 
 
 def compute_node_depths(circuit: Circuit) -> IntegerArray:

@@ -7,8 +7,9 @@ import numpy as np
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.model.circuit import GROUND, Circuit, compute_base_ratios
 from tdopf.model.conditions import get_device_names
+from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.model.ratings import describe_rating
+from tdopf.model.ratings import describe_rating, scale_ratings
 from tdopf.model.result import Columns, Tables, build_feeder_solution
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.findings import (
@@ -72,7 +73,9 @@ def verify_feeder(
     if not findings.violations:
         _check_devices(findings, circuit, conditions, expected["devices"], tables["devices"]["setting"])
     totals = None
-    if not findings.violations:
+    if not findings.violations and not conditions.in_service:
+        totals = _check_outage(findings, conditions, expected, tables, bus_voltage_pu)
+    elif not findings.violations:
         solution = build_feeder_solution(tables)
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
@@ -93,6 +96,33 @@ def verify_feeder(
             max_limit_violation_pu=findings.max_limit_violation_pu,
         )
     return FeederCheck(feeder.name, tuple(findings.violations), totals), findings.get_binding_limits()
+
+
+def _check_outage(
+    findings: Findings,
+    conditions: FeederConditions,
+    elements: dict[str, Elements],
+    tables: Tables,
+    bus_voltage_pu: float,
+) -> FeederTotals:
+    """A feeder that is out of service has no voltage, no DER output, no device move and no draw."""
+    for table, column, expected, unit in (
+        ("nodes", "vm_pu", 0.0, "pu"),
+        ("ders", "p_kw", 0.0, "kW"),
+        ("ders", "q_kvar", 0.0, "kvar"),
+        ("devices", "setting", conditions.device_setting, ""),
+    ):
+        findings.check_errors(elements[table], "out_of_service", tables[table][column] - expected, 0.0, unit)
+    return FeederTotals(
+        bus_voltage_pu=float(bus_voltage_pu),
+        draw_range_mw=(0.0, 0.0),
+        draw_range_mvar=(0.0, 0.0),
+        der_cost=0.0,
+        der_secondary_cost=0.0,
+        device_operation_cost=0.0,
+        max_voltage_error_pu=0.0,
+        max_limit_violation_pu=0.0,
+    )
 
 
 def _check_devices(
@@ -125,13 +155,16 @@ def _check_voltage_limits(
     limits = circuit.voltage_limits
     magnitude = np.abs(compute_port_voltages(limits.port, voltage_pu))
     magnitude[limits.is_line_to_line] /= np.sqrt(3)
-    bounds = (conditions.voltage_min_pu, conditions.voltage_max_pu)
-    findings.check_bounds(Elements(circuit.nodes.name, "node.", limits.port), "voltage", magnitude, bounds, "pu")
+    lower, upper = compute_voltage_bounds(conditions)
+    findings.check_bounds(
+        Elements(circuit.nodes.name, "node.", limits.port), "voltage", magnitude, (lower, upper), "pu"
+    )
 
 
 def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederConditions, flow: PowerFlow) -> None:
     """Check the conductor ends that are near their limit; an element is reported once, by its most loaded end."""
-    lines, rated = circuit.lines, circuit.elements.rated
+    derated = circuit if conditions.rating_scale is None else scale_ratings(circuit, conditions.rating_scale)
+    lines, rated = derated.lines, derated.elements.rated
     line_max = np.repeat(
         [lines.current_max_pu, lines.current_max_pu * compute_base_ratios(circuit)], np.diff(lines.offset), axis=1
     ).ravel()
@@ -158,7 +191,7 @@ def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederCond
         "A",
         base=limit_a,
         tolerance=RELATIVE_TOLERANCE,
-        describe_bound=lambda index: describe_rating(circuit, rating_index[index]),
+        describe_bound=lambda index: describe_rating(circuit, rating_index[index], conditions.rating_scale),
     )
 
 

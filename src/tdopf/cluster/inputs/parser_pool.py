@@ -19,7 +19,6 @@ from tdopf.cluster.inputs.parser_process import (
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.model.element_index import GridIndex
 from tdopf.model.errors import InputError
-from tdopf.model.forecast import Forecast
 
 # Priority forecasts have processes of their own, and one grid cannot occupy all the processes of either kind.
 _PARSERS_PER_PRIORITY_LEVEL = 3
@@ -81,13 +80,13 @@ class ParserPool:
             loop.remove_reader(self._launcher)
         raise ChildProcessError("the parser launcher has exited")
 
-    async def parse_table(self, job: ParseJob) -> Forecast | None:
-        """Return the forecast if ``job.returns_forecast``. Raise ``InputError`` if the table is invalid."""
+    async def parse_table(self, job: ParseJob) -> ParseReply:
+        """The reply has the forecast if ``job.returns_forecast``. Raise ``InputError`` if the table is invalid."""
         async with self._grid_slots[job.index.header.name, job.is_priority]:
             reply = await asyncio.wrap_future(self._executors[job.is_priority].submit(self._run_job, job))
         if reply.problems:
             raise InputError(*reply.problems)
-        return reply.forecast
+        return reply
 
     def close(self) -> None:
         """Stop the launcher, and with it every parser."""

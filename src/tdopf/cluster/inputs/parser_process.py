@@ -15,11 +15,12 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.forecast.limit_rows import has_named_rows
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.memory_limit import limit_memory_growth
 from tdopf.model.element_index import GridIndex
 from tdopf.model.errors import InputError
-from tdopf.model.forecast import Forecast
+from tdopf.model.forecast import FeederOverrides, Forecast
 from tdopf.prctl import exit_with_parent, set_process_name
 
 logger = logging.getLogger(__name__)
@@ -47,6 +48,9 @@ class ParseRequest(Struct, frozen=True):
 class ParseReply(Struct, frozen=True):
     forecast: Forecast | None = None
     problems: tuple[str, ...] = ()
+    # Of a reply without a forecast. The overrides are those that check_limit_rows must see, by feeder index.
+    warnings: tuple[str, ...] = ()
+    unchecked_overrides: dict[int, FeederOverrides] = {}
     is_last: bool = False  # The parser ran out of memory, and exits.
 
 
@@ -137,7 +141,14 @@ def _answer_request(connection: socket.socket, request: ParseRequest, index: Gri
     try:
         with limit_memory_growth(memory_limit):
             forecast = parse_forecast(table, index, request.source)
-        reply = ParseReply(forecast if request.returns_forecast else None)
+        unchecked = {
+            feeder: each for feeder, each in enumerate(forecast.feeders) if each.limit_rows and has_named_rows(each)
+        }
+        reply = (
+            ParseReply(forecast)
+            if request.returns_forecast
+            else ParseReply(warnings=forecast.warnings, unchecked_overrides=unchecked)
+        )
     except InputError as error:
         reply = ParseReply(problems=error.problems)
     except MemoryError:

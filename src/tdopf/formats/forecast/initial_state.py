@@ -109,4 +109,5 @@ def apply_initial_state(forecast: Forecast, index: GridIndex, initial_state: byt
         previous = round_settings(gather_column("setting", index.list_targets(DEVICE_SECTION)), index.device_range)
         for columns, part in zip(feeder_columns, split_by_feeder(previous, DEVICE_SECTION), strict=True):
             columns["setting"] = override_values(part, columns.get("setting"))
-    return replace(forecast, feeders=tuple(map(FeederOverrides, feeder_columns)))
+    limit_rows = (overrides.limit_rows for overrides in forecast.feeders)
+    return replace(forecast, feeders=tuple(map(FeederOverrides, feeder_columns, limit_rows)))

@@ -1,7 +1,9 @@
 """Resolution of a table's ``feeder`` and ``element`` columns to the targets of a ``GridIndex``."""
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import cache
 
 import numpy as np
 import pyarrow as pa
@@ -9,13 +11,20 @@ from numba import njit
 
 from tdopf.formats.tables.arrow_arrays import get_string_buffers
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import BoolArray, IndexArray
+from tdopf.model.arrays import BoolArray, IndexArray, IntegerArray
 from tdopf.model.element_index import GridIndex
+from tdopf.model.grid import GridHeader
+from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_generator_aliases
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
 
 _BATCH_ROW_COUNT = 1 << 18
 _THREAD_COUNT = 8
 _QUOTED_LENGTH = 100
+
+
+def describe_row(row: int, feeder: str, element: str) -> str:
+    feeder, element = feeder[:_QUOTED_LENGTH], element[:_QUOTED_LENGTH]
+    return f"data row {row + 1} ({f'feeder {feeder!r}, ' if feeder else ''}element {element!r})"
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,10 +35,10 @@ class ResolvedRows:
     own_row: IndexArray  # Per target: the row that names it under its own feeder, or NOT_FOUND.
     wildcard_row: IndexArray  # Per target: the row that names it under feeder "*", or NOT_FOUND.
     first_row: IndexArray  # Per row: the first row with the same names.
+    extracted_rows: IntegerArray = field(default_factory=lambda: np.empty(0, np.int64))  # See limit_rows.
 
     def describe_row(self, row: int) -> str:
-        feeder, element = ((column[row].as_py() or "").strip()[:_QUOTED_LENGTH] for column in self.names.columns)
-        return f"data row {row + 1} ({f'feeder {feeder!r}, ' if feeder else ''}element {element!r})"
+        return describe_row(row, *((column[row].as_py() or "").strip() for column in self.names.columns))
 
     def select_rows(self, index: GridIndex, has_value: BoolArray) -> IndexArray:
         """Return, per target, the most specific row that ``has_value``, or ``NOT_FOUND``."""
@@ -76,10 +85,24 @@ def _hash_cells(cells: pa.Array) -> HashArray:
     return hashes.take(cells.indices.cast(pa.int64()).fill_null(len(cells.dictionary)).to_numpy())
 
 
-def _fold_unicode(cells: pa.Array) -> pa.Array:
+def _normalize_names(cells: pa.Array, resolve_alias: Callable[[str], str] = str) -> pa.Array:
     encoded = cells.cast(pa.string()).dictionary_encode()
-    folded = pa.array([name.strip().lower() for name in encoded.dictionary.to_pylist()], pa.string())
+    folded = pa.array([resolve_alias(name.strip().lower()) for name in encoded.dictionary.to_pylist()], pa.string())
     return folded.take(encoded.indices)
+
+
+def _create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
+    """Return a function from an element's name to the one in the index. It lists a class's aliases on first use."""
+
+    @cache
+    def list_aliases(class_name: str) -> dict[str, str]:
+        if class_name == "gen":
+            return list_generator_aliases(header.transmission, header.generator_names)
+        if class_name == "branch":
+            return list_branch_aliases(header.transmission, header.branch_names)
+        return {"feeder": "limits"}
+
+    return lambda name: list_aliases(name.partition(".")[0]).get(name, name)
 
 
 def _find_targets(index: GridIndex, feeders: pa.Array, elements: pa.Array) -> tuple[np.ndarray, ...]:
@@ -91,12 +114,14 @@ def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
     """Look up every row of ``table``, in parallel batches."""
     names = table.select(["feeder", "element"])
     wildcard_owner = len(index.header.feeder_names) + 1
+    resolve_alias = _create_alias_resolver(index.header)
     owner, target = np.empty((2, len(table)), np.int32)
 
     def resolve_batch(batch: pa.RecordBatch, start: int) -> HashArray:
         owners, targets, hashes = _find_targets(index, *batch.columns)
         if len(missed := np.flatnonzero(targets == NOT_FOUND)):  # The kernel folds only ASCII case and spaces.
-            folded = map(_fold_unicode, batch.take(missed).columns)
+            feeders, elements = batch.take(missed).columns
+            folded = _normalize_names(feeders), _normalize_names(elements, resolve_alias)
             owners[missed], targets[missed], hashes[missed] = _find_targets(index, *folded)
         owner[start : start + len(batch)], target[start : start + len(batch)] = owners, targets
         return hashes[owners == wildcard_owner]
@@ -124,12 +149,16 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
     feeder_elements = "load, DER, regulated transformer or controlled capacitor"
     explanations = {
         NOT_FOUND: "unknown feeder",
-        feeder_count: "unknown element; the transmission network has no such bus.N, gen.N or branch.N",
+        feeder_count: f"unknown element; the transmission network has no such bus.N, gen.N or branch.N; "
+        f"a generator or branch is named by {IDENTIFIER_FORMS}",
         feeder_count + 1: f"unknown element; no feeder has such a {feeder_elements}",
     }
-    default = f"unknown element; the feeder has no such {feeder_elements}"
+    default = f"unknown element; the feeder has no such {feeder_elements}; "
+    default += "its other branches take only rating_scale, and its buses only voltage limits"
+    is_unknown = rows.target == NOT_FOUND
+    is_unknown[rows.extracted_rows] = False
     problems.add_where(
-        rows.target == NOT_FOUND,
+        is_unknown,
         lambda row: f"{rows.describe_row(row)}: {explanations.get(int(rows.owner[row]), default)}",
     )
     problems.add_where(

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 from numba import njit
 
+from tdopf.formats.forecast.limit_rows import check_limit_rows, extract_limit_rows, has_named_rows, raise_row_problems
 from tdopf.formats.forecast.names import (
     ResolvedRows,
     check_names,
@@ -18,6 +19,7 @@ from tdopf.formats.forecast.names import (
 )
 from tdopf.formats.forecast.rules import (
     VALUE_COLUMNS,
+    check_bus_voltage_limits,
     check_cells,
     check_element_values,
     check_generator_capability,
@@ -28,7 +30,14 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, parse_table, read_file
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
-from tdopf.model.forecast import FeederOverrides, Forecast, apply_transmission_overrides, override_values
+from tdopf.model.feeder_limits import LimitRow
+from tdopf.model.forecast import (
+    FeederOverrides,
+    Forecast,
+    apply_transmission_overrides,
+    list_connected_buses,
+    override_values,
+)
 from tdopf.model.grid import Grid
 from tdopf.model.islands import resolve_islands, shut_down_unloaded_islands
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
@@ -37,6 +46,7 @@ from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
 
 _THREAD_COUNT = 8
+_LISTED_NAME_COUNT = 8
 _COLUMNS = (
     Column("feeder"),
     Column("element", required=True),
@@ -48,13 +58,19 @@ _FEEDER_SECTIONS = {
     "q_mvar": (LOAD_SECTION, LOAD_SECTION),
     **dict.fromkeys(("cost_per_mwh", "cost_per_mw2h", "stored_kwh"), (DER_SECTION, DER_SECTION)),
     **dict.fromkeys(("setting", "hold"), (DEVICE_SECTION, DEVICE_SECTION)),
-    **dict.fromkeys(("voltage_min_pu", "voltage_max_pu", "ampacity_scale"), (LIMITS_SECTION, LIMITS_SECTION)),
+    **dict.fromkeys(
+        ("voltage_min_pu", "voltage_max_pu", "voltage_margin_pu", "ampacity_scale"), (LIMITS_SECTION, LIMITS_SECTION)
+    ),
+    "in_service": (DER_SECTION, LIMITS_SECTION),
 }
 
 
 def read_forecast(path: Path, grid: Grid) -> Forecast:
     """Read the forecast at ``path`` for a grid that is in memory."""
-    return parse_forecast(read_file(path), index_grid(grid), str(path))
+    forecast = parse_forecast(read_file(path), index_grid(grid), str(path))
+    named = [pair for pair in zip(grid.feeders, forecast.feeders, strict=True) if has_named_rows(pair[1])]
+    raise_row_problems(str(path), [text for pair in named for text in check_limit_rows(*pair, grid.header.settings)])
+    return forecast
 
 
 def compute_forecast_digest(data: bytes) -> str:
@@ -63,28 +79,44 @@ def compute_forecast_digest(data: bytes) -> str:
 
 
 def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:
-    """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem."""
-    network, values = validate_forecast(data, index, source)
-    network = add_generator_costs(network, index.header.settings.secondary_cost_scale)
-    header, warnings = index.header, list[str]()
+    """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem.
+
+    The caller must still pass each feeder that ``has_named_rows`` to ``check_limit_rows``.
+    """
+    header = index.header
+    pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
+    table = parse_table(data, source, _COLUMNS)
+    values, limit_rows = _resolve_values(table.data, index, source)
+    network, feeders = _override_network(values, index, source), _split_by_feeder(values, limit_rows, index)
+    network, warnings = add_generator_costs(network, header.settings.secondary_cost_scale), list(table.warnings)
     if "in_service" in values:
-        network, warnings = shut_down_unloaded_islands(network, source, header.feeder_bus_numbers)
-    forecast = Forecast(network, _split_by_feeder(values, index), warnings=tuple(warnings))
+        feeder_buses = list_connected_buses(header, feeders)
+        network = resolve_islands(network, source, feeder_buses)
+        network, island_warnings = shut_down_unloaded_islands(network, source, feeder_buses)
+        warnings += [*island_warnings, *_describe_feeder_outages(header.feeder_names, feeders)]
+    forecast = Forecast(network, feeders, warnings=tuple(warnings))
     if "measured_p_mw" not in values:
         return forecast
     measured_mw = values["measured_p_mw"][index.list_generator_targets()]
     return apply_ramp_limits(replace(forecast, measured_mw=measured_mw), header, measured_mw)
 
 
-def validate_forecast(data: bytes, index: GridIndex, source: str) -> tuple[TransmissionNetwork, dict[str, FloatArray]]:
-    """Raise as ``parse_forecast`` does, or return the network and each column's value per target of ``index``."""
-    header, problems = index.header, ProblemList(source)
-    pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
-    table = parse_table(data, source, _COLUMNS).data
+def _describe_feeder_outages(names: tuple[str, ...], feeders: tuple[FeederOverrides, ...]) -> list[str]:
+    names = tuple(name for name, overrides in zip(names, feeders, strict=True) if not overrides.in_service)
+    listed = ", ".join(names[:_LISTED_NAME_COUNT] + ("...",) * (len(names) > _LISTED_NAME_COUNT))
+    return [f"{len(names)} feeders are out of service, and their load is not served: {listed}"] if names else []
+
+
+def _resolve_values(
+    table: pa.Table, index: GridIndex, source: str
+) -> tuple[dict[str, FloatArray], dict[int, tuple[LimitRow, ...]]]:
+    """Return each column's value per target of ``index``, and the limit rows by feeder index."""
+    problems = ProblemList(source)
     names = [name for name in VALUE_COLUMNS if table[name].null_count < len(table)]
     with ThreadPoolExecutor(1) as executor:
         resolution = executor.submit(resolve_rows, table, index)
         cells, rows = _convert_cells(table.select(names)), resolution.result()
+        rows, limit_rows = extract_limit_rows(names, cells, rows, index, problems)
         gathering = executor.submit(_gather_values, names, cells, rows, index)
         check_names(rows, index, problems)
         check_cells(names, cells, rows, index, problems)
@@ -92,15 +124,21 @@ def validate_forecast(data: bytes, index: GridIndex, source: str) -> tuple[Trans
 
     values, selected_rows = gathering.result()
     check_element_values(values, selected_rows, rows, index, problems)
+    problems.raise_if_any()
+    return values, limit_rows
+
+
+def _override_network(values: dict[str, FloatArray], index: GridIndex, source: str) -> TransmissionNetwork:
+    header, problems = index.header, ProblemList(source)
     transmission_values = {name: column[index.transmission_start :] for name, column in values.items()}
     network = apply_transmission_overrides(header.transmission, transmission_values)
     check_generator_capability(network.generators, problems)
+    if "voltage_min_pu" in values or "voltage_max_pu" in values:
+        check_bus_voltage_limits(network.buses, problems)
     if "in_service" in values:
         check_restored_elements(header.transmission, network, problems)
     problems.raise_if_any()
-    if "in_service" in values:
-        network = resolve_islands(network, source, header.feeder_bus_numbers)
-    return network, values
+    return network
 
 
 @njit(cache=True, nogil=True)
@@ -159,15 +197,20 @@ def _gather_values(
     return values, selected_rows
 
 
-def _split_by_feeder(values: dict[str, FloatArray], index: GridIndex) -> tuple[FeederOverrides, ...]:
+def _split_by_feeder(
+    values: dict[str, FloatArray], limit_rows: dict[int, tuple[LimitRow, ...]], index: GridIndex
+) -> tuple[FeederOverrides, ...]:
     used = [
         (name, *sections)
         for name, sections in _FEEDER_SECTIONS.items()
         if name in values and not np.isnan(values[name][: index.transmission_start]).all()
     ]
     return tuple(
-        FeederOverrides({name: values[name][starts[first] : starts[last + 1]] for name, first, last in used})
-        for starts in index.sections.tolist()
+        FeederOverrides(
+            {name: values[name][starts[first] : starts[last + 1]] for name, first, last in used},
+            limit_rows.get(feeder, ()),
+        )
+        for feeder, starts in enumerate(index.sections.tolist())
     )
 
 

@@ -12,14 +12,17 @@ from tdopf.formats.tables.reader import ColumnKind
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
+from tdopf.model.feeder_limits import describe_empty_band
 from tdopf.model.forecast import override_values
 from tdopf.model.name_hashing import NOT_FOUND
-from tdopf.model.transmission import Generators, TransmissionNetwork
+from tdopf.model.transmission import Buses, Generators, TransmissionNetwork
 
 _DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
 _LOADS = (ElementClass.LOAD, ElementClass.BUS)
 _SOURCES = (*_DERS, ElementClass.GEN)
 _DEVICES = (ElementClass.TRANSFORMER, ElementClass.CAPACITOR)
+_VOLTAGES = (ElementClass.LIMITS, ElementClass.BUS)
+_BRANCH_CLASSES = ("line", "transformer", "autotrans", "reactor", "capacitor")
 _MAX_MAGNITUDE = 1e9
 _POSITION_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
 
@@ -30,6 +33,10 @@ class ValueColumn:
     classes: tuple[ElementClass, ...]
     non_negative_classes: tuple[ElementClass, ...] = tuple(ElementClass)
     kind: ColumnKind = ColumnKind.NUMBER
+    feeder_classes: tuple[str, ...] = ()  # The classes of a feeder's limit rows that take it.
+
+    def describe_classes(self) -> str:
+        return ", ".join(dict.fromkeys([*(item.name.lower() for item in self.classes), *self.feeder_classes]))
 
 
 VALUE_COLUMNS = {
@@ -37,14 +44,21 @@ VALUE_COLUMNS = {
     "p_mw": ValueColumn("power", _LOADS + _SOURCES, non_negative_classes=_DERS),
     "q_mvar": ValueColumn("power", _LOADS, non_negative_classes=()),
     "measured_p_mw": ValueColumn("measured_p_mw", (ElementClass.GEN,), non_negative_classes=()),
-    "in_service": ValueColumn("in_service", (ElementClass.GEN, ElementClass.BRANCH), kind=ColumnKind.BOOLEAN),
+    "in_service": ValueColumn(
+        "in_service", (ElementClass.GEN, ElementClass.BRANCH, *_DERS, ElementClass.LIMITS), kind=ColumnKind.BOOLEAN
+    ),
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
     "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE,)),
     "setting": ValueColumn("setting", _DEVICES, non_negative_classes=(), kind=ColumnKind.RATIO),
     "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
-    "voltage_min_pu": ValueColumn("voltage_min_pu", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
-    "voltage_max_pu": ValueColumn("voltage_max_pu", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
+    "voltage_min_pu": ValueColumn("voltage_min_pu", _VOLTAGES, kind=ColumnKind.RATIO, feeder_classes=("bus",)),
+    "voltage_max_pu": ValueColumn("voltage_max_pu", _VOLTAGES, kind=ColumnKind.RATIO, feeder_classes=("bus",)),
+    "voltage_margin_pu": ValueColumn("voltage_margin_pu", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
+    "rating_scale": ValueColumn(
+        "rating", (ElementClass.BRANCH,), kind=ColumnKind.RATIO, feeder_classes=_BRANCH_CLASSES
+    ),
+    "rating_mva": ValueColumn("rating", (ElementClass.BRANCH,)),
     "ampacity_scale": ValueColumn("ampacity_scale", (ElementClass.LIMITS,), kind=ColumnKind.RATIO),
 }
 
@@ -76,6 +90,8 @@ def find_representative_rows(cells: FloatArray, target: IndexArray, target_kind:
     representatives, previous = [], -1
     signatures = {previous}
     for row in range(len(target)):
+        if target[row] == NOT_FOUND:
+            continue
         signature = int(np.int64(kinds[row]))
         for column in range(cells.shape[1]):
             value = cells[row, column]
@@ -101,18 +117,32 @@ def _apply_rules(cells: dict[str, FloatArray], target: IndexArray, index: GridIn
         is_given["q_mvar"] &= (cells["q_mvar"] != 0) | ~has_class(_SOURCES)
     for name, values in cells.items():
         column, cell = VALUE_COLUMNS[name], f"{name} is {{{name}:g}}"
-        class_names = ", ".join(item.name.lower() for item in column.classes)
-        yield is_given[name] & ~has_class(column.classes), f"{cell}, but it applies only to: {class_names}"
+        yield (
+            is_given[name] & ~has_class(column.classes),
+            f"{cell}, but it applies only to: {column.describe_classes()}",
+        )
         yield np.abs(values) > _MAX_MAGNITUDE, f"{cell}; expected a magnitude of at most {_MAX_MAGNITUDE:g}"
         yield (values < 0) & has_class(column.non_negative_classes), f"{cell}; it must not be negative"
+        if column.group == "rating":
+            yield values == 0, f"{cell}; expected a value above 0; in_service takes a branch out"
 
     is_absolute = is_given["p_mw"] | is_given["q_mvar"]
     yield is_absolute & is_given["scale"], "give either scale, or p_mw and q_mvar, not both"
+    yield is_given["rating_scale"] & is_given["rating_mva"], "give either rating_scale or rating_mva, not both"
     yield is_absolute & is_class, "p_mw and q_mvar need a named element; use scale for a class"
     yield is_given["measured_p_mw"] & is_class, "measured_p_mw needs a named generator"
     yield is_given["cost_per_mw2h"] & ~is_given["cost_per_mwh"], "cost_per_mw2h needs cost_per_mwh"
     has_value = np.logical_or.reduce([is_absolute, *(is_given[name] for name in cells)])
     yield ~has_value, f"the row has no value; expected one of {', '.join(VALUE_COLUMNS)}"
+
+
+def check_limit_cell(name: str, value: float, class_name: str) -> Iterator[str]:
+    """Check one value of a row for a feeder's bus or branch."""
+    column = VALUE_COLUMNS[name]
+    if class_name not in column.feeder_classes:
+        yield f"{name} is {value:g}, but it applies only to: {column.describe_classes()}"
+    elif not 0 <= value <= _MAX_MAGNITUDE or (value == 0 and column.group == "rating"):
+        yield f"{name} is {value:g}; expected a value above 0 and at most {_MAX_MAGNITUDE:g}"
 
 
 def round_settings(setting: FloatArray, device_range: FloatArray) -> FloatArray:
@@ -157,9 +187,28 @@ def check_element_values(
     limits = {name: column[index.sections[:, LIMITS_SECTION]] for name, column in values.items()}
     lowest = override_values(index.voltage_limits_pu[:, 0], limits.get("voltage_min_pu"))
     highest = override_values(index.voltage_limits_pu[:, 1], limits.get("voltage_max_pu"))
+    margin = override_values(index.voltage_margin_pu, limits.get("voltage_margin_pu"))
+    bands = np.column_stack([lowest, highest, margin])
+    is_changed = (bands[:, :2] != index.voltage_limits_pu).any(axis=1)
     problems.add_where(
-        lowest >= highest,
-        lambda k: f"feeder {feeder_names[k]}: voltage_min_pu {lowest[k]:g} is not below voltage_max_pu {highest[k]:g}",
+        (is_changed | (margin > index.voltage_margin_pu)) & (lowest + 2 * margin >= highest),
+        lambda k: f"feeder {feeder_names[k]}: {describe_empty_band(*bands[k])}",
+    )
+    if "rating_scale" in values:
+        branches = index.list_branch_targets()
+        branch_rows = selected_rows["rating"][branches]
+        is_named = ~np.isnan(values["rating_scale"][branches]) & (rows.target[branch_rows] == branches)
+        problems.add_where(
+            is_named & np.isinf(index.header.transmission.branches.rating_mva),
+            lambda k: f"{rows.describe_row(int(branch_rows[k]))}: the branch has no rating to scale; give rating_mva",
+        )
+
+
+def check_bus_voltage_limits(buses: Buses, problems: ProblemList) -> None:
+    lowest, highest = buses.voltage_min_pu, buses.voltage_max_pu
+    problems.add_where(
+        buses.in_service & ((lowest > highest) | (highest <= 0)),
+        lambda k: f"bus.{buses.number[k]}: {describe_empty_band(float(lowest[k]), float(highest[k]), 0.0)}",
     )
 
 

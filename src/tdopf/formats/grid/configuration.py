@@ -36,9 +36,11 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     der_costs: str | None = None
     held_devices: str | None = None
     generator_ramps: str | None = None
+    voltage_levels: str | None = None
     powermodels_itd: ItdConfiguration | None = None
     voltage_min_pu: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_VOLTAGE_MIN_PU
     voltage_max_pu: Annotated[float, msgspec.Meta(gt=0)] = DEFAULT_VOLTAGE_MAX_PU
+    voltage_margin_pu: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     ampacity_scale: Annotated[float, msgspec.Meta(ge=0)] = 1.0
     optimize_discrete_controls: bool = False
     max_tap_moves: _MoveCount | None = None

@@ -14,18 +14,24 @@ from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_conf
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
 from tdopf.formats.grid.tables import Record
-from tdopf.formats.matpower.reader import ImportedNetwork, import_matpower
+from tdopf.formats.grid.voltage_levels import VOLTAGE_LEVEL_COLUMNS, read_voltage_levels
+from tdopf.formats.matpower.names import read_names
+from tdopf.formats.matpower.reader import ImportedNetwork, convert_case
+from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.powsybl import reader as powsybl
 from tdopf.formats.powsybl.types import ConvertedCase, ElementName
 from tdopf.formats.tables.reader import Column, Table, parse_table
 from tdopf.model.errors import InputError
+from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
+from tdopf.model.identifiers import list_generator_aliases, select_usable_names
 from tdopf.model.islands import describe_unserved_load
 from tdopf.model.transmission import TransmissionNetwork
 
 T = TypeVar("T")
 
 MAX_LISTED_PROBLEMS = 1000
+_NAMED_MATRICES = ("gen", "branch")
 _POWSYBL_KEYS = ("generator_costs", "bus_numbers", "transmission_voltage_limits_pu")
 
 
@@ -74,6 +80,8 @@ class _DefinitionReader:
         self._source_paths = {configuration_path}
         self._problems: list[str] = []
         self._warnings: list[str] = []
+        self._generator_names: tuple[str, ...] = ()
+        self._branch_names: tuple[str, ...] = ()
 
     def read_definition(self) -> GridDefinition:
         configuration = self._configuration
@@ -85,6 +93,17 @@ class _DefinitionReader:
             raise_problems(self._problems)
         models = list(self._convert_feeder_rows(rows, network))
         names = {record["feeder"].lower() for record in rows.values() if record["feeder"]}
+        levels = self._read_voltage_levels(names)
+        shared_levels = levels.get(grid_tables.ALL_FEEDERS, ())
+        models = [
+            (
+                replace(
+                    parameters, shared_voltage_levels=shared_levels, own_voltage_levels=levels.get(parameters.name, ())
+                ),
+                path,
+            )
+            for parameters, path in models
+        ]
         costs = self._read_rules(
             configuration.der_costs,
             grid_tables.DER_COST_COLUMNS,
@@ -109,6 +128,8 @@ class _DefinitionReader:
             transmission=_remove_bus_loads(network, [record["bus"] for record in boundary_rows.values()]),
             feeder_names=tuple(parameters.name for parameters, _ in models),
             feeder_bus_numbers=tuple(parameters.bus_number for parameters, _ in models),
+            generator_names=self._generator_names,
+            branch_names=self._branch_names,
         )
         feeder_settings = replace(settings, generator_ramp_mw=None)
         feeders = tuple(
@@ -140,26 +161,38 @@ class _DefinitionReader:
 
     def _read_table(self, reference: str, columns: Sequence[Column]) -> Table:
         path = self._add_source(reference)
-        return parse_table(self._tree.read_bytes(path), path, columns)
+        table = parse_table(self._tree.read_bytes(path), path, columns)
+        self._warnings += table.warnings
+        return table
 
     def _read_transmission(self) -> TransmissionNetwork | None:
         with self._collect_problems():
             path = self._add_source(self._configuration.transmission)
-            network, warnings = self._import_network(path)
+            (network, warnings), names = self._import_network(path)
             self._warnings += [*warnings, *(f"{path}: {warning}" for warning in describe_unserved_load(network))]
+            self._generator_names = select_usable_names(names["gen"], f"{path}: generators", self._warnings)
+            self._branch_names = select_usable_names(names["branch"], f"{path}: branches", self._warnings)
             return network
         return None
 
-    def _import_network(self, path: str) -> ImportedNetwork:
+    def _import_network(self, path: str) -> tuple[ImportedNetwork, dict[str, list[str]]]:
+        """Also return the names of the rows of ``gen`` and ``branch``."""
         configuration = self._configuration
         if powsybl.get_model_format(path) is None:
             if keys := [key for key in _POWSYBL_KEYS if getattr(configuration, key) is not None]:
                 raise InputError(f"{self._configuration_path}: {keys[0]} is only for a RAW or CGMES model")
-            return import_matpower(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+            fields = evaluate_case(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+            imported = convert_case(fields, path)
+            return imported, {matrix: read_names(fields, matrix, path, self._warnings) for matrix in _NAMED_MATRICES}
         if configuration.generator_costs is None:
             raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
         costs = self._read_table(configuration.generator_costs, powsybl.GENERATOR_COST_COLUMNS)
-        return powsybl.build_network(self.convert_model(), costs, path)
+        case = self.convert_model()
+        names = {
+            matrix: [name.id for name in case.names if name.element.startswith(f"{matrix}.")]
+            for matrix in _NAMED_MATRICES
+        }
+        return powsybl.build_network(case, costs, path), names
 
     def convert_model(self) -> ConvertedCase:
         configuration, numbers = self._configuration, None
@@ -222,6 +255,13 @@ class _DefinitionReader:
         shared = rows.get(grid_tables.ALL_FEEDERS, {})
         return {name: ElementRules(source, rows.get(name, {}), shared) for name in feeder_names}
 
+    def _read_voltage_levels(self, feeder_names: set[str]) -> dict[str, tuple[VoltageLevel, ...]]:
+        with self._collect_problems():
+            if self._configuration.voltage_levels is not None:
+                table = self._read_table(self._configuration.voltage_levels, VOLTAGE_LEVEL_COLUMNS)
+                return read_voltage_levels(table, feeder_names, self._problems)
+        return {}
+
     def _read_settings(self, network: TransmissionNetwork | None) -> GridSettings:
         keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves", "secondary_cost_scale")
         values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
@@ -229,7 +269,10 @@ class _DefinitionReader:
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)
                 generator_count = len(network.generators.bus_index)
-                values["generator_ramp_mw"] = grid_tables.read_generator_ramps(table, generator_count, self._problems)
+                aliases = list_generator_aliases(network, self._generator_names)
+                values["generator_ramp_mw"] = grid_tables.read_generator_ramps(
+                    table, generator_count, aliases, self._problems
+                )
         return GridSettings(**values)
 
 

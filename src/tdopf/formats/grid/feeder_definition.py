@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
 
 from tdopf.formats.file_tree import FileTree
+from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridSettings
 
 T = TypeVar("T")
@@ -45,6 +46,10 @@ class FeederParameters:
     voltage_min_pu: float
     voltage_max_pu: float
     ampacity_scale: float
+    voltage_margin_pu: float = 0.0
+    # Each in ascending order of precedence, and the feeder's own rows after those for all feeders.
+    shared_voltage_levels: tuple[VoltageLevel, ...] = ()
+    own_voltage_levels: tuple[VoltageLevel, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,6 +16,7 @@ from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION, encode_feeder
 from tdopf.formats.opendss.script import ModelLocation, Script, read_script
 from tdopf.model.conditions import compute_device_bounds, get_device_names
 from tdopf.model.errors import InputError
+from tdopf.model.feeder_limits import find_empty_bands, select_level_ports, set_port_limits
 from tdopf.model.grid import Feeder
 
 if TYPE_CHECKING:
@@ -121,8 +122,19 @@ def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit") -> 
         der_cost_per_mw2h=np.array([cost.per_mw2h for cost in costs], np.float64),
         voltage_min_pu=parameters.voltage_min_pu,
         voltage_max_pu=parameters.voltage_max_pu,
+        voltage_margin_pu=parameters.voltage_margin_pu,
         ampacity_scale=parameters.ampacity_scale,
         device_setting_min=setting_min,
         device_setting_max=setting_max,
     )
+    for level in (*parameters.shared_voltage_levels, *parameters.own_voltage_levels):
+        is_selected = select_level_ports(circuit, level)
+        if is_selected.any():
+            conditions = set_port_limits(conditions, is_selected, (level.voltage_min_pu, level.voltage_max_pu))
+        elif level in parameters.own_voltage_levels:
+            raise InputError(
+                f"voltage_levels: the feeder has no node from {level.min_kv:g} to {level.max_kv:g} kV line to line"
+            )
+    if problems := [f"voltage_levels: {problem}" for problem in find_empty_bands(circuit, conditions)]:
+        raise InputError(*problems)
     return Feeder(parameters.name, parameters.bus_number, parameters.source_ratio, circuit, conditions)

@@ -29,6 +29,7 @@ FEEDER_COLUMNS = (
     Column("source_ratio", ColumnKind.RATIO),
     Column("voltage_min_pu", ColumnKind.RATIO),
     Column("voltage_max_pu", ColumnKind.RATIO),
+    Column("voltage_margin_pu", ColumnKind.RATIO),
     Column("ampacity_scale", ColumnKind.RATIO),
 )
 HELD_DEVICE_COLUMNS = (Column("feeder", required=True), Column("element", required=True))
@@ -55,6 +56,7 @@ def convert_feeder_row(record: Record, configuration: GridConfiguration) -> Feed
         voltage_max_pu=get_value("voltage_max_pu", configuration.voltage_max_pu),
         # As for normamps, a limit of zero means unlimited.
         ampacity_scale=get_value("ampacity_scale", configuration.ampacity_scale) or math.inf,
+        voltage_margin_pu=get_value("voltage_margin_pu", configuration.voltage_margin_pu),
     )
     problems = [f"{column} is empty" for column in ("feeder", "bus", "model") if record[column] is None]
     if problems := [*problems, *_find_parameter_problems(parameters)]:
@@ -74,6 +76,8 @@ def _find_parameter_problems(parameters: FeederParameters) -> Iterator[str]:
             f"voltage_min_pu {parameters.voltage_min_pu} must be at least 0 and below "
             f"voltage_max_pu {parameters.voltage_max_pu}, which must be finite"
         )
+    elif not 0 <= 2 * parameters.voltage_margin_pu < parameters.voltage_max_pu - parameters.voltage_min_pu:
+        yield f"voltage_margin_pu {parameters.voltage_margin_pu} must be at least 0 and below half of the voltage band"
 
 
 def convert_der_cost(record: Record) -> DerCost:
@@ -112,7 +116,9 @@ def read_element_rows(
     return rows
 
 
-def read_generator_ramps(table: Table, generator_count: int, problems: list[str]) -> FloatArray:
+def read_generator_ramps(
+    table: Table, generator_count: int, aliases: dict[str, str], problems: list[str]
+) -> FloatArray:
     """Return each generator's largest change per interval in MW, which is infinite without a row."""
     elements = [f"gen.{index + 1}" for index in range(generator_count)]
     known_elements = {"gen.*", *elements}
@@ -120,8 +126,8 @@ def read_generator_ramps(table: Table, generator_count: int, problems: list[str]
     for row_index, record in enumerate(table.to_records()):
         element, ramp_mw = (record["element"] or "").lower(), record["ramp_mw"]
         prefix = f"{table.describe_row(row_index)}: element {element!r}"
-        if element not in known_elements:
-            problems.append(f"{prefix}: expected gen.* or gen.N, with N from 1 to {generator_count}")
+        if (element := aliases.get(element, element)) not in known_elements:
+            problems.append(f"{prefix}: expected gen.* or gen.N, with N from 1 to {generator_count}, a name or BUS:K")
         elif element in ramps:
             problems.append(f"{prefix}: duplicate row")
         elif ramp_mw is None or not ramp_mw >= 0:

@@ -37,6 +37,14 @@ def format_setpoint_script(
     ``conditions`` includes the forecast, and ``bus_voltage_pu`` is the voltage of the transmission bus.
     """
     circuit = feeder.circuit
+    if not conditions.in_service:
+        names = [name.decode() for name in (*circuit.loads.name.tolist(), *circuit.ders.name.tolist())]
+        lines = [
+            f"! Feeder {feeder.name} is out of service. Run this script after the feeder's model.",
+            SOLVE_AS_WRITTEN,
+        ]
+        lines += [*(f"edit {quote_text(name)} enabled=no" for name in names), "batchedit vsource..* pu=0"]
+        return "\n".join([*lines, *_format_devices(circuit, solution), SOLVE_WITHOUT_CONTROLS]) + "\n"
     load_names = [name.decode() for name in circuit.loads.name.tolist()]
     load_commands = list(
         map(format_power_command, load_names, conditions.load_kw.tolist(), conditions.load_kvar.tolist())

@@ -77,6 +77,7 @@ class Column:
 class Table:
     source: str
     data: pa.Table  # Text is as stored: untrimmed, and possibly dictionary-encoded.
+    warnings: tuple[str, ...] = ()
 
     def to_records(self) -> list[dict[str, Any]]:
         """Return one dictionary per row, with text trimmed and ``None`` for an empty cell."""
@@ -102,9 +103,10 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
     problems = ProblemList(source)
     try:
         if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
-            cells, delimiter = _read_parquet(data, source, columns), ","
+            (cells, header), delimiter = _read_parquet(data, source, columns), ","
         else:
-            cells, delimiter = _read_csv(data, source, columns)
+            header, delimiter, body_offset = _find_header(data, source, columns)
+            cells = _read_csv(data, header, delimiter, body_offset, source, columns)
         numbers, ratios = (
             [cells[column.name] for column in columns if column.kind in kinds and column.name in cells.column_names]
             for kinds in (_NUMERIC_KINDS, (ColumnKind.RATIO,))
@@ -116,24 +118,25 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
     problems.raise_if_any()
-    return Table(source, _drop_blank_rows(pa.table(converted)))
+    return Table(source, _drop_blank_rows(pa.table(converted)), _describe_ignored_columns(header, source, columns))
 
 
-def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> pa.Table:
+def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, list[str]]:
     file = ParquetInput(data, source)
     header = file.schema.names
     matched = _match_header(header, source, columns)
     cells = file.read_columns([header[position] for position in matched])
-    return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()])
+    return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()]), header
 
 
-def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, str]:
-    header, delimiter, body_offset = _find_header(data, source, columns)
+def _read_csv(
+    data: bytes, header: list[str], delimiter: str, body_offset: int, source: str, columns: Sequence[Column]
+) -> pa.Table:
     matched = _match_header(header, source, columns)
     names = [matched[position].name if position in matched else str(position) for position in range(len(header))]
     text_types = {column.name: pa.string() for column in matched.values()}
     if body_offset >= len(data):
-        return pa.schema(text_types).empty_table(), delimiter
+        return pa.schema(text_types).empty_table()
     body = copy_to_arrow(data).slice(body_offset)
     number_types = {column.name: pa.float64() for column in matched.values() if column.kind in _NUMERIC_KINDS}
     if delimiter in DECIMAL_COMMA_DELIMITERS and _THREE_DECIMALS.search(data, body_offset):
@@ -152,10 +155,10 @@ def _read_csv(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.T
         return arrow_csv.read_csv(buffer, read_options, parse_options, convert_options)
 
     try:
-        return read_cells(body, text_types | number_types), delimiter
+        return read_cells(body, text_types | number_types)
     except pa.ArrowInvalid:
         # Arrow stops at the first short row or unusual number. Text cells let the converters accept or report each.
-        return read_cells(_pad_rows(body, delimiter, len(header), source), text_types), delimiter
+        return read_cells(_pad_rows(body, delimiter, len(header), source), text_types)
 
 
 def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[list[str], str, int]:
@@ -206,6 +209,13 @@ def _match_header(header: Sequence[str], source: str, columns: Sequence[Column])
             problems.add(f"unknown column {original!r}; did you mean {similar[0]!r}?")
     problems.raise_if_any()
     return {position: declared[name] for position, name in enumerate(names) if name in declared}
+
+
+def _describe_ignored_columns(header: Sequence[str], source: str, columns: Sequence[Column]) -> tuple[str, ...]:
+    """A column without a name, and the index that pandas stores, need no warning."""
+    known = {"", "__index_level_0__", *(column.name for column in columns)}
+    ignored = [name for name in header if _normalize_name(name) not in known]
+    return (f"{source}: unknown columns are ignored: {_abbreviate_cells(ignored)}",) if ignored else ()
 
 
 def _abbreviate_cells(cells: Sequence[str]) -> str:

@@ -9,6 +9,7 @@ from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta
+from msgspec.structs import replace
 
 from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
@@ -71,7 +72,9 @@ async def submit_forecast(
         if plan.new_revision is None:
             case_id = format_case_id(forecast_time, revision or 0)
             raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
-        forecast = await _validate_and_store(gateway, record, table, file_name, is_priority=record.policy.is_priority)
+        forecast, warnings = await _validate_and_store(
+            gateway, record, table, file_name, is_priority=record.policy.is_priority
+        )
     case = await gateway.catalog.accept_forecast(
         grid,
         forecast_time,
@@ -81,7 +84,7 @@ async def submit_forecast(
         deadline_seconds=deadline,
         revision=plan.new_revision,
     )
-    return describe_case(case)
+    return replace(describe_case(case), warnings=warnings)
 
 
 @ROUTES.add("DELETE", "/v1/grids/{grid}/forecasts/{time}", Access.SUBMIT, other_statuses=(409,))
@@ -193,7 +196,7 @@ async def submit_study(
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
     async with _receive_table(gateway, request, is_priority=False) as table:
-        forecast = await _validate_and_store(gateway, record, table, file_name, is_priority=False)
+        forecast, warnings = await _validate_and_store(gateway, record, table, file_name, is_priority=False)
     case = await gateway.catalog.accept_study(
         grid,
         forecast_time,
@@ -203,7 +206,7 @@ async def submit_study(
         deadline_seconds=deadline,
         request_id=request_id,
     )
-    return describe_case(case)
+    return replace(describe_case(case), warnings=warnings)
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/studies", Access.READ)
@@ -250,8 +253,11 @@ async def _receive_table(gateway: Gateway, request: web.Request, *, is_priority:
 
 async def _validate_and_store(
     gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, *, is_priority: bool
-) -> BlobRef:
-    """Only a priority forecast is written while it is validated; if invalid, it leaves an unreferenced blob."""
+) -> tuple[BlobRef, tuple[str, ...]]:
+    """Return the stored table and its warnings.
+
+    Only a priority forecast is written while it is validated; if invalid, it leaves an unreferenced blob.
+    """
 
     async def store_table() -> BlobRef:
         forecast = await gateway.context.blobs.put(table)
@@ -260,11 +266,11 @@ async def _validate_and_store(
 
     with gateway.reserve_validation(grid.name, is_priority=is_priority):
         if not is_priority:
-            await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
-            return await gateway.table_writer.write_table(table)
+            warnings = await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
+            return await gateway.table_writer.write_table(table), warnings
         storing = asyncio.create_task(store_table())
         try:
-            await gateway.inputs.validate_table(grid, table, file_name, is_priority=True)
-            return await storing
+            warnings = await gateway.inputs.validate_table(grid, table, file_name, is_priority=True)
+            return await storing, warnings
         finally:
             await cancel_tasks([storing])

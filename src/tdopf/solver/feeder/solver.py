@@ -3,6 +3,7 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.model.feeder_outage import build_open_feeder
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
@@ -33,12 +34,15 @@ class FeederSolver:
     _checkpoint: FloatArray = np.empty(0)  # The state before a trial step, while a RETRY can follow.
 
     def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
-        self._formulation = Formulation(feeder, options)
+        self._own_formulation = Formulation(feeder, options)
         self.begin_case(feeder.conditions, None)
 
     def begin_case(self, conditions: FeederConditions, warm_start: FloatArray | None) -> None:
         """Set the next START's conditions. ``warm_start`` may come from any earlier case of the same circuit."""
-        self._conditions, self._warm_start = conditions, warm_start
+        self._formulation, self._conditions, self._warm_start = self._own_formulation, conditions, warm_start
+        if not conditions.in_service:
+            feeder = build_open_feeder()
+            self._formulation, self._conditions = Formulation(feeder, self._formulation.options), feeder.conditions
 
     def end_case(self) -> None:
         """Free the iterate."""
@@ -104,11 +108,11 @@ class FeederSolver:
 
     def compute_admitting_limits(self) -> tuple[float, float, float]:
         """Return the nearest ``voltage_min_pu``, ``voltage_max_pu`` and ``ampacity_scale`` that admit the iterate."""
-        return compute_admitting_limits(self._subproblem)
+        return compute_admitting_limits(self._subproblem, self._conditions.voltage_margin_pu)
 
     def describe_violation(self) -> str:
         """Name the limit that the iterate exceeds most, and the amount."""
-        return describe_worst_limit(self._formulation, self._subproblem)
+        return describe_worst_limit(self._formulation, self._subproblem, self._conditions)
 
     def _create_subproblem(self, price_scale: float) -> Subproblem:
         self._formulation.update_network(self._conditions)

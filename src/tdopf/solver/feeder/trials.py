@@ -8,6 +8,8 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.devices import DeviceRange, fix_device
 from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, NEWTON, RATIO_GRADIENT
@@ -57,7 +59,7 @@ class TrialSolver:
     def _solve_new_trial(self, positions: Positions, start: Trial, margin_pu: float) -> Trial:
         subproblem, problem, options = self._subproblem, self._problem, self.options
         subproblem.problem = problem._replace(
-            voltage_min=problem.voltage_min + margin_pu, voltage_max=problem.voltage_max - margin_pu
+            voltage_bounds=problem.voltage_bounds + np.array([[margin_pu], [-margin_pu]])
         )
         self._load_state(positions, start)
         subproblem.softness = options.trial_softness

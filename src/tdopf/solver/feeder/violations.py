@@ -6,6 +6,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import GROUND
+from tdopf.model.grid import FeederConditions
 from tdopf.model.ratings import describe_rating, get_rated_element
 from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.kernels.layout import Problem
@@ -19,7 +20,7 @@ def measure_limits(subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
     """Return each limited voltage in pu, and each monitored current over its scaled rating."""
     values = subproblem.evaluate_limits()
     squared_voltage = 2 * values[subproblem.hard_count :][: len(subproblem.network.voltage_ports)]
-    squared_voltage += subproblem.problem.voltage_min**2
+    squared_voltage += subproblem.problem.voltage_bounds[0] ** 2
     return np.sqrt(abs(squared_voltage)), np.sqrt(
         abs(1 - 2 * values[subproblem.permanent_count :] / CURRENT_LIMIT_SCALE)
     )
@@ -30,13 +31,13 @@ def _compute_excess(problem: Problem, voltages: FloatArray, loadings: FloatArray
 
     Minimizing the violations of one kind causes smaller ones of the other.
     """
-    voltage_excess = np.maximum(problem.voltage_min - voltages, voltages - problem.voltage_max)
+    voltage_excess = np.maximum(problem.voltage_bounds[0] - voltages, voltages - problem.voltage_bounds[1])
     current_violation = CURRENT_LIMIT_SCALE * np.maximum(loadings**2 - 1, 0.0) / 2
     is_current = np.linalg.norm(current_violation) > np.linalg.norm(np.maximum(voltage_excess, 0.0))
     return np.append(np.where(is_current, -np.inf, voltage_excess), np.where(is_current, loadings - 1, -np.inf))
 
 
-def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> str:
+def describe_worst_limit(formulation: Formulation, subproblem: Subproblem, conditions: FeederConditions) -> str:
     circuit, problem = formulation.circuit, subproblem.problem
     voltages, loadings = measure_limits(subproblem)
     excess = _compute_excess(problem, voltages, loadings)
@@ -44,28 +45,36 @@ def describe_worst_limit(formulation: Formulation, subproblem: Subproblem) -> st
     if worst < len(voltages):
         port = circuit.voltage_limits.port[formulation.compiled.voltage_order[worst]]
         nodes = " to ".join(circuit.nodes.name[node].decode() for node in port if node != GROUND)
-        is_low = voltages[worst] < (problem.voltage_min + problem.voltage_max) / 2
-        limit = (
-            f"below voltage_min_pu {problem.voltage_min:g}"
-            if is_low
-            else f"above voltage_max_pu {problem.voltage_max:g}"
-        )
+        low, high = np.broadcast_to(problem.voltage_bounds, (2, len(voltages)))[:, worst]
+        margin, is_low = conditions.voltage_margin_pu, voltages[worst] < (low + high) / 2
+        limit = f"below voltage_min_pu {low - margin:g}" if is_low else f"above voltage_max_pu {high + margin:g}"
+        limit += f" {'plus' if is_low else 'minus'} voltage_margin_pu {margin:g}" if margin else ""
         return f"node {nodes} is at {voltages[worst]:.6g} pu, {excess[worst]:.3g} pu {limit}"
     counts = subproblem.network.clusters["limit_count"]
     ratings = np.split(formulation.compiled.limit_rating, np.cumsum(counts))
     rating = np.concatenate([ratings[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
-    limit = f"its rating x ampacity_scale {problem.ampacity_scale:g} ({describe_rating(circuit, rating)})"
+    description = describe_rating(circuit, rating, conditions.rating_scale)
+    limit = f"its rating x ampacity_scale {problem.ampacity_scale:g} ({description})"
     return f"{get_rated_element(circuit, rating)} carries a current {100 * excess[worst]:.5g}% above {limit}"
 
 
-def compute_admitting_limits(subproblem: Subproblem) -> tuple[float, float, float]:
-    """Return the limits with the most violated kind widened to round values that leave the iterate strictly inside."""
+def compute_admitting_limits(subproblem: Subproblem, margin_pu: float) -> tuple[float, float, float]:
+    """Return ``voltage_min_pu``, ``voltage_max_pu`` and ``ampacity_scale``, or NaN for one that need not change.
+
+    The most violated kind is widened to round values that leave the iterate strictly inside, at every voltage level.
+    """
     problem, (voltages, loadings) = subproblem.problem, measure_limits(subproblem)
-    low, high, scale = problem.voltage_min, problem.voltage_max, problem.ampacity_scale
     if _compute_excess(problem, voltages, loadings).argmax() >= len(voltages):
-        return low, high, math.ceil(100 * (1 + _CURRENT_MARGIN) * scale * loadings.max()) / 100
+        return (
+            math.nan,
+            math.nan,
+            math.ceil(100 * (1 + _CURRENT_MARGIN) * problem.ampacity_scale * loadings.max()) / 100,
+        )
+    low, high = problem.voltage_bounds
+    lowest = min(voltages.min() - _VOLTAGE_MARGIN_PU, low.min()) - margin_pu
+    highest = max(voltages.max() + _VOLTAGE_MARGIN_PU, high.max()) + margin_pu
     return (
-        math.floor(1000 * (voltages.min() - _VOLTAGE_MARGIN_PU)) / 1000 if voltages.min() < low else low,
-        math.ceil(1000 * (voltages.max() + _VOLTAGE_MARGIN_PU)) / 1000 if voltages.max() > high else high,
-        scale,
+        math.floor(round(1000 * lowest, 6)) / 1000 if (voltages < low).any() else math.nan,
+        math.ceil(round(1000 * highest, 6)) / 1000 if (voltages > high).any() else math.nan,
+        math.nan,
     )

@@ -97,13 +97,16 @@ def evaluate_inequalities(arrays: PackedArrays) -> None:
             power = get_complex(control_values, index)
             value[first + 2] = (1 - compute_dot(power, power) * control.inverse_rating_squared) / 2
     position = INEQUALITIES_PER_CONTROL * len(controls)
-    lower, upper, count = problem.voltage_min**2 / 2, problem.voltage_max**2 / 2, len(ports)
+    bounds, count = problem.voltage_bounds, len(ports)
+    lower, upper, is_uniform = bounds[0, 0] ** 2 / 2, bounds[1, 0] ** 2 / 2, bounds.shape[1] == 1
     for index in range(count):
         keep_loop_rolled()
         prefetch_element(ports, index + _PORT_DISTANCE)
         port = read_port(ports, index)
         voltage = get_port_value(point, VOLTAGE, port)
         squared = _get_voltage_scale(network, index, port) * compute_dot(voltage, voltage) / 2
+        if not is_uniform:
+            lower, upper = bounds[0, index] ** 2 / 2, bounds[1, index] ** 2 / 2
         value[position + index], value[position + count + index] = squared - lower, upper - squared
     position += 2 * count
     scale = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2

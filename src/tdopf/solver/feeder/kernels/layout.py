@@ -162,8 +162,7 @@ class Problem(NamedTuple):
     load_shapes: _Tensor
     controls: Annotated[RecordArray, from_dtype(CONTROL)[::1]]
     phasor: _ComplexVector  # The source's voltages per unit of the boundary voltage.
-    voltage_min: _Scalar
-    voltage_max: _Scalar
+    voltage_bounds: _Matrix  # [(minimum, maximum), voltage port], or one column for all ports.
     ampacity_scale: _Scalar
     limit_weight: _Scalar  # Of the barrier terms of voltage and current limits.
 

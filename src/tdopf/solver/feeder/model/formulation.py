@@ -5,7 +5,9 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.ratings import scale_ratings
 from tdopf.model.secondary_costs import compute_der_sizes
 from tdopf.solver.feeder.kernels.layout import CONTROL, KERNEL_OPTIONS, LOAD_PORT, Problem, Record, RecordArray
 from tdopf.solver.feeder.kernels.loads import build_load_shapes
@@ -94,6 +96,7 @@ class Formulation:
     """The parts of a feeder's problem that outlast a case."""
 
     _is_optimized: BoolArray
+    _rating_scale: bytes | None
 
     def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
         self.options = options
@@ -110,13 +113,18 @@ class Formulation:
         self.update_network(feeder.conditions)
 
     def update_network(self, conditions: FeederConditions) -> None:
-        """Compile the network again if a device that it treats as fixed has moved, or may now move."""
+        """Compile the network again if a rating has changed, or a device that it holds has moved or may now move."""
         is_optimized = conditions.device_setting_min < conditions.device_setting_max
-        if self._fixed_settings is not None:
+        rating_scale = None if conditions.rating_scale is None else conditions.rating_scale.tobytes()
+        if self._fixed_settings is not None and rating_scale == self._rating_scale:
             is_same = np.isnan(self._fixed_settings) | (self._fixed_settings == conditions.device_setting)
             if is_same.all() and (is_optimized == self._is_optimized).all():
                 return
-        wiring = build_wiring(self.circuit, conditions.device_setting, is_optimized)
+        self._rating_scale = rating_scale
+        circuit = (
+            self.circuit if conditions.rating_scale is None else scale_ratings(self.circuit, conditions.rating_scale)
+        )
+        wiring = build_wiring(circuit, conditions.device_setting, is_optimized)
         self.compiled = compile_network(self.circuit, wiring, self._der_size_mva)
         loads, port_load = self.circuit.loads, self.compiled.port_load
         rows = np.zeros(len(port_load), LOAD_PORT)
@@ -159,14 +167,16 @@ class Formulation:
             control["scale"] = control["upper"] - control["lower"]
             control["weight"] = control["scale"] * self.size_mva
             _set_relaxed_operation_cost(control, device, conditions, price_scale / self.options.relaxed_step_count)
+        voltage_bounds = compute_voltage_bounds(conditions)
+        if conditions.port_voltage_limits_pu is not None:
+            voltage_bounds = voltage_bounds.take(self.compiled.voltage_order, axis=1)
         return Problem(
             options=self._kernel_options,
             loads=load_rows,
             load_shapes=self._load_shapes,
             controls=controls,
             phasor=self.phasor,
-            voltage_min=float(conditions.voltage_min_pu),
-            voltage_max=float(conditions.voltage_max_pu),
+            voltage_bounds=voltage_bounds,
             ampacity_scale=float(conditions.ampacity_scale),
             limit_weight=self.options.limit_weight * self.size_mva,
         )

@@ -1,0 +1,29 @@
+"""A feeder that is out of service: it is disconnected from its bus and de-energised."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.model.circuit import Circuit, VoltageLimits
+from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.minimal import build_minimal_feeder
+from tdopf.model.solution import FeederSolution
+
+
+def build_open_feeder() -> Feeder:
+    """Return what the transmission bus sees of such a feeder: no draw, and no limit on its voltage."""
+    feeder = build_minimal_feeder()
+    circuit, limits = feeder.circuit, feeder.circuit.voltage_limits
+    impedance_loads = replace(circuit.loads, model=np.full_like(circuit.loads.model, 2))
+    no_limits = VoltageLimits(limits.port[:0], limits.is_line_to_line[:0])
+    return replace(
+        feeder,
+        circuit=replace(circuit, loads=impedance_loads, voltage_limits=no_limits),
+        conditions=replace(feeder.conditions, load_kw=np.zeros(1), load_kvar=np.zeros(1)),
+    )
+
+
+def create_outage_solution(circuit: Circuit, conditions: FeederConditions) -> FeederSolution:
+    """Return zero voltages and DER outputs, with the devices at their present settings."""
+    no_power = np.zeros(len(circuit.ders.name))
+    return FeederSolution(np.zeros(len(circuit.nodes.name), complex), no_power, no_power, conditions.device_setting)

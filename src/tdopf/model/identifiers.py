@@ -1,0 +1,58 @@
+"""Names of generators and branches that, unlike row numbers, survive a change of the case's other rows."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+
+from tdopf.model.transmission import TransmissionNetwork
+
+IDENTIFIER_FORMS = "a row number, its name in the transmission model, gen.BUS:K or branch.FROM-TO:K"
+_LISTED_NAME_COUNT = 5
+
+
+def select_usable_names(names: Sequence[str], subject: str, warnings: list[str]) -> tuple[str, ...]:
+    """Return ``names`` in lower case, with an empty string and a warning for each that would be ambiguous."""
+    names = [name.strip().lower() for name in names]
+    unusable = {
+        name: None for name, count in Counter(names).items() if name and (count > 1 or name.isdigit() or name == "*")
+    }
+    if unusable:
+        listed = ", ".join(map(repr, list(unusable)[:_LISTED_NAME_COUNT]))
+        warnings.append(f"{subject}: a name that is repeated or is a number identifies no row: {listed}")
+    return tuple("" if name in unusable else name for name in names)
+
+
+def list_generator_aliases(network: TransmissionNetwork, names: Sequence[str]) -> dict[str, str]:
+    """Map ``gen.BUS:K``, the K-th generator of a bus, and each ``gen.NAME`` to ``gen.ROW``."""
+    buses = network.buses.number[network.generators.bus_index].tolist()
+    rows = {f"{bus}:{ordinal}": row for row, (bus, ordinal) in enumerate(_count_repeats(buses))}
+    return _format_aliases("gen", rows, names)
+
+
+def list_branch_aliases(network: TransmissionNetwork, names: Sequence[str]) -> dict[str, str]:
+    """Map ``branch.FROM-TO:K``, the K-th branch between two buses, and each ``branch.NAME`` to ``branch.ROW``.
+
+    The buses may be in either order, and ``:K`` may be omitted if no branch is parallel.
+    """
+    numbers, branches = network.buses.number, network.branches
+    ends = zip(numbers[branches.from_index].tolist(), numbers[branches.to_index].tolist(), strict=True)
+    pairs = [(min(pair), max(pair)) for pair in ends]
+    rows, counts = {}, Counter(pairs)
+    for row, (pair, ordinal) in enumerate(_count_repeats(pairs)):
+        for first, second in (pair, pair[::-1]):
+            rows[f"{first}-{second}:{ordinal}"] = row
+            if counts[pair] == 1:
+                rows[f"{first}-{second}"] = row
+    return _format_aliases("branch", rows, names)
+
+
+def _count_repeats(keys: Iterable) -> Iterator[tuple]:
+    """Yield each key with the count of its occurrences so far."""
+    counts: Counter = Counter()
+    for key in keys:
+        counts[key] += 1
+        yield key, counts[key]
+
+
+def _format_aliases(prefix: str, rows: dict[str, int], names: Sequence[str]) -> dict[str, str]:
+    rows = rows | {name: row for row, name in enumerate(names) if name}
+    return {f"{prefix}.{alias}": f"{prefix}.{row + 1}" for alias, row in rows.items()}
