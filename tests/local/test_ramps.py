@@ -8,12 +8,13 @@ import pytest
 
 from tdopf.formats.forecast.initial_state import read_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
-from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table
+from tdopf.formats.result.files import INITIAL_STATE_FILE, SUMMARY_FILE, decode_table, read_result_directory
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import InfeasibleError
-from testbed.service import INFEASIBLE_FORECAST, encode_forecast, format_interval
+from testbed.grids import write_grid_directory
+from testbed.service import INFEASIBLE_FORECAST, encode_forecast, format_interval, run_tdopf
 
 
 @pytest.fixture
@@ -88,6 +89,17 @@ def test_generator_that_loses_its_load_has_no_ramp_limit(ramped_grid, tmp_path):
     assert json.loads(files[SUMMARY_FILE])["warnings"] == [
         "price_per_mwh is null at bus 3, because the optimum does not determine it"
     ]
+
+
+def test_command_scales_the_ramp_from_the_time_of_a_result_directory(tmp_path):
+    (tmp_path / "ramps.csv").write_text("element,ramp_mw\ngen.2,2\n")
+    (tmp_path / "forecast.csv").write_text("element,scale\nbus.*,0.7\n")
+    solve = ("solve", write_grid_directory(tmp_path, generator_ramps="ramps.csv"), "--output")
+    run_tdopf(*solve, tmp_path / "first", "--time", format_interval(0))
+    options = ("--time", format_interval(3), "--initial-state", tmp_path / "first")
+    run_tdopf(*solve, tmp_path / "second", *options, "--forecast", tmp_path / "forecast.csv")
+    first, second = (get_output_mw(read_result_directory(tmp_path / name)) for name in ("first", "second"))
+    assert second - first == pytest.approx(-6, abs=1e-3)
 
 
 def test_typed_initial_state_needs_a_positive_interval_count(tmp_path):
