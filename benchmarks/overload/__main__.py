@@ -17,9 +17,7 @@ import os
 import statistics
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
-from datetime import UTC, datetime
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -28,12 +26,10 @@ from benchmarks.cluster_job import GridJob
 from benchmarks.measurement import summarize_values
 from benchmarks.overload.clients import FeederController, RepeatingReader, Response, run_clients
 from benchmarks.overload.floods import FLOODS, Floods
-from tdopf.api.errors import UnavailableError
-from tdopf.client import Client
+from benchmarks.overload.submitters import format_present_time, publish_at_once, publish_forecast
 from tdopf.service.limits import GatewaySettings
 from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import RunningCluster
-from testbed.service import encode_forecast
 from testbed.solving_cluster import copy_grid, register_grid_copies, wait_until_replicated
 
 SCENARIOS = ("readers", "latest", "grids", *FLOODS)
@@ -81,7 +77,7 @@ class Benchmark:
 
     def measure_grids(self) -> Report:
         names = [directory.name for directory in self._small_grids]
-        publish_all = partial(_publish_at_once, self._cluster.urls, self._cluster.tokens.submit, names)
+        publish_all = partial(publish_at_once, self._cluster.urls, self._cluster.tokens.submit, names)
         spawn, cores = multiprocessing.get_context("spawn"), self._options.client_cores
         with ProcessPoolExecutor(1, spawn, os.sched_setaffinity, (0, cores)) as executor:
             cold = executor.submit(publish_all).result()
@@ -107,7 +103,7 @@ class Benchmark:
         recovery: dict[str, float] = {}
 
         def measure_recovery() -> None:
-            recovery["accepted, s"], recovery["published, s"] = _publish_forecast(
+            recovery["accepted, s"], recovery["published, s"] = publish_forecast(
                 self._job.client, self._small_grids[0].name
             )
 
@@ -143,34 +139,9 @@ class Benchmark:
         """Return the mean latency of each pair of the priority grid's forecasts."""
         latencies = []
         for table in self._tables * (pair_count or self._options.pairs):
-            latencies.append(self._job.time_forecast(_format_present_time(), table).latency_seconds)
+            latencies.append(self._job.time_forecast(format_present_time(), table).latency_seconds)
             wait_until_replicated(self._cluster, self._job.name)
         return [statistics.mean(pair) for pair in zip(latencies[::2], latencies[1::2], strict=True)]
-
-
-def _publish_forecast(client: Client, grid: str) -> tuple[float, float]:
-    """Return the seconds until acceptance and until publication. A refused submission is repeated for up to 90 s."""
-    started, forecast_time = time.monotonic(), _format_present_time()
-    while time.monotonic() - started < 90:
-        with suppress(UnavailableError):
-            case = client.submit_forecast(grid, encode_forecast(0.8), forecast_time)
-            accepted_seconds = time.monotonic() - started
-            is_published = client.wait_for_case(case).status == "published" and client.get_latest(grid)
-            return accepted_seconds, time.monotonic() - started if is_published else math.inf
-    return math.inf, math.inf
-
-
-def _publish_at_once(urls: list[str], token: str, grids: list[str]) -> list[float]:
-    def publish_with_own_client(index: int) -> float:
-        with Client(urls[index % len(urls) :] + urls[: index % len(urls)], token) as client:
-            return _publish_forecast(client, grids[index])[1]
-
-    with ThreadPoolExecutor(len(grids)) as executor:
-        return list(executor.map(publish_with_own_client, range(len(grids))))
-
-
-def _format_present_time() -> str:
-    return datetime.now(UTC).isoformat()
 
 
 def _compare_latencies(alone: list[float], loaded: list[float]) -> dict[str, float]:
