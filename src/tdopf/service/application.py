@@ -19,7 +19,8 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
-ROUTES = (*cases.ROUTES, *results.ROUTES, *feeders.ROUTES, *grids.ROUTES, *tokens.ROUTES, *monitoring.ROUTES)
+# The router tries the routes in turn, so the most frequent requests come first.
+ROUTES = (*results.ROUTES, *feeders.ROUTES, *cases.ROUTES, *grids.ROUTES, *tokens.ROUTES, *monitoring.ROUTES)
 
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
 _MAX_JSON_BODY_BYTES = 1 << 16

@@ -17,11 +17,12 @@ from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_case_id, parse_revision
-from tdopf.service.access import Access, AccessControl
+from tdopf.service.access import AccessControl
 from tdopf.service.admission import AdmissionControl
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
+from tdopf.service.long_poll import LongPolls
 from tdopf.service.metrics import RequestMetrics
 from tdopf.service.result_reader import ResultReader
 from tdopf.service.table_writer import BackgroundTableWriter
@@ -66,7 +67,7 @@ class Gateway:
         self.imports = Quota("max_concurrent_imports", self.settings.max_concurrent_imports)
         # By grid: the digest of the last bundle that this gateway imported, and the manifest that it gave.
         self.last_imports: dict[str, tuple[bytes, ModelManifest]] = {}
-        self.long_polls = {level: Quota("max_long_polls", self.settings.max_long_polls) for level in Access}
+        self.long_polls = LongPolls(self.catalog, self.admission.scheduler, self.settings.max_long_polls)
         self.results = ResultReader(self.catalog, Quota("max_download_bytes", self.settings.max_download_bytes))
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)

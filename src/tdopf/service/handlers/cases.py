@@ -24,7 +24,6 @@ from tdopf.model.forecast_time import format_case_id, format_time, parse_revisio
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
 from tdopf.service.limits import iterate_body
-from tdopf.service.long_poll import poll_until
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway, parse_case_id
@@ -105,7 +104,8 @@ async def get_case(gateway: Gateway, request: web.Request, grid: GridName, time:
     With `wait`, the request is held until the status is final.
     """
     read_case = partial(gateway.find_case, grid, time)
-    return describe_case(await poll_until(gateway, request, grid, read_case, lambda case: case.status.is_final, wait))
+    case = await gateway.long_polls.poll_until(request, grid, read_case, lambda case: case.status.is_final, wait)
+    return describe_case(case)
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/forecasts", Access.READ)

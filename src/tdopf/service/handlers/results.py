@@ -28,7 +28,6 @@ from tdopf.local import export
 from tdopf.model.result import get_transmission_schemas
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
-from tdopf.service.long_poll import poll_until
 from tdopf.service.responses import create_json_response, send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
@@ -58,7 +57,7 @@ async def get_latest(gateway: Gateway, request: web.Request, grid: GridName, wai
     def is_new(latest: Latest | NotFoundError) -> bool:
         return isinstance(latest, Latest) and known_etags.isdisjoint((_format_etag(latest), "*"))
 
-    latest = await poll_until(gateway, request, grid, read_latest, is_new, wait)
+    latest = await gateway.long_polls.poll_until(request, grid, read_latest, is_new, wait)
     if isinstance(latest, NotFoundError):
         raise latest
     state = {
