@@ -7,13 +7,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.definition import list_element_names, read_grid_definition
+from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.powsybl import reader
 from tdopf.formats.powsybl.conversion import convert_network
 from tdopf.formats.powsybl.injections import _inscribe_capability_curve
 from tdopf.formats.powsybl.raw_records import RawSupplement, read_supplement
 from tdopf.formats.powsybl.types import ConversionTask, ModelFormat
 from tdopf.formats.tables.reader import parse_table
+from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from testbed.grids import RAW_TRANSMISSION, SMALL_TRANSMISSION, write_grid_directory
 from testbed.oracle.powsybl import compute_largest_mismatch_mva
@@ -189,3 +192,9 @@ def test_equipment_that_the_library_omits_is_refused(old, new, message):
 def test_capability_curve_lies_inside_the_model_polygon():
     points = np.array([[0.0, -50, 60], [40, -30, 58], [100, -20, 20]])
     assert _inscribe_capability_curve(points, 0, 100) == (-50, 60, [0, 100, -42, 60, -12, 20])
+
+
+def test_forecast_names_a_generator_by_its_identifier(powsybl, tmp_path):
+    grid = read_grid_directory(write_grid(tmp_path, RAW_TRANSMISSION), process_count=1)
+    forecast = parse_forecast(b"element,p_mw\ngen.B20-G1,33\n", index_grid(grid))
+    assert forecast.transmission.generators.p_max_mw[1] == 33
