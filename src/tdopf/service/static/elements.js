@@ -25,27 +25,51 @@ export function setContent(id, ...children) {
   if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
 }
 
-export function setBanner(id, message) {
-  getElement(id).hidden = !message;
-  setContent(id, message ?? "");
+const lastArguments = new Map();
+
+/** Call `render(...values)`, unless its last call had identical values. */
+export function renderIfChanged(render, ...values) {
+  if (lastArguments.get(render)?.every((value, index) => value === values[index])) return;
+  lastArguments.set(render, values);
+  render(...values);
 }
 
-/** Offer `names` in a select element, and return the selected one: `preferredName` if it is offered, else the first. */
-export function setOptions(id, names, preferredName) {
-  const selectedName = names.includes(preferredName) ? preferredName : names[0];
-  setContent(id, ...names.map((name) => new Option(name, name)));
-  Object.assign(getElement(id), { hidden: names.length === 0, value: selectedName });
-  return selectedName;
+/** Offer the names of `items` in a select element. Without a `selected` item, it shows `prompt`. */
+export function setOptions(id, items, selected, prompt) {
+  const options = (items ?? []).map(({ name }) => createElement("option", { value: name }, name));
+  setContent(id, ...(selected ? [] : [createElement("option", { value: "", disabled: "" }, prompt)]), ...options);
+  Object.assign(getElement(id), { hidden: options.length === 0, value: selected?.name ?? "" });
+}
+
+export function setPanel(panel, note, ...children) {
+  setContent(`${panel}-note`, note);
+  setContent(`${panel}-body`, ...children);
+}
+
+/** Show `message` in a panel, or a loading notice if any of `values` is undefined. */
+export function setPlaceholder(panel, values, message) {
+  setPanel(panel, "", createElement("p", { class: "empty" }, values.includes(undefined) ? "Loading…" : message));
 }
 
 export const createBadge = (text, color) => createElement("span", { class: `badge ${color}` }, text);
-export const createPlaceholder = (text) => createElement("p", { class: "empty" }, text);
+export const createBanner = (text, color) => createElement("p", { class: `banner ${color}` }, text);
 
-export function createRow(cells, tag = "td") {
-  return createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));
-}
-
-export function createTable(headers, rows) {
-  const head = createElement("thead", {}, createRow(headers, "th"));
-  return createElement("table", {}, head, createElement("tbody", {}, ...rows));
+/**
+ * Return a table of `items`. A column is `{header, getCell(item), isNumeric}`. `getColor(item)` may return a color for
+ * the item's row, and `getDetail(item)` a text to show across a second row.
+ */
+export function createTable(columns, items, { getColor = () => null, getDetail = () => null } = {}) {
+  const createCells = (tag, getContent) => columns.map((column) => (
+    createElement(tag, column.isNumeric ? { class: "numeric" } : {}, getContent(column) ?? "")
+  ));
+  const body = createElement("tbody", {});
+  for (const item of items) {
+    const attributes = getColor(item) ? { class: getColor(item) } : {};
+    body.append(createElement("tr", attributes, ...createCells("td", (column) => column.getCell(item))));
+    if (!getDetail(item)) continue;
+    const detail = createElement("td", { class: "detail", colspan: columns.length }, getDetail(item));
+    body.append(createElement("tr", attributes, detail));
+  }
+  const head = createElement("thead", {}, createElement("tr", {}, ...createCells("th", (column) => column.header)));
+  return createElement("table", {}, head, body);
 }

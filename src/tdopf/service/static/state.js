@@ -1,0 +1,55 @@
+// Decides which resources the selection needs. A value is undefined while it is loading, and null if there is none.
+
+import { getSelection, resolveSelection } from "./selection.js";
+
+const IDLE_REFRESH_MS = 1000;
+const SOLVING_REFRESH_MS = 250;
+const HEALTH_REFRESH_MS = 3000;
+const MAX_ROW_COUNT = 10000;
+
+/** Return the values for the panels, and the failures of the queries for the grid and for the cluster's health. */
+export function readState(getQuery, caseKind) {
+  const gridFailures = [];
+  const read = (segments, options) => {
+    const { data, failure } = getQuery(segments, options);
+    if (failure) gridFailures.push(failure);
+    return data;
+  };
+  const { data: health, failure: healthFailure } = getQuery(["health"], { refreshMs: HEALTH_REFRESH_MS });
+  const grids = read(["grids"], { refreshMs: IDLE_REFRESH_MS });
+  // Two grids can have feeders of the same name, so a feeder alone does not select one of several grids.
+  const isAmbiguous = getSelection("feeder") !== null && grids?.length > 1;
+  const grid = grids && resolveSelection("grid", grids, isAmbiguous ? null : grids[0]);
+  return { health, healthFailure, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
+}
+
+function readGrid(read, grid, caseKind) {
+  // The model's creation time distinguishes a grid from a deleted one of the same name.
+  const version = grid.model.created_at;
+  const readResource = (segments, options) => read(["grids", grid.name, ...segments], { version, ...options });
+  const refreshMs = grid.pending_case_count ? SOLVING_REFRESH_MS : IDLE_REFRESH_MS;
+  const poll = (resource) => readResource([resource], { refreshMs });
+  const [latest, forecasts, progress] = ["latest", "forecasts", "progress"].map(poll);
+  const progressCases = progress && poll(progress.case_id.startsWith("study-") ? "studies" : "forecasts");
+
+  const readResult = (segments, options) => latest && readResource(
+    ["results", `${latest.forecast_time}-r${latest.revision}`, ...segments],
+    { version: [version, latest.digest], ...options },
+  );
+  const readLimits = (feeder) => readResult(["binding-limits"], { parameters: { feeder, limit: MAX_ROW_COUNT } });
+  const result = readResult([]);
+  const modelNumber = result === null ? grid.model.number : result?.case.model_number;
+  const models = readResource(["models"]);
+  const feeders = modelNumber && readResource(["feeders"], { parameters: { model: modelNumber } });
+  const feeder = feeders && resolveSelection("feeder", feeders, feeders[0]);
+  return {
+    latest, forecasts, progress, result, feeders, feeder,
+    progressCase: progressCases?.find((item) => item.case_id === progress.case_id),
+    cases: poll(caseKind),
+    model: models?.find((item) => item.number === modelNumber),
+    transmissionLimits: readLimits(""),
+    feederLimits: feeder && readLimits(feeder.name),
+    profile: feeder && readResult(["feeders", feeder.name, "voltages"]),
+    setpoints: feeder && readResult(["feeders", feeder.name]),
+  };
+}
