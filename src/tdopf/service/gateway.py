@@ -5,6 +5,7 @@ import gc
 import logging
 import shutil
 import sys
+from contextlib import suppress
 
 from aiohttp import web
 
@@ -12,13 +13,16 @@ from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.forecast.reader import load_forecast_kernels
+from tdopf.model.errors import InputError
 from tdopf.service.application import create_application
+from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
 # While a thread runs Python code, the event loop waits this long for the GIL after each system call (default: 5 ms).
 _GIL_SWITCH_SECONDS = 0.0002
+_START_TIMEOUT_SECONDS = 3.0  # A gateway also starts without etcd or the storage nodes.
 
 
 def preload() -> None:
@@ -36,6 +40,7 @@ async def run_gateway(context: NodeContext) -> None:
     await runner.setup()
     try:
         await gateway.access.refresh_rotations()
+        await _load_priority_models(gateway)
         tls_context = context.create_https_context()
         await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
         async with asyncio.TaskGroup() as tasks:
@@ -46,6 +51,15 @@ async def run_gateway(context: NodeContext) -> None:
     finally:
         await runner.cleanup()
         gateway.parsers.close()
+
+
+async def _load_priority_models(gateway: Gateway) -> None:
+    """Load the priority grids' name indexes before listening, so that clients use a gateway that has them."""
+    with suppress(TimeoutError, InputError, *UNAVAILABLE_ERRORS):
+        async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+            for grid in await gateway.catalog.store.read_all_grids():
+                if grid.policy.is_priority:
+                    await gateway.inputs.load_model(grid.name, grid.model)
 
 
 async def _prefetch_models(gateway: Gateway) -> None:
