@@ -8,7 +8,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import solve_grid
 from testbed.grids import write_grid_directory
-from tests.support.opendss import write_model
+from tests.support.solving import select_feeder
 
 BASE_MODEL = """\
 New Circuit.test basekv=24.9 bus1=head mvasc3=200 mvasc1=200
@@ -60,13 +60,32 @@ CASES = {
 }
 
 
-def solve_model(directory, commands, ohms):
-    switch = f"r1={ohms} r0={ohms} x1=0 x0=0 c1=0 c0=0 length=1"
-    directory.mkdir()
-    commands = commands.format(switch=switch, ohms=ohms) + "\nSet VoltageBases=[24.9 12.47]\nCalcVoltageBases\n"
-    rows = [{"feeder": "f", "bus": 2, "model": write_model(directory, commands, BASE_MODEL)}]
+PLANT = "\nNew Generator.g kv=24.9 kw=2000 maxkvar=0 minkvar=0 bus1="
+# With each generator's current per ampere of the rated switch. In the ring, that switch carries two thirds of it.
+RATED_CASES = {
+    "rated on one bus": (f"New Line.s bus1=mid.1.2.3 bus2=mid.4.5.6 {{switch}} normamps=10{PLANT}mid.4.5.6", 1),
+    "rated in a ring": (
+        "New Line.t bus1=b bus2=c {switch}\nNew Line.u bus1=c bus2=mid {switch}\n"
+        f"New Line.s bus1=mid bus2=b {{switch}} normamps=10{PLANT}b",
+        1.5,
+    ),
+}
+ORDINARY_OHMS, STIFF_OHMS = 1e-3, (1e-7, 1e-10)
+
+
+@pytest.fixture(scope="module")
+def solve_case(tmp_path_factory):
+    """Import every case at every impedance as a feeder of one grid, and return a function that solves one alone."""
+    directory, rows = tmp_path_factory.mktemp("stiff"), []
+    for case, template in (CASES | {case: template for case, (template, _) in RATED_CASES.items()}).items():
+        for ohms in (ORDINARY_OHMS, *STIFF_OHMS):
+            commands = template.format(switch=f"r1={ohms} r0={ohms} x1=0 x0=0 c1=0 c0=0 length=1", ohms=ohms)
+            path = directory / f"{len(rows)}.dss"
+            path.write_text(f"{BASE_MODEL}{commands}\nSet VoltageBases=[24.9 12.47]\nCalcVoltageBases\n")
+            rows.append({"feeder": f"{case} {ohms}", "bus": 2, "model": path})
     write_grid_directory(directory, feeder_rows=rows, optimize_discrete_controls=True, secondary_cost_scale=0)
-    return solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
+    grid = read_grid_directory(directory, process_count=1)
+    return lambda case, ohms: solve_grid(select_feeder(grid, f"{case} {ohms}"), None, process_count=1)
 
 
 def read_objective(files):
@@ -74,23 +93,16 @@ def read_objective(files):
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_stiff_switch_gives_the_ordinary_result(tmp_path, case):
-    expected = read_objective(solve_model(tmp_path / "ordinary", CASES[case], 1e-3))
-    for ohms in (1e-7, 1e-10):
-        assert read_objective(solve_model(tmp_path / str(ohms), CASES[case], ohms)) == pytest.approx(expected, rel=1e-7)
+def test_stiff_switch_gives_the_ordinary_result(solve_case, case):
+    expected = read_objective(solve_case(case, ORDINARY_OHMS))
+    for ohms in STIFF_OHMS:
+        assert read_objective(solve_case(case, ohms)) == pytest.approx(expected, rel=1e-7)
 
 
-@pytest.mark.parametrize("ohms", [1e-3, 1e-9])
-@pytest.mark.parametrize(("terminals", "share"), [("mid.1.2.3 bus2=mid.4.5.6", 1), ("mid bus2=b", 1.5)])
-def test_rating_of_a_stiff_switch_in_a_loop_limits_its_current(tmp_path, terminals, share, ohms):
-    """In the ring of three equal switches, the rated one carries two thirds of the current."""
-    bus = terminals.partition("=")[2]
-    ring = "New Line.t bus1=b bus2=c {switch}\nNew Line.u bus1=c bus2=mid {switch}\n" * (share > 1)
-    commands = (
-        f"{ring}New Line.s bus1={terminals} {{switch}} normamps=10\n"
-        f"New Generator.g bus1={bus} kv=24.9 kw=2000 maxkvar=0 minkvar=0"
-    )
-    files = solve_model(tmp_path / "grid", commands, ohms)
+@pytest.mark.parametrize("ohms", [ORDINARY_OHMS, *STIFF_OHMS])
+@pytest.mark.parametrize("case", RATED_CASES)
+def test_rating_of_a_stiff_switch_in_a_loop_limits_its_current(solve_case, case, ohms):
+    files, share = solve_case(case, ohms), RATED_CASES[case][1]
     ders, nodes = (decode_table(files[f"{name}.parquet"]).to_pydict() for name in ("ders", "nodes"))
     lowest_pu = min(pu for node, pu in zip(nodes["node"], nodes["vm_pu"], strict=True) if node.startswith("mid."))
     expected_kw = share * 10 * 3**0.5 * 24.9 * lowest_pu

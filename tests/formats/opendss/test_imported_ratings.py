@@ -26,8 +26,9 @@ CalcVoltageBases
 def read_engine_loadings(path):
     """Return, by element name, the largest current of terminal 1 over its normal rating."""
     location = locate_model(path)
-    with compile_script(read_script(location), location.path) as engine:
-        solve_reference(engine)
+    script = read_script(location)
+    with compile_script(script, location.path) as engine:
+        solve_reference(engine, script)
         batches = [engine.get_batch(name) for name in ("transformer", "autotrans", "reactor")]
         return {
             name: lib.Alt_PDE_Get_pctNorm(handle, False) / 100
