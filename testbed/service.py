@@ -4,9 +4,11 @@ import json
 import os
 import subprocess
 import sys
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 
 import httpx
+from msgspec.structs import replace
 
 from tdopf.model.forecast_time import format_time
 from testbed.grids import FEEDER_FIXTURES, write_grid_directory
@@ -55,6 +57,29 @@ def publish_forecast(client, grid, interval_index, forecast=None):
 def open_http(cluster, token=None, gateway_index=0):
     headers = {"Authorization": f"Bearer {token or cluster.tokens.admin}"}
     return httpx.Client(base_url=cluster.urls[gateway_index], headers=headers, timeout=120)
+
+
+@contextmanager
+def reconfigure_gateway(cluster, **changes):
+    """Restart gateway-1 with ``changes`` to the cluster's configuration, and undo both on exit."""
+
+    def apply_config(config):
+        cluster.stop_node("gateway-1")
+        cluster.directory.write_config(replace(config, revision=cluster.config.revision + 1))
+        cluster.start_node("gateway-1")
+
+    original = cluster.config
+    apply_config(replace(original, **changes))
+    try:
+        yield
+    finally:
+        apply_config(original)
+
+
+def use_https(cluster):
+    """Return a context in which gateway-1 serves HTTPS."""
+    nodes = tuple(replace(node, https=node.name == "gateway-1") for node in cluster.config.nodes)
+    return reconfigure_gateway(cluster, nodes=nodes)
 
 
 def run_tdopf(*arguments, cluster=None, expected_status=0):

@@ -1,31 +1,18 @@
 """Gateways and the client when nodes fail, when requests come too fast, and over HTTPS."""
 
-from contextlib import contextmanager
-
 import pytest
-from msgspec.structs import replace
 
 from tdopf.api.errors import UnavailableError
 from tdopf.client import Client
 from testbed.cluster import wait_until
-from testbed.service import encode_forecast, format_interval, open_http, publish_forecast
-
-
-@contextmanager
-def reconfigure_gateway(cluster, **changes):
-    """Restart gateway-1 with ``changes`` to the cluster's configuration, and undo both on exit."""
-
-    def apply_config(config):
-        cluster.stop_node("gateway-1")
-        cluster.directory.write_config(replace(config, revision=cluster.config.revision + 1))
-        cluster.start_node("gateway-1")
-
-    original = cluster.config
-    apply_config(replace(original, **changes))
-    try:
-        yield
-    finally:
-        apply_config(original)
+from testbed.service import (
+    encode_forecast,
+    format_interval,
+    open_http,
+    publish_forecast,
+    reconfigure_gateway,
+    use_https,
+)
 
 
 @pytest.mark.parametrize(("fault", "recovery"), [("stop_node", "start_node"), ("pause_node", "resume_node")])
@@ -74,8 +61,7 @@ def test_reader_over_its_rate_does_not_block_the_submitter(cluster, grid):
 
 
 def test_https_gateway_is_trusted_only_with_the_cluster_authority(cluster, grid):
-    nodes = tuple(replace(node, https=node.name == "gateway-1") for node in cluster.config.nodes)
-    with reconfigure_gateway(cluster, nodes=nodes):
+    with use_https(cluster):
         url, token = cluster.urls[1], cluster.tokens.read
         with Client(url, token, ca_file=cluster.directory.authority_certificate_path) as client:
             assert client.get_grid(grid).name == grid
