@@ -8,8 +8,8 @@ from collections import defaultdict
 from benchmarks import local_job
 from benchmarks.local_job import Workload, summarize_samples, time_forecasts
 from benchmarks.measurement import print_report
+from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.interface import Coupling
-from tdopf.solver.master.strategy import create_options
 
 
 def main() -> None:
@@ -25,7 +25,7 @@ def main() -> None:
 
     groups = defaultdict(list)
     for coupling in options.couplings * options.repeats:
-        samples = time_forecasts(coupling, workload, options.processes, options=create_options(coupling))
+        samples = time_forecasts(coupling, workload, options.processes, options=get_coupling_options(coupling))
         groups[f"{coupling} cold"] += samples[:1]
         groups[f"{coupling} warm"] += samples[1:]
     report = {}

@@ -106,7 +106,7 @@ def measure_process(feeders, conditions, cold_commands, commands, barrier, resul
     prepare_warm_solve(solvers, conditions, cold_commands)
     barrier.wait()
     seconds, replies = replay_commands(solvers, commands)
-    round_count = sum(command.operation != Operation.PROBE for command, _ in commands)
+    round_count = len(commands)
     kernel_seconds = Counter()
     instrument_kernels(kernel_seconds)
     replay_commands(solvers, commands)

@@ -16,7 +16,7 @@ from msgspec import Struct
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.protocol.tags import CaseTag
-from tdopf.cluster.protocol.work import Exchange, changes_state
+from tdopf.cluster.protocol.work import Exchange
 from tdopf.cluster.storage.messages import BULK_CHANNEL
 from tdopf.cluster.transport.method import Method
 from tdopf.cluster.worker import node
@@ -93,9 +93,7 @@ def install_checkpoints(switch_directory: Path, step_interval: int = 8, set_attr
 
     async def run_round_with_checkpoints(self, task, *arguments):
         accepted = await run_round(self, task, *arguments)
-        is_due = (
-            isinstance(task, Exchange) and changes_state(task.command) and len(self._log.steps) % step_interval == 0
-        )
+        is_due = isinstance(task, Exchange) and len(self._log.steps) % step_interval == 0
         if is_due and (switch_directory / CHECKPOINT_SWITCH).exists():
             request_checkpoints(self)
         return accepted

@@ -2,15 +2,20 @@
 
 import asyncio
 
+import numpy as np
+
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds import round as rounds
 from tdopf.cluster.protocol.work import EXECUTE_WORK, Exchange
 from tdopf.cluster.storage import client as storage_client
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.interface import Operation
 
 
 def plant_bugs(switch_directory):
     _plant_stale_reply(switch_directory / "stale_reply")
+    _plant_old_linearization(switch_directory / "old_linearization")
     _plant_minority_acknowledgement(switch_directory / "minority_acknowledgement")
     _plant_cached_latest(switch_directory / "cached_latest")
 
@@ -40,6 +45,20 @@ def _plant_stale_reply(switch):
     rounds.find_discard_reason = lambda expected, received: (
         None if received in unchecked_tags else find_discard_reason(expected, received)
     )
+
+
+def _plant_old_linearization(switch):
+    """A feeder answers its first request at a new barrier with its previous reply, which gets the current tag."""
+    execute_command = FeederSolver.execute_command
+
+    def execute_command_with_bug(self, command, row):
+        is_new_barrier = command.operation == Operation.ADVANCE and command.barrier != self._subproblem.barrier
+        if not (is_new_barrier and switch.exists()) or getattr(self, "has_skipped", False):
+            return execute_command(self, command, row)
+        self.has_skipped, self._checkpoint = True, np.empty(0)
+        return np.array(self._reply)
+
+    FeederSolver.execute_command = execute_command_with_bug
 
 
 def _plant_minority_acknowledgement(switch):

@@ -79,12 +79,20 @@ def read_audit_rounds(paths, grid_name):
 
 
 def check_tags(cases, rounds):
-    """Each completed round used one reply per feeder with its own tag, and each result has its rounds in the log."""
+    """Each completed round used one reply per feeder with its own tag and computed at the tag's barrier, and each
+    result has its rounds in the log."""
     attempts = defaultdict(dict)
     for entry in rounds:
         tag = entry["tag"]
         if entry["seconds"] is not None and entry["used"] != [{"tag": tag, "feeder_count": entry["feeder_count"]}]:
             yield f"the round {tag} of {entry['feeder_count']} feeders used {entry['used']}"
+        expected = [{"barrier": tag["barrier"], "feeder_count": entry["feeder_count"]}]
+        if (
+            entry["seconds"] is not None
+            and entry["operation"] in ("START", "ADVANCE")
+            and entry["linearized"] != expected
+        ):
+            yield f"the round {tag} used replies that were computed at {entry['linearized']}"
         attempt = attempts[tag["case_id"], tag["epoch"], tag["attempt"]]
         if attempt.setdefault(tag["round_number"], entry)["tag"] != tag:
             yield f"the round {tag} shares its number with another round"

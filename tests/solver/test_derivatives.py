@@ -27,7 +27,7 @@ GRADIENT = slice(Reply.GRADIENT_V, Reply.GRADIENT_Q + 1)
 def compute_exact_reply(formulation, conditions, parameters):
     voltage, marginal_p, marginal_q, barrier = parameters.tolist()
     marginal = complex(marginal_p, marginal_q)
-    subproblem = Subproblem(formulation, formulation.build_problem(conditions, 1.0))
+    subproblem = Subproblem(formulation, formulation.build_problem(conditions, 1.0), 1.0)
     subproblem.start_cold(voltage, marginal, barrier)
     for _ in range(100):
         subproblem.linearize()

@@ -15,6 +15,7 @@ from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, cre
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
 from tdopf.solver.protocol import Reply
+from tdopf.solver.warmup import load_kernels
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.grids import write_grid_directory
 from testbed.secondary_costs import count_device_steps, set_secondary_cost_scale
@@ -159,6 +160,7 @@ def test_infeasible_present_taps_are_left_in_the_first_run(tmp_path, monkeypatch
 
 def fail_runs(monkeypatch, failure_count, feeder_index):
     """Fail the first runs at their optimum, with a large residual in that feeder. Return the growing list of runs."""
+    load_kernels()  # This solves a grid too.
     runs, follow_central_path = [], two_stage.follow_central_path
 
     def run_then_fail(iterate, strategy, *arguments):

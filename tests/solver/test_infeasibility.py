@@ -81,7 +81,7 @@ def test_barely_feasible_feeder_has_no_finding(pinned_grid, margin):
 @pytest.mark.parametrize("seed", [0, 1, 2, 3])
 def test_feasible_forecast_is_not_diagnosed_infeasible(tmp_path, seed):
     grid, forecast = create_random_grid(tmp_path, seed)
-    attachment = Attachment(forecast.transmission, np.array(grid.header.feeder_bus_numbers))
+    attachment = Attachment(forecast.transmission, grid.header.feeder_names, np.array(grid.header.feeder_bus_numbers))
     with LocalSolver(grid, process_count=1) as pool:
         pool.call_shards("begin_case", forecast.feeders)
         assert not minimize_violations(CoupledIterate(MasterProblem(forecast.transmission), attachment, pool))

@@ -1,27 +1,33 @@
 """A feeder's state is a deterministic function of its requests, which standbys and hedging rely on."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.feeder.model import workspace
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.interface import Coupling, Operation
-from tdopf.solver.master.strategy import create_options
+from tdopf.solver.interface import Coupling
 from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.protocol import Action
 from tdopf.solver.serial_pool import SerialPool
 from testbed.discrete_controls import enable_discrete_controls
-from tests.support.solving import LARGE_GRID_OPTIONS, RecordingPool
+from tests.support.solving import RecordingPool
 
 
-@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "line search", "deferral"])
+@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "exact", "rejected steps"])
 def recording(request, grid):
     """Return a function that creates the solvers of a case, and the exchanges of its solve."""
     grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
-    options = {"deferral": LARGE_GRID_OPTIONS, "line search": create_options(Coupling.EXACT)}.get(
-        request.param, DEFAULT_OPTIONS
-    )
+    options = {
+        "exact": get_coupling_options(Coupling.EXACT),
+        "rejected steps": replace(DEFAULT_OPTIONS, accepted_error_per_barrier=1.0, accepted_error_growth=0.9),
+    }.get(request.param, DEFAULT_OPTIONS)
     pool, warm_starts = RecordingPool(grid, options=options), [None] * len(grid.feeders)
     result = pool.solve_grid()
+    if request.param == "rejected steps":
+        assert any(command.parameters[0] == Action.RETRY for command, *_ in pool.exchanges[1:])
 
     def create_solvers():
         solvers = [FeederSolver(feeder, options) for feeder in grid.feeders]
@@ -36,12 +42,11 @@ def recording(request, grid):
     return create_solvers, pool.exchanges
 
 
-def test_replay_of_one_feeder_without_probes_gives_identical_replies(recording):
+def test_replay_of_one_feeder_gives_identical_replies(recording):
     create_solvers, exchanges = recording
     for index, solver in enumerate(create_solvers()):
         for command, rows, expected in exchanges:
-            if command.operation != Operation.PROBE:
-                np.testing.assert_array_equal(solver.execute_command(command, rows[index]), expected[index])
+            np.testing.assert_array_equal(solver.execute_command(command, rows[index]), expected[index])
 
 
 def test_replies_do_not_depend_on_what_other_feeders_leave_in_the_workspace(recording):

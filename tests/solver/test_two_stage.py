@@ -1,11 +1,15 @@
-"""Whole solves: the couplings, partial warm starts, lost feeder state and the fallback ladder."""
+"""Whole solves: the couplings, partial warm starts, lost feeder state and further runs after a failure."""
+
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
-from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, Operation
+from tdopf.solver.couplings import get_coupling_options
+from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, InfeasibleError, Operation
 from tdopf.solver.master import two_stage
-from tdopf.solver.master.strategy import create_options
+from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.protocol import Action, AdvanceParameters, Reply
 from testbed.oracle.monolithic import solve_monolithic_grid
 from tests.support.solving import RecordingPool
 
@@ -40,7 +44,10 @@ def fail_attempts(monkeypatch, failure_count):
 
 @pytest.mark.parametrize("coupling", Coupling)
 def test_coupling_reaches_the_monolithic_optimum(grid, expected_objective, coupling):
-    assert RecordingPool(grid, options=create_options(coupling)).solve_grid().statistics.objective == expected_objective
+    assert (
+        RecordingPool(grid, options=get_coupling_options(coupling)).solve_grid().statistics.objective
+        == expected_objective
+    )
 
 
 def test_warm_start_saves_iterations(grid, expected_objective):
@@ -62,7 +69,7 @@ def test_feeders_without_warm_start_join_a_warm_solve(grid, expected_objective, 
     assert statistics.objective == expected_objective
 
 
-@pytest.mark.parametrize("lost_indices", [(0,), (5,), (8, 20)])
+@pytest.mark.parametrize("lost_indices", [(0,), (5,), (8, 15)])
 def test_lost_feeder_state_restarts_and_gives_the_same_result(grid, lost_indices):
     def lose_state(index, replies):
         if index in lost_indices:
@@ -75,12 +82,58 @@ def test_lost_feeder_state_restarts_and_gives_the_same_result(grid, lost_indices
     assert result.warm_start == RecordingPool(grid).solve_grid().warm_start
 
 
-def test_diverged_feeder_leads_to_another_attempt(grid, expected_objective):
+def list_actions(pool):
+    return [command.parameters[0] if command.operation == Operation.ADVANCE else None for command, *_ in pool.exchanges]
+
+
+@pytest.mark.parametrize(("column", "value"), [(slice(None), np.nan), (Reply.PRIMAL_RESIDUAL, 1e9)])
+def test_step_that_a_feeder_cannot_follow_is_rejected_and_shortened(grid, expected_objective, column, value):
     def corrupt_reply(index, replies):
         if index == 4:
+            replies[2, column] = value
+
+    pool = RecordingPool(grid, corrupt_reply)
+    assert pool.solve_grid().statistics.objective == expected_objective
+
+    rejected, repeated = (AdvanceParameters(*pool.exchanges[index][0].parameters) for index in (4, 5))
+    assert (rejected.action, repeated.action) == (Action.STEP, Action.RETRY)
+    assert repeated.length < rejected.length
+    assert list_actions(pool).count(None) == 1
+
+
+def test_feeder_that_stays_diverged_leads_to_another_run(grid, expected_objective):
+    def corrupt_reply(index, replies):
+        if 4 <= index <= 4 + DEFAULT_OPTIONS.rejection_limit:
             replies[2] = np.nan
 
-    assert RecordingPool(grid, corrupt_reply).solve_grid().statistics.objective == expected_objective
+    pool = RecordingPool(grid, corrupt_reply)
+    assert pool.solve_grid().statistics.objective == expected_objective
+    assert list_actions(pool).count(None) > 1
+
+
+def test_failure_names_the_diverged_feeder(grid):
+    def corrupt_reply(index, replies):
+        replies[2] = np.nan
+
+    with pytest.raises(ConvergenceError, match=f"the power flow of feeder {grid.feeders[2].name} diverged"):
+        RecordingPool(grid, corrupt_reply).solve_grid()
+
+
+def test_every_reply_is_linearized_at_the_barrier_of_its_request(grid):
+    pool, cold = create_warm_pool(grid)
+    pool.solve_grid(warm_start=cold.warm_start)
+    for command, _, replies in pool.exchanges:
+        np.testing.assert_array_equal(replies[:, Reply.LINEARIZED_BARRIER], command.barrier)
+
+
+@pytest.mark.parametrize("column", [Reply.PRIMAL_RESIDUAL, Reply.DUAL_RESIDUAL, Reply.COMPLEMENTARITY, Reply.VIOLATION])
+def test_solve_does_not_stop_while_one_feeder_reports_a_residual(grid, column):
+    def raise_residual(index, replies):
+        replies[2, column] = max(replies[2, column], 1.0)
+
+    pool = RecordingPool(grid, raise_residual, replace(DEFAULT_OPTIONS, iteration_limit=50, cold_run_limit=1))
+    with pytest.raises((ConvergenceError, InfeasibleError)):
+        pool.solve_grid()
 
 
 @pytest.mark.parametrize("failure_count", [1, 2, 3])
@@ -99,4 +152,4 @@ def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, 
     strategies = fail_attempts(monkeypatch, failure_count=100)
     with pytest.raises(ConvergenceError, match=r"^did not converge"):
         RecordingPool(grid).solve_grid()
-    assert strategies[-1].searches_line
+    assert strategies[-1].voltage_radius_pu < strategies[0].voltage_radius_pu

@@ -40,6 +40,7 @@ from tdopf.results import lifecycle
 from tdopf.results.pipeline import FeederFinalizer
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
+from tdopf.solver.protocol import Reply
 
 
 class _TimeSkippingSelector(selectors.DefaultSelector):
@@ -85,10 +86,10 @@ class HashingSolver:
         if self.injected_error:
             self.state = 1.0
             raise self.injected_error
-        value = hash_state(0 if command.operation is Operation.START else self.state, row)
-        if command.operation is not Operation.PROBE:
-            self.state = value
-        return np.array([self.origin, value])
+        self.state = hash_state(0 if command.operation is Operation.START else self.state, row)
+        reply = np.zeros(len(Reply))
+        reply[[0, 1, Reply.LINEARIZED_BARRIER]] = self.origin, self.state, command.barrier
+        return reply
 
     def get_solution(self):
         return [self.origin, self.state]
@@ -287,7 +288,7 @@ class SimulatedLeader:
         finalized = sorted(
             pair for batch in batches for pair in zip(batch.feeder_indices, batch.feeders.results, strict=True)
         )
-        assert finalized == list(enumerate(replies.tolist()))
+        assert finalized == list(enumerate(replies[:, :2].tolist()))
         if publishes:
             self.published_id = pool.attempts[-1].tag.solve_id
             self.update_target()
@@ -309,7 +310,6 @@ class SimulatedLeader:
                 for iteration in iterations:
                     if before_round:
                         await before_round(iteration)
-                    await self._exchange_rows(pool, Operation.PROBE, replies)
                     replies = await self._exchange_rows(pool, Operation.ADVANCE, replies)
                 return replies
             except FeederStateLostError:

@@ -8,8 +8,6 @@ from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.serial_pool import SerialPool
 
-LARGE_GRID_OPTIONS = replace(DEFAULT_OPTIONS, large_grid_feeder_count=1)
-
 
 class RecordingPool(SerialPool):
     """Keeps the command, rows and replies of each exchange. ``intercept(index, replies)`` can inject a fault."""

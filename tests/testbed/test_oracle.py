@@ -11,6 +11,7 @@ from tdopf.formats.matpower.reader import read_matpower
 from tdopf.formats.result.files import decode_table
 from tdopf.model.solution import SolveStatistics
 from tdopf.results.pipeline import FeederFinalizer, assemble_result
+from tdopf.synthetic.generate import generate_grid
 from testbed.grids import SMALL_GRID_DIRECTORY, read_itd_cases, write_itd_grid
 from testbed.oracle.monolithic import resolve_forecast, solve_monolithic, solve_monolithic_grid
 from testbed.public_data import requires_public_data
@@ -26,7 +27,7 @@ def assemble_optimum(grid, forecast):
         FeederFinalizer(feeder).finalize_solution(each, solution, voltage_pu[feeder.bus_number], network.base_mva)[0]
         for feeder, each, solution in zip(feeders, conditions, result.feeders, strict=True)
     ]
-    statistics = SolveStatistics(result.objective, result.iteration_count, 0, 1e-9, 1e-8, False)
+    statistics = SolveStatistics(result.objective + result.secondary_cost, result.iteration_count, 0, 1e-9, 1e-8, False)
     metadata = {"model_digest": "", "forecast_digest": "", "forecast_time": None, "solve_seconds": 0.0}
     return result, assemble_result(grid.header, network, result.transmission, statistics, feeder_results, **metadata)
 
@@ -59,8 +60,10 @@ def test_optimum_of_the_fixture_grid_passes_the_release_check():
     assert finalized.summary["max_boundary_mismatch_pu"] < 1e-7
 
 
-def test_generated_optimum_has_reverse_flow_and_binding_limits_of_every_kind(generated):
-    result, finalized = assemble_optimum(generated.grid, create_forecast(generated.directory, generated.grid, 24))
+def test_generated_optimum_has_reverse_flow_and_binding_limits_of_every_kind(tmp_path):
+    generate_grid(tmp_path, bus_count=300, feeder_count=24, node_range=(30, 400), forecast_count=2, seed=3)
+    grid = read_grid_directory(tmp_path, process_count=1)
+    result, finalized = assemble_optimum(grid, create_forecast(tmp_path, grid, 24))
     limits = decode_table(finalized.files["limits.parquet"]).to_pylist()
     binding = {(row["feeder"] is not None, row["element"].split(".")[0]) for row in limits}
     assert binding >= {(False, "bus"), (False, "branch"), (True, "node"), (True, "line")}

@@ -175,6 +175,7 @@ class Summary(Struct, frozen=True):
     warm_started: bool
     format_version: int
     secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
+    max_kkt_residual: Annotated[float | None, Meta(description="kkt_residual is a mean; this is the largest.")] = None
     held_device_count: Annotated[int, Meta(description="Devices that the solver held instead of optimizing.")] = 0
     warnings: tuple[str, ...] = ()
 

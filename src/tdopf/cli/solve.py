@@ -83,6 +83,7 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
     default="default",
     help="How far feeders solve between master steps.",
 )
+@click.option("--verbose", "is_verbose", is_flag=True, help="Print one line per iteration to standard error.")
 @processes_option
 @cache_option
 @json_option
@@ -93,6 +94,7 @@ def solve_locally(
     time: str | None,
     initial_state_path: Path | None,
     coupling: str,
+    is_verbose: bool,
     process_count: int | None,
     uses_cache: bool,
     as_json: bool,
@@ -101,19 +103,20 @@ def solve_locally(
     import msgspec
 
     from tdopf.api.types import Summary
+    from tdopf.cli.iteration_log import IterationLog
     from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
     from tdopf.formats.result.files import SUMMARY_FILE, write_result_directory
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
+    from tdopf.solver.couplings import get_coupling_options
     from tdopf.solver.interface import Coupling, SolveError
-    from tdopf.solver.master.strategy import create_options
 
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
     initial_state = _load_initial_state(initial_state_path, grid, forecast_time) if initial_state_path else None
     forecast = read_forecast(forecast_path, grid) if forecast_path else None
     try:
-        with show_progress("Solving, iteration") as report_progress:
+        with show_progress("Solving, iteration", is_enabled=not is_verbose) as report_progress:
             files = solve_grid(
                 grid,
                 forecast,
@@ -121,9 +124,11 @@ def solve_locally(
                 forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
                 forecast_time=forecast_time,
                 initial_state=initial_state,
-                options=create_options(Coupling(coupling)),
+                options=get_coupling_options(Coupling(coupling)),
                 process_count=process_count,
-                observe_iteration=lambda report: report_progress(report.iteration, None),
+                observe_iteration=IterationLog(grid.header.feeder_names).print_report
+                if is_verbose
+                else lambda report: report_progress(report.iteration, None),
             )
     except SolveError as error:
         if as_json:

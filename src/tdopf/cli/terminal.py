@@ -47,9 +47,9 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
 
 
 @contextmanager
-def show_progress(description: str) -> Iterator[ReportProgress]:
+def show_progress(description: str, *, is_enabled: bool = True) -> Iterator[ReportProgress]:
     """Yield ``report_progress(completed_count, total_count)``, which draws a bar if standard error is a terminal."""
-    if not sys.stderr.isatty():
+    if not (is_enabled and sys.stderr.isatty()):
         yield lambda completed_count, total_count: None
         return
 

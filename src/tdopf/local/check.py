@@ -67,7 +67,7 @@ def check_grid(grid: Grid, process_count: int | None = None) -> list[FeederFindi
     if not grid.feeders:
         return []
     header, network = grid.header, _isolate_buses(grid.header.transmission)
-    attachment = Attachment(network, header.feeder_bus_numbers)
+    attachment = Attachment(network, header.feeder_names, header.feeder_bus_numbers)
     overrides = [FeederOverrides()] * len(grid.feeders)
     findings: dict[int, FeederFinding] = {}
     with LocalSolver(grid, process_count) as pool:

@@ -68,6 +68,7 @@ def verify_result(
         checks,
         objective=summary["objective"],
         kkt_residual=summary["kkt_residual"],
+        max_kkt_residual=summary.get("max_kkt_residual"),
         secondary_cost=summary.get("secondary_cost"),
     )
 

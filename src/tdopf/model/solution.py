@@ -35,5 +35,6 @@ class SolveStatistics:
     master_iterations: int
     gather_rounds: int
     final_barrier: float
-    kkt_residual: float  # The largest scaled stationarity or complementarity residual; at most 1e-6 when converged.
+    kkt_residual: float  # The mean scaled stationarity or complementarity residual; at most 1e-6 when converged.
     warm_started: bool
+    max_kkt_residual: float = 0.0  # The largest such residual of any feeder or master variable; at most 1e-4.

@@ -97,7 +97,7 @@ class Case:
             if limits is None or generators is None:
                 raise
             network = replace(self.forecast.transmission, generators=generators)
-            if not is_feasible(network, self.header.feeder_bus_numbers, pool, options):
+            if not is_feasible(network, self.header.feeder_names, self.header.feeder_bus_numbers, pool, options):
                 raise
             cause = f"infeasible: the generator ramp limits are the cause: {limits}; "
             raise InfeasibleError(cause + str(error).removeprefix("infeasible: ")) from error

@@ -157,8 +157,15 @@ def assemble_result(
         # The solver's cost includes control_cost, so the check of the objective also checks the solver's value of that.
         control_cost, operation_cost = sum_secondary_costs(network, solution, checks)
         objective, kkt_residual = float(statistics.objective) - control_cost, float(statistics.kkt_residual)
+        max_kkt_residual = float(statistics.max_kkt_residual)
         report, binding_limits = verify_grid(
-            header, network, tables, checks, objective=objective, kkt_residual=kkt_residual
+            header,
+            network,
+            tables,
+            checks,
+            objective=objective,
+            kkt_residual=kkt_residual,
+            max_kkt_residual=max_kkt_residual,
         )
         if not report.passed:
             raise VerificationError(_describe_failure(report.violations))
@@ -188,6 +195,7 @@ def assemble_result(
         "max_voltage_error_pu": report.max_voltage_error_pu,
         "final_barrier": float(statistics.final_barrier),
         "kkt_residual": kkt_residual,
+        "max_kkt_residual": max_kkt_residual,
         "model_digest": model_digest,
         "forecast_digest": forecast_digest,
         "warnings": [*warnings, *list_result_warnings(network, solution)],

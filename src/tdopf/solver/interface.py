@@ -10,7 +10,6 @@ from tdopf.model.solution import SolveStatistics, TransmissionSolution
 
 class Operation(IntEnum):
     START = 0  # Discard the iterate, initialize it and reply. Earlier requests no longer affect the feeder.
-    PROBE = 1  # Report the largest step lengths for a boundary step. The only operation that changes no state.
     ADVANCE = 2  # Take a step, solve the barrier problem, and reply with cost, gradient and Hessian.
 
 
@@ -32,7 +31,7 @@ class FeederPool(Protocol):
     """All feeders of one case.
 
     A feeder's state is a deterministic function of its conditions, its warm start and the requests since the last
-    START, so a pool can rebuild it elsewhere by replaying those requests, with or without the PROBEs.
+    START, so a pool can rebuild it elsewhere by replaying those requests.
     """
 
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
@@ -51,6 +50,17 @@ class Coupling(StrEnum):
 
 
 @dataclass(frozen=True, slots=True)
+class StepDetails:
+    """How the last step went, for the iteration log."""
+
+    violation: float  # Of the feeders' limits.
+    regularization: float  # Of the master's inertia correction.
+    factorization_count: int  # The directions computed until one lay within the trust region.
+    rejection_count: int  # The rounds whose replies rejected the step.
+    worst_feeder_index: int | None  # Of the feeder with the largest residual.
+
+
+@dataclass(frozen=True, slots=True)
 class IterationReport:
     """Progress after one master iteration. The observer may raise an exception to abandon the solve."""
 
@@ -61,6 +71,7 @@ class IterationReport:
     dual_residual: float
     boundary_mismatch_pu: float
     step_length: float
+    details: StepDetails
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,4 +92,4 @@ class InfeasibleError(SolveError):
 
 
 class ConvergenceError(SolveError):
-    """Every attempt stopped short of the tolerances. The message starts with "did not converge:"."""
+    """Every run stopped short of the tolerances. The message starts with "did not converge:"."""

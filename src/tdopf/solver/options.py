@@ -3,7 +3,6 @@
 Prices and costs are scaled (see units.py), and a pair of values is a range unless its comment says otherwise.
 """
 
-import math
 from dataclasses import dataclass
 
 from tdopf.solver.units import PRICE_SCALE
@@ -15,84 +14,95 @@ Range = tuple[float, float]
 class SolverOptions:
     """The master and every feeder of a solve must use the same options."""
 
+    # Scale. The reference price is the marginal or the mean offer of a merit-order dispatch, whichever is larger.
+    reference_price: float = 0.3 * PRICE_SCALE  # Its scaled value.
+    # Cheaper dispatches count as this price, or as the dearest offer if that is less, but never less than the smallest.
+    typical_price_per_mwh: float = 30.0
+    smallest_price_per_mwh: float = 1.0
+
     # Termination.
     primal_tolerance: float = 1e-7  # Per unit; a tenth of the release check's tolerance.
-    dual_tolerance: float = 1e-6  # Of stationarity and complementarity, relative to PRICE_SCALE.
-    # Multiplies the master's stationarity residual while the barrier is at most weighted_stationarity_barrier.
-    stationarity_weight: float = 20.0
-    weighted_stationarity_barrier: float = 5e-6
-    iteration_limit: int = 200  # Of one run.
-    uses_fallbacks: bool = True  # If false, these options are the only strategy.
-    large_grid_feeder_count: int = 400  # From this count on, strategy.py selects other step rules.
+    dual_tolerance: float = 1e-6  # Of mean stationarity and complementarity, relative to PRICE_SCALE.
+    worst_dual_tolerance: float = 1e-4  # The same, of every single feeder and master variable.
+    master_dual_tolerance: float = 5e-8  # The master's mean stationarity must also be within this,
+    objective_change_tolerance: float = 2e-8  # unless the last step changed the objective by less than this fraction.
+    iteration_limit: int = 600  # Of one run.
 
     # Barrier update.
-    cold_barrier: float = 1.0
-    warm_barrier: float = 5e-3
-    # A warm start uses the relative change of load as its barrier if that is this many times warm_barrier.
-    load_change_factor: float = 10.0
-    largest_warm_barrier: float = 1.0
+    cold_barrier: float = 10.0
+    warm_barrier: float = 1e-3
+    # A warm start estimates its barrier from the relative change of load, and from the change of offers times this.
+    barrier_per_offer_change: float = 0.1
+    warm_barrier_range: Range = (0.05, 1.0)  # A smaller estimate is ignored, and a larger one leads to a cold start.
     barrier_ratio: float = 0.2  # The barrier falls by at most this factor per iteration,
     level_tolerance: float = 1e3  # and only while every residual is within this multiple of it.
-    # The final barrier raises the objective by about this fraction, within the range that double precision supports.
-    relative_gap_per_feeder: float = 1e-8
-    relative_gap_range: Range = (5e-9, 3e-7)
-    final_barrier_range: Range = (1e-9, 3e-6)
+    relative_mismatch_tolerance: float = 50.0  # The same, of the feeders' total power mismatch over their total size.
+    product_tolerance: float = 40.0  # It is at least the largest ds * dz of the step over this,
+    barrier_growth: float = 2.0  # but rises by at most this factor per iteration.
+    barrier_per_regularization: float = 2e-3  # Keeps the iterate away from its bounds where the problem is nonconvex.
+    centered_tolerance: float = 30.0  # Neither floor applies while every residual is within this times the barrier.
+    relative_gap: float = 5e-9  # The final barrier raises the objective by about this fraction,
+    final_barrier_range: Range = (1e-9, 3e-6)  # within the range that double precision supports.
     final_barrier_factor: float = 1.5  # A barrier within this factor of the final one counts as final.
-    barrier_per_regularization: float = 1e-3  # Keeps the iterate away from its bounds where the problem is nonconvex.
     rounding_barrier: float = 1e-4  # Discrete devices are rounded at this barrier,
     rounded_barrier: float = 3e-3  # and the solve continues from this one.
 
-    # The master's step.
+    # The master's Newton direction.
     overshoot: float = 1.0  # How far a step may cross a limit, from 0 (a classical interior-point step) to 1.
-    margin: float = 0.0  # Times the barrier's square root: added to each slack, so that a tiny one cannot block a step.
-    length_quantile: float | None = None  # The step is no longer than this quantile of the feeders' lengths.
-    searches_line: bool = False  # Halve each step until the exact penalty function decreases,
-    backtrack_limit: int = 8  # at most this many times.
+    margin: float = 0.1  # Times the barrier's square root: added to each slack, so that a tiny one cannot block a step.
     corrector_length_ratio: float = 0.8  # A corrector is dropped if it shrinks the product of the step lengths more.
-    balance_softness_per_barrier: float = 1e-5  # Inverse penalty of the balances; bounds the multipliers early on.
-    exact_balance_barrier: float = 1e-4  # Below this barrier the balances are exact.
     inertia_regularization: tuple[float, float, float] = (1e-10, 1e-4, 1e16)  # The smallest, first and largest.
+    inertia_decay: float = 3.0  # The first trial is the last regularization over this.
     # The quadratic penalty on a feeder's mismatch in P and Q, per MVA of its size. It keeps the Hessian finite for a
     # feeder with nothing to control, and leaves a relative mismatch of price / boundary_penalty.
     boundary_penalty: float = 1e11
 
-    # The master's proximal terms.
-    proximal_weight_range: Range = (0.3, 30.0)  # At a barrier of 1; it scales with the barrier's square root.
-    proximal_growth: float = 4.0
-    proximal_decay: float = 2.0
-    nonlinear_error_per_barrier: float = 100.0  # A smaller primal residual never raises the weight.
-    reversed_step_fraction: float = 0.5  # A voltage oscillates if a step undoes this fraction of the previous one,
-    negligible_voltage_step_pu: float = 1e-6  # and that one was larger than this.
-    voltage_weight_per_price: float = 3.3  # The first weight of an oscillating voltage, per unit of its bus's price.
-    voltage_weight_price_range: Range = (1e-3 * PRICE_SCALE, 0.3 * PRICE_SCALE)
-    voltage_weight_growth: float = 10.0
-    voltage_weight_decay: float = 3.0
-    voltage_radius_pu: float = math.inf  # A direction that moves a voltage farther is computed again, damped,
-    voltage_radius_barrier: float = 0.05  # unless the barrier is above this,
-    direction_limit: int = 4  # and at most this many times in all.
-    # Of the proximal term that grows once the point is stationary, so that the remaining steps only restore balance.
+    # The master's trust region; see master/step.py.
+    trust_region_barrier: float = 1.0  # Above this barrier, steps are not restricted.
+    direction_limit: int = 4  # Factorizations per step, apart from those of the inertia correction.
+    voltage_radius_pu: float = 0.04
+    voltage_radius_barrier: float = 0.05  # Above this barrier, only the feeders' windows restrict a voltage.
+    voltage_excess_factor: float = 1.5  # A voltage step may be this many times its radius or window distance.
+    reversal_stall_count: int = 4  # After this many iterations without progress, a feeder's bus may undo only
+    voltage_reversal_fraction: float = 0.4  # this fraction of its last voltage step.
+    smallest_window_distance_pu: float = 1e-4
+    price_radius: float = PRICE_SCALE  # A multiplier may change by this,
+    relative_price_radius: float = 1.0  # plus this times the largest multiplier.
+    price_excess_factor: float = 2.0  # The step is shortened to this many radii.
+    relaxed_imbalance_fraction: float = 0.1  # A price step of one radius first leaves this much of the imbalance,
+    price_weight_growth: float = 3.0  # and then this times its excess as much.
+    power_range_allowance: float = 0.02  # Of a feeder's size: added to the range in which its draw can respond.
+    power_excess_fraction: float = 0.1  # Of its size: a smaller excess over that range causes no new direction.
+    smallest_unblocked_length: float = 0.7  # For a shorter step, each blocking dual is multiplied by
+    largest_slack_decrease: float = 1e3  # its slack's relative decrease, up to this,
+    dual_growth_exponent: float = 1.5  # to this power.
+
+    # Step acceptance, progress and restoration; see master/acceptance.py and master/recovery.py.
+    accepted_error_per_barrier: float = 1e3  # A step is rejected if it leaves an error above this times the barrier,
+    accepted_error_growth: float = 3.0  # and above this times the error before it.
+    backtracking_factor: float = 0.3
+    rejection_limit: int = 2  # Per iteration.
+    progress_ratio: float = 0.7  # The error or the barrier has made progress if it falls by this factor,
+    significant_gap_fraction: float = 0.05  # and the objective if it falls by this fraction of the barrier's gap.
+    stall_limit: int = 16  # Iterations without progress after which a restoration follows,
+    restoration_limit: int = 2  # at most this many times per run.
+    restoration_barrier_factor: float = 30.0
+    tightening_factor: float = 2.0  # Each restoration and each further run divides radii and tolerances by this.
+    cold_run_limit: int = 3
+
+    # The proximal term that grows once the point is stationary, so that the remaining steps only restore balance.
     final_weight_range: Range = (0.1, 1e4)
     final_weight_growth: float = 10.0
     final_weight_decay: float = 3.0
     master_final_weight_factor: float = 3.0  # The master's weight over the feeders'.
 
-    # Voltage windows.
-    settled_mismatch: float = 1e-5  # Below this mismatch, a stationary point keeps its windows.
-    inactive_window_slack_pu: float = 1e-3  # A window is inactive if its slack is larger than this,
-    inactive_window_dual: float = 0.1  # or its dual is smaller than this.
+    # A feeder's voltage window and power ranges.
     largest_window_distance_pu: float = 0.3
     window_allowance_pu: float = 0.05  # Widens the limits of a feeder whose controls are as large as the feeder.
     smallest_window_allowance_pu: float = 1e-4
     largest_window_allowance_pu: float = 1e-2
     smallest_restoring_gain: float = 0.3  # A violated limit that depends less on the bus voltage moves no window.
-
-    # Stalls and recovery.
-    progress_ratio: float = 0.7  # The error or the barrier has made progress if it falls by this factor,
-    significant_cost_fraction: float = 1e-4  # and the objective if it falls by this fraction.
-    stall_limit: int = 10  # Iterations without progress after which the run returns to a larger barrier,
-    recovery_limit: int = 2  # at most this many times.
-    recovery_barrier_factor: float = 30.0
-    recoverable_primal_residual: float = 3e-2  # A stall with a larger residual ends the run.
+    saturation_margin: float = 0.2  # Of a DER's range: added to its distance from its bound.
 
     # Signs of infeasibility, which end the first run and start the diagnosis.
     steady_iteration_count: int = 6  # A violation is steady if, over this many iterations,
@@ -103,7 +113,6 @@ class SolverOptions:
     diverged_dual_scale: float = 100.0
 
     # The master's cold start.
-    cold_price: float = 0.3 * PRICE_SCALE
     cold_bound_margin: float = 0.1  # The fraction of a generator's range that is kept from each bound.
     # Network limits start with at least these slacks, as if they were wider. The difference is a slack residual, which
     # shrinks with the power imbalance. Clipping voltages into narrow bounds instead would cause very large flows.
@@ -113,14 +122,25 @@ class SolverOptions:
 
     # A feeder's barrier problem.
     limit_weight: float = 1e-3  # The barrier weight of each voltage or current limit, per MVA of the feeder's size.
-    feeder_step_limit: int = 16  # Newton steps that a feeder may take after following the master's step.
-    feeder_level_tolerance: float = 300.0  # A level is solved when the residuals are within this times the barrier,
+    feeder_step_limit: int = 10  # Newton steps that a feeder may take after following the master's step.
+    # A level is solved when these three residuals are within these multiples of the barrier,
+    feeder_primal_tolerance: float = 3.0
+    feeder_dual_tolerance: float = 100.0
+    feeder_violation_tolerance: float = 300.0
     largest_decrease: float = 2.0  # the next step lowers no slack or dual by more than this times its value,
     smallest_solved_length: float = 0.5  # and that step can be this long.
-    overshoot_halving_steps: tuple[int, ...] = (3, 4)  # Steps that overshoot can cycle, so a long solve overshoots less
-    cycle_step: int = 6  # and at this step gets a proximal term,
-    largest_cycle_weight: float = 0.3  # of at most this weight,
-    cycle_weight_decay: float = 0.7  # which falls by this factor per round.
+    overshoot_halving_steps: tuple[int, ...] = (3, 4)  # Steps that overshoot can cycle; a long solve overshoots less.
+    # The proximal weight of the controls, per unit of their ranges; see feeder/trust_region.py.
+    proximal_weight_per_root_barrier: float = 3.0  # Its floor, which limits steps along almost flat directions.
+    proximal_decay: float = 4.0  # Per step.
+    proximal_floor_decay: float = 0.7  # Per round, of a floor that the master or a rounding trial has set.
+    largest_inherited_weight: float = 1e3
+    feeder_inertia_growth: float = 8.0
+    control_radius: float = 0.5  # Of a control's range. A longer step raises the weight by its excess,
+    largest_proximal_growth: float = 10.0  # up to this factor,
+    largest_control_step: float = 0.7  # and is shortened to this.
+    reversed_step_fraction: float = 0.5  # A step that undoes this much of the last one is halved,
+    reversal_proximal_growth: float = 4.0  # and raises the weight by this factor.
     balancing_step_limit: int = 3  # Steps that only reduce the primal residual, once the point is stationary.
     control_margin: float = 0.5  # A step may cross a control's bound by this fraction of its range,
     limit_overshoot: float = 0.2  # and a limit by this fraction of its present distance
@@ -138,6 +158,7 @@ class SolverOptions:
     power_flow_iteration_limit: int = 8  # A cold start solves the power flow in at most this many steps,
     power_flow_tolerance: float = 0.005  # to this primal residual.
     edge_width_range_pu: Range = (1e-5, 3e-3)  # Of the augmented Lagrangian on a load's edge; see kernels/loads.py.
+    edge_range_pu: float = 0.01  # Loads farther from an edge are not examined.
     jump_selection_barrier: float = 2e-5  # At this barrier, loads on a jump are moved to its high-voltage side.
 
     # Whole positions of discrete devices; see feeder/rounding.py and feeder/trials.py.
@@ -168,16 +189,9 @@ class SolverOptions:
     gradient_allowance: float = 100.0  # plus this much per MVA.
     deactivation_radius_per_step: float = 2.0  # Bounds the shift toward a limit that has become inactive.
 
-    # Predicted replies; see feeder/prediction.py.
-    predicts_replies: bool = False
-    prediction_tolerance: float = 1.0  # The largest second-order error, relative to the barrier.
-    final_prediction_tolerance: float = 0.1
-    exact_reply_error: float = 300.0  # Within this multiple of the stopping tolerances, every feeder takes its step.
-    unit_change_per_root_barrier: float = 0.3  # The change of a limit's value that counts as an error of 1.
-    unit_decrease: float = 2.0  # The relative decrease of a slack or dual that counts as an error of 1.
+    # A feeder whose iterate already solves the new request within the stopping tolerances repeats its reply.
     negligible_marginal_step: float = 2e-7 * PRICE_SCALE
     negligible_gradient_step: float = 1e-5 * PRICE_SCALE
-    predicting_primal_target: float = 100 * 1e-7  # The primal residual that a feeder aims at while it may predict.
 
 
 DEFAULT_OPTIONS = SolverOptions()

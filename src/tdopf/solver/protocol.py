@@ -49,7 +49,14 @@ class Reply(IntEnum):
     RELAXED_DEVICE_COUNT = 24
     VOLTAGE_MIN = 25  # See feeder/window.py.
     VOLTAGE_MAX = 26
-    IS_PREDICTED = 27  # If nonzero, the feeder has not moved, and the residuals are unknown; see feeder/prediction.py.
+    # How far u and w can fall and rise before the DERs saturate; see feeder/power_range.py.
+    P_FALL = 27
+    Q_FALL = 28
+    P_RISE = 29
+    Q_RISE = 30
+    SIZE = 31  # In MVA.
+    # The barrier at which the iterate was linearized. The cluster's audit log compares it with the reply's tag.
+    LINEARIZED_BARRIER = 32
 
 
 _REPLY_NAMES = tuple(column.name.lower() for column in Reply)
@@ -66,11 +73,11 @@ def create_reply(**values: float) -> list[float]:
 class Request(IntEnum):
     """A request's row. START has instead the voltage and marginal values to start from, and a ``DevicePolicy``."""
 
-    # The end of the master's full step: its voltage, and its u and w from the anchor (see Reply).
+    # The master's full step: the voltage at its end, and the change of the marginal values from the reply's.
     STEP_V = 0
-    STEP_U = 1
-    STEP_W = 2
-    # ADVANCE only: the master's boundary values after its step of the given length.
+    STEP_MARGINAL_P = 1
+    STEP_MARGINAL_Q = 2
+    # The master's boundary values after its step of the given length.
     BOUNDARY_V = 3
     BOUNDARY_P = 4
     BOUNDARY_Q = 5
@@ -94,19 +101,17 @@ class Action(IntEnum):
     """What an ADVANCE does before the feeder solves its barrier problem."""
 
     STEP = 0
-    TRIAL_STEP = 1  # A step that a RETRY may replace.
-    RETRY = 2
-    RECENTER = 3  # Stay, and move the slacks and duals to the command's barrier.
-    ROUND = 4  # Recenter, and fix each discrete device at a whole setting.
+    RETRY = 1  # Replace the last STEP, which the master has rejected, by another.
+    RECENTER = 2  # Stay, and move the slacks and duals to the command's barrier.
+    ROUND = 3  # Recenter, and fix each discrete device at a whole setting.
 
 
 class AdvanceParameters(NamedTuple):
-    """The parameters of ADVANCE and PROBE. ``SolverOptions`` documents those without a comment."""
+    """The parameters of ADVANCE. ``SolverOptions`` documents those without a comment."""
 
     action: float
     length: float = 0.0  # Of the master's step.
     final_weight: float = 0.0  # Of a proximal term on the controls; positive only at the final barrier.
     overshoot: float = 0.0
     feeder_step_limit: float = 0.0
-    prediction_tolerance: float = 0.0  # The largest prediction error with which a feeder predicts its reply.
-    power_tolerance_mw: float = 0.0  # Of the boundary mismatch. If positive, a feeder omits a negligible step.
+    power_tolerance_mw: float = 0.0  # Of the boundary mismatch. A feeder omits a step that is well within it.

@@ -1,4 +1,6 @@
-"""The scale of the solver's objective."""
+"""The scales that the solver's constants refer to."""
 
-# The scaled value of the reference price. Stationarity residuals are measured relative to it.
+# Stationarity residuals are measured relative to this scaled price. It is a few times the reference price.
 PRICE_SCALE = 100.0
+# A classical interior-point step lowers a slack or a dual by at most this fraction of its value.
+FRACTION_TO_BOUNDARY = 0.99

@@ -10,7 +10,6 @@ from numba import typeof
 
 from tdopf.cpu import count_cores
 from tdopf.model.minimal import build_minimal_feeder, build_minimal_network
-from tdopf.solver.feeder import prediction
 from tdopf.solver.feeder.kernels import newton, steps
 from tdopf.solver.feeder.kernels.layout import COLUMN_COUNT
 from tdopf.solver.feeder.kernels.linearization import linearize_system
@@ -37,7 +36,6 @@ def _list_specializations() -> list[Callable[[], None]]:
         (steps.set_boundary, arrays, 0.0, 0j),
         (newton.evaluate_limits, arrays),
         (newton.recenter_iterate, arrays, 0.0, 0.0, 0j),
-        (prediction.measure_step, arrays),
         (center_pairs, np.empty(0), np.empty(0), 1.0, 1.0),
     ]
     sweeps = [partial(kernel.compile, signature) for kernel, signature in SWEEP_KERNELS]

@@ -14,6 +14,7 @@ RELATIVE_TOLERANCE = 1e-5  # Currents and DER limits.
 OBJECTIVE_TOLERANCE = 1e-6  # Relative.
 BOUNDARY_TOLERANCE_PU = 1e-12  # Between the voltage at which a feeder was checked and that of its bus.
 KKT_TOLERANCE = 1e-6
+MAX_KKT_TOLERANCE = 1e-4
 SETTING_TOLERANCE = 1e-9  # Tap ratios and capacitor step counts.
 
 # An interior-point solution stops short of an active limit, so a limit binds within this many tolerances.

@@ -15,6 +15,7 @@ from tdopf.verification.feeder import FeederCheck
 from tdopf.verification.findings import (
     BOUNDARY_TOLERANCE_PU,
     KKT_TOLERANCE,
+    MAX_KKT_TOLERANCE,
     OBJECTIVE_TOLERANCE,
     TOLERANCE_PU,
     Elements,
@@ -55,12 +56,13 @@ def verify_grid(
     *,
     objective: float,
     kkt_residual: float,
+    max_kkt_residual: float | None = None,
     secondary_cost: float | None = None,
 ) -> tuple[VerificationReport, Columns]:
     """Check the published transmission ``tables``; return the report and the binding transmission limits.
 
     ``network`` has the forecast applied. The keyword arguments are the summary's values; a result that predates
-    ``secondary_cost`` has none.
+    ``secondary_cost`` or ``max_kkt_residual`` has none.
     """
     if tuple(check.feeder for check in feeder_checks) != tuple(header.feeder_names):
         raise ValueError("feeder_checks must have one entry per feeder, in the order of header.feeder_names")
@@ -102,9 +104,12 @@ def verify_grid(
         if stated is not None and not abs(stated - recomputed) <= OBJECTIVE_TOLERANCE * max(1.0, abs(recomputed)):
             detail = f"stated {stated:.12g}, recomputed {recomputed:.12g}"
             findings.add_violation("summary", name, abs(stated - recomputed), "$/h", detail)
-    if not 0 <= kkt_residual <= KKT_TOLERANCE:
-        detail = f"value {kkt_residual:.3g}, limit {KKT_TOLERANCE:g}"
-        findings.add_violation("summary", "kkt_residual", kkt_residual - KKT_TOLERANCE, detail=detail)
+    for name, residual, limit in (
+        ("kkt_residual", kkt_residual, KKT_TOLERANCE),
+        ("max_kkt_residual", max_kkt_residual, MAX_KKT_TOLERANCE),
+    ):
+        if residual is not None and not 0 <= residual <= limit:
+            findings.add_violation("summary", name, residual - limit, detail=f"value {residual:.3g}, limit {limit:g}")
     report = VerificationReport(
         violations=(*feeder_violations, *findings.violations),
         objective=cost,

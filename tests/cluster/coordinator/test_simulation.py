@@ -112,6 +112,7 @@ async def test_late_replies_are_discarded_and_the_primary_resumes():
     outcome = await leader.solve_case(20, run_at_round(2, lambda: cluster.pause_worker("worker-0", 0.3)))
     assert any(reason.startswith("stale") for audit in outcome.audits for reason in audit.discarded_counts)
     assert all(audit.used_counts == {audit.tag: 24} for audit in outcome.audits)
+    assert all(audit.linearized_counts == {audit.tag.barrier: 24} for audit in outcome.audits if audit.tag.barrier)
     assert outcome.audits[-1].hedged_request_count == 0
 
 

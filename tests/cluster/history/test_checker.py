@@ -32,8 +32,9 @@ def audit(cluster, tmp_path):
     return LocalAudit(cluster, tmp_path)
 
 
-def test_planted_stale_reply_is_reported(audit, switch_directory):
-    with activate_switch(switch_directory, "stale_reply"):
+@pytest.mark.parametrize("bug", ["stale_reply", "old_linearization"])
+def test_planted_stale_reply_is_reported(audit, switch_directory, bug):
+    with activate_switch(switch_directory, bug):
         audit.solve_table(audit.tables[0])
     audit.record_read_back()
     assert "tags" in audit.find_violations()

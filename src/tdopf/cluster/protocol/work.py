@@ -13,14 +13,10 @@ from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
 from tdopf.results.pipeline import FeederResult
-from tdopf.solver.interface import FeederCommand, Operation
+from tdopf.solver.interface import FeederCommand
 
 # Hedging and heartbeats bound the wait for a worker; this timeout only ends a call that they have not.
 WORK_TIMEOUT_SECONDS = 600.0
-
-
-def changes_state(command: FeederCommand) -> bool:
-    return command.operation is not Operation.PROBE
 
 
 class FencedError(RefusedError):

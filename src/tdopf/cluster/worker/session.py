@@ -24,7 +24,6 @@ from tdopf.cluster.protocol.work import (
     Step,
     WorkReply,
     WorkRequest,
-    changes_state,
     wrap_feeder_error,
 )
 from tdopf.cluster.storage.client import BlobClient
@@ -61,8 +60,7 @@ class _FeederState:
         start = time.thread_time()
         reply = self.log.execute_command(command, row)
         self.cpu_seconds += time.thread_time() - start
-        if changes_state(command):
-            self.state_round, self.reply = round_number, reply
+        self.state_round, self.reply = round_number, reply
         return reply
 
 

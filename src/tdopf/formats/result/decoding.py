@@ -46,7 +46,7 @@ def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
         summary = msgspec.json.decode(data, type=dict[str, Any])
         if summary.get("format_version") != FORMAT_VERSION:
             raise ValueError(f"format_version is {summary.get('format_version')!r}; expected {FORMAT_VERSION}")
-        for name in ("objective", "kkt_residual", *summary.keys() & {"secondary_cost"}):
+        for name in ("objective", "kkt_residual", *summary.keys() & {"secondary_cost", "max_kkt_residual"}):
             if not isinstance(summary.get(name), int | float):
                 raise ValueError(f"{name} is {summary.get(name)!r}; expected a number")
         return summary

@@ -9,8 +9,11 @@ the master's next step removes it.
 import math
 from typing import NamedTuple, Self
 
+import numpy as np
+
 from tdopf.solver.feeder.kernels.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
 from tdopf.solver.feeder.subproblem import Subproblem, predict_response
+from tdopf.solver.feeder.trust_region import take_trusted_step
 
 
 class Boundary(NamedTuple):
@@ -105,26 +108,30 @@ def solve_barrier_problem(
     is stationary, only a violated limit justifies a step away from the master's boundary values.
     """
     barrier, options = subproblem.barrier, subproblem.options
-    subproblem.regularization_floor *= options.cycle_weight_decay
+    subproblem.regularization_floor *= options.proximal_floor_decay
+    move = np.zeros(len(subproblem.iterate.control))
     for step_count in range(step_limit):
-        residuals = subproblem.residuals
-        if is_stationary and residuals.violation <= options.primal_tolerance:
+        if is_stationary and subproblem.residuals.violation <= options.primal_tolerance:
             return
         if step_count in options.overshoot_halving_steps:
             overshoot /= 2
-        if step_count == options.cycle_step:
-            subproblem.regularization_floor = min(10 * subproblem.regularization, options.largest_cycle_weight)
         rise, marginal_step = _compute_boundary_step(subproblem, boundary)
         length, decrease = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step, overshoot)
-        if not (
-            is_stationary
-            or length < options.smallest_solved_length
-            or decrease > options.largest_decrease
-            or max(residuals.primal, residuals.violation) > options.feeder_level_tolerance * barrier
-        ):
+        if not is_stationary and _is_level_solved(subproblem, length, decrease):
             return
-        subproblem.take_step(barrier, length)
-        subproblem.linearize()
+        move = take_trusted_step(subproblem, barrier, length, previous=move)
+
+
+def _is_level_solved(subproblem: Subproblem, length: float, decrease: float) -> bool:
+    """``length`` and ``decrease`` describe the next Newton step."""
+    residuals, barrier, options = subproblem.residuals, subproblem.barrier, subproblem.options
+    return (
+        length >= options.smallest_solved_length
+        and decrease <= options.largest_decrease
+        and residuals.primal <= options.feeder_primal_tolerance * barrier
+        and residuals.dual <= options.feeder_dual_tolerance * barrier
+        and residuals.violation <= options.feeder_violation_tolerance * barrier
+    )
 
 
 def reduce_primal_residual(subproblem: Subproblem, tolerance: float, overshoot: float) -> None:

@@ -1,10 +1,11 @@
-"""A subproblem's response as a reply to the master, and the master's step as a step of the subproblem."""
+"""A subproblem's response as a reply to the master, and the test whether an earlier reply still holds."""
 
 from tdopf.solver.feeder.devices import count_relaxed_devices
 from tdopf.solver.feeder.kernels.layout import BY_BARRIER, BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
-from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.feeder.power_range import estimate_power_ranges
+from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.feeder.window import estimate_voltage_window
-from tdopf.solver.protocol import Reply, Request, create_reply
+from tdopf.solver.protocol import Reply, create_reply
 
 
 def build_reply(subproblem: Subproblem, penalty: float) -> list[float]:
@@ -17,6 +18,9 @@ def build_reply(subproblem: Subproblem, penalty: float) -> list[float]:
     # The coupling's penalty, and the first-order change of cost from the iterate to the anchor.
     correction = marginal * (inverse_penalty / 2 * marginal - complex(p[NEWTON], q[NEWTON])).conjugate()
     voltage_min, voltage_max = estimate_voltage_window(subproblem)
+    (p_fall, p_rise), (q_fall, q_rise) = estimate_power_ranges(
+        subproblem.pack_arrays(), subproblem.options.saturation_margin
+    )
     return create_reply(
         cost=residuals.lagrangian + correction.real,
         anchor_v=subproblem.voltage,
@@ -45,11 +49,27 @@ def build_reply(subproblem: Subproblem, penalty: float) -> list[float]:
         relaxed_device_count=count_relaxed_devices(subproblem),
         voltage_min=voltage_min,
         voltage_max=voltage_max,
-        is_predicted=0.0,
+        p_fall=p_fall,
+        q_fall=q_fall,
+        p_rise=p_rise,
+        q_rise=q_rise,
+        size=subproblem.size_mva,
+        linearized_barrier=subproblem.linearized_barrier,
     )
 
 
-def convert_master_step(reply: list[float], request: list[float]) -> complex:
-    """Return the change of the marginal values along the master's step, which is minus the Hessian times that step."""
-    q_step = -request[Request.STEP_W] / reply[Reply.COMPLIANCE_Q]
-    return complex(-request[Request.STEP_U] / reply[Reply.COMPLIANCE_P] - reply[Reply.Q_PER_P] * q_step, q_step)
+def is_step_negligible(subproblem: Subproblem, reply: list[float], power_tolerance_mw: float) -> bool:
+    """Return whether the iterate, which gave ``reply``, is already a solution at the end of the computed step.
+
+    The barrier must be unchanged, and the step must leave every residual within half of its stopping tolerance.
+    """
+    options, (barrier_step, voltage_step, *marginal_step) = subproblem.options, subproblem.weights
+    residuals = reply[Reply.PRIMAL_RESIDUAL], reply[Reply.DUAL_RESIDUAL], reply[Reply.VIOLATION]
+    if barrier_step or max(abs(voltage_step), *residuals) > options.primal_tolerance / 2:
+        return False
+    gradient, p, q = (predict_response(row, *subproblem.weights) for row in subproblem.response)
+    return (
+        max(abs(p - reply[Reply.DRAW_P]), abs(q - reply[Reply.DRAW_Q])) <= power_tolerance_mw / 2
+        and max(map(abs, marginal_step)) <= options.negligible_marginal_step
+        and abs(gradient - reply[Reply.GRADIENT_V]) <= options.negligible_gradient_step
+    )

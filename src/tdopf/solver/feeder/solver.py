@@ -10,15 +10,11 @@ from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual
 from tdopf.solver.feeder.devices import find_held_devices, get_device_settings, hold_devices
 from tdopf.solver.feeder.kernels.layout import VOLTAGE
 from tdopf.solver.feeder.model.formulation import Formulation
-from tdopf.solver.feeder.prediction import (
-    estimate_prediction_error,
-    is_step_negligible,
-    predict_reply,
-)
-from tdopf.solver.feeder.reply import build_reply, convert_master_step
+from tdopf.solver.feeder.reply import build_reply, is_step_negligible
 from tdopf.solver.feeder.rounding import round_devices
 from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.feeder.trust_region import take_trusted_step
 from tdopf.solver.feeder.violations import compute_admitting_limits, describe_worst_limit
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
@@ -30,8 +26,7 @@ class FeederSolver:
 
     _subproblem: Subproblem  # Exists from START to end_case.
     _reply: list[float]  # The reply that describes the iterate.
-    _sent_reply: list[float]  # The last reply sent: _reply, or a prediction made from it.
-    _checkpoint: FloatArray = np.empty(0)  # The state before a trial step, while a RETRY can follow.
+    _checkpoint: FloatArray = np.empty(0)  # The state before the last STEP, to which a RETRY returns.
 
     def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
         self._own_formulation = Formulation(feeder, options)
@@ -50,20 +45,13 @@ class FeederSolver:
         self._checkpoint = np.empty(0)
 
     def execute_command(self, command: FeederCommand, row: FloatArray) -> FloatArray:
-        """Return the reply row: the columns of ``Reply``, or for PROBE the largest step length."""
-        request = row.tolist()
-        if command.operation == Operation.PROBE:
-            parameters = AdvanceParameters(*command.parameters)
-            return np.array([self._compute_master_step(command.barrier, parameters, request)[0]])
-        reply = None
+        """Return the columns of ``Reply``."""
         if command.operation == Operation.START:
-            self._start(command.barrier, StartParameters(*command.parameters), request)
-        else:
-            reply = self._advance(command.barrier, AdvanceParameters(*command.parameters), request)
-        if reply is None:
-            reply = self._reply = build_reply(self._subproblem, command.penalty)
-        self._sent_reply = reply
-        return np.array(reply)
+            self._start(command.barrier, StartParameters(*command.parameters), row.tolist())
+        elif not self._advance(command.barrier, AdvanceParameters(*command.parameters), row.tolist()):
+            return np.array(self._reply)
+        self._reply = build_reply(self._subproblem, command.penalty)
+        return np.array(self._reply)
 
     def get_solution(self) -> FeederSolution:
         """Return the setpoints and voltages of the iterate that gave the last reply."""
@@ -92,18 +80,18 @@ class FeederSolver:
     def _export_present_state(self) -> FloatArray:
         subproblem = self._subproblem
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
-        head = [self._price_scale, self._device_policy, *self._reply, *self._sent_reply]
+        head = [subproblem.price_scale, self._device_policy, *self._reply]
         return np.concatenate([head, ratios["lower"], ratios["upper"], export_iterate(subproblem)])
 
     def _import_present_state(self, state: FloatArray) -> None:
         subproblem, self._device_policy = self._create_subproblem(float(state[0])), DevicePolicy(int(state[1]))
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
-        ends = 2 * len(Reply) + len(ratios) * np.arange(3)
-        replies, ratios["lower"], ratios["upper"], iterate = np.split(state[2:], ends)
+        ends = len(Reply) + len(ratios) * np.arange(3)
+        reply, ratios["lower"], ratios["upper"], iterate = np.split(state[2:], ends)
         if not import_iterate(subproblem, iterate):
             raise ValueError("state is a checkpoint of another feeder")
         subproblem.restore_linearization()
-        self._reply, self._sent_reply = replies.reshape(2, -1).tolist()
+        self._reply = reply.tolist()
         subproblem.factorization_count = int(self._reply[Reply.FACTORIZATION_COUNT])
 
     def compute_admitting_limits(self) -> tuple[float, float, float]:
@@ -116,8 +104,8 @@ class FeederSolver:
 
     def _create_subproblem(self, price_scale: float) -> Subproblem:
         self._formulation.update_network(self._conditions)
-        self._price_scale = price_scale
-        self._subproblem = Subproblem(self._formulation, self._formulation.build_problem(self._conditions, price_scale))
+        problem = self._formulation.build_problem(self._conditions, price_scale)
+        self._subproblem = Subproblem(self._formulation, problem, price_scale)
         return self._subproblem
 
     def _start(self, barrier: float, parameters: StartParameters, request: list[float]) -> None:
@@ -136,53 +124,35 @@ class FeederSolver:
         if parameters.is_warm and not is_warm:
             solve_barrier_problem(subproblem, Boundary.from_iterate(subproblem))
 
-    def _compute_master_step(
-        self, barrier: float, parameters: AdvanceParameters, request: list[float]
-    ) -> tuple[float, float]:
-        """Compute the step along the master's. After a prediction, it is the whole step to the master's new point."""
-        reply, sent = self._reply, self._sent_reply
-        voltage, marginal_step = request[Request.STEP_V], convert_master_step(reply, request)
-        if sent[Reply.IS_PREDICTED]:
-            voltage = sent[Reply.ANCHOR_V] + parameters.length * (voltage - sent[Reply.ANCHOR_V])
-            pending = (reply[column] - sent[column] for column in (Reply.GRADIENT_P, Reply.GRADIENT_Q))
-            marginal_step = complex(*pending) + parameters.length * marginal_step
-        return self._subproblem.compute_step(barrier, voltage, marginal_step, parameters.overshoot)
-
-    def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> list[float] | None:
-        """Extrapolate along the master's step, then solve the barrier problem at the new boundary values.
-
-        If the iterate need not move, return the reply instead.
-        """
-        action, master_length, final_weight, overshoot, step_limit, tolerance, power_tolerance = parameters
-        if action == Action.TRIAL_STEP:
-            self._checkpoint = self._export_present_state()
-        elif action == Action.RETRY:
-            self._import_present_state(self._checkpoint)
-        subproblem, reply = self._subproblem, self._reply
-        if action == Action.ROUND:
+    def _advance(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> bool:
+        """Execute an ADVANCE, and return whether the iterate has moved."""
+        if parameters.action in (Action.STEP, Action.RETRY):
+            return self._follow_master(barrier, parameters, request)
+        subproblem = self._subproblem
+        if parameters.action == Action.ROUND:
             devices = self._formulation.compiled.devices
-            round_devices(subproblem, devices, self._conditions, self._price_scale, self._device_policy)
-        if action >= Action.RECENTER:
-            subproblem.start_warm(barrier)
-            subproblem.linearize()
-            return None
-        length, decrease = self._compute_master_step(barrier, parameters, request)
-        if self._sent_reply[Reply.IS_PREDICTED]:
-            master_length = 1.0
-        if master_length == length == 1:
-            if power_tolerance and is_step_negligible(subproblem, reply, power_tolerance):
-                return reply
-            if tolerance and estimate_prediction_error(subproblem, reply, barrier, decrease) <= tolerance:
-                return predict_reply(subproblem, reply)
+            round_devices(subproblem, devices, self._conditions, subproblem.price_scale, self._device_policy)
+        subproblem.start_warm(barrier)
+        subproblem.linearize()
+        return True
+
+    def _follow_master(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> bool:
+        """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""
+        if parameters.action == Action.RETRY and len(self._checkpoint):
+            self._import_present_state(self._checkpoint)
+        subproblem, overshoot, master_length = self._subproblem, parameters.overshoot, parameters.length
+        marginal_step = complex(request[Request.STEP_MARGINAL_P], request[Request.STEP_MARGINAL_Q])
+        length, _ = subproblem.compute_step(barrier, request[Request.STEP_V], marginal_step, overshoot)
+        if length == 1 and is_step_negligible(subproblem, self._reply, parameters.power_tolerance_mw):
+            self._checkpoint = np.empty(0)
+            return False
+        self._checkpoint = self._export_present_state()
         power = complex(request[Request.BOUNDARY_P], request[Request.BOUNDARY_Q])
         boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power)
-        subproblem.regularization_floor = max(subproblem.regularization_floor, final_weight)
-        subproblem.take_step(barrier, min(length, master_length))
-        subproblem.linearize()
-        solve_barrier_problem(subproblem, boundary, overshoot, int(step_limit), is_stationary=final_weight > 0)
-        if final_weight:
-            target = (
-                subproblem.options.predicting_primal_target if tolerance else subproblem.options.primal_tolerance / 2
-            )
-            reduce_primal_residual(subproblem, target, overshoot)
-        return None
+        subproblem.regularization_floor = max(subproblem.regularization_floor, parameters.final_weight)
+        take_trusted_step(subproblem, barrier, min(length, master_length), master_length)
+        is_stationary, step_limit = parameters.final_weight > 0, int(parameters.feeder_step_limit)
+        solve_barrier_problem(subproblem, boundary, overshoot, step_limit, is_stationary=is_stationary)
+        if is_stationary:
+            reduce_primal_residual(subproblem, subproblem.options.primal_tolerance / 2, overshoot)
+        return True

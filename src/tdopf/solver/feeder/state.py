@@ -3,10 +3,11 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.kernels.layout import MULTIPLIER
 from tdopf.solver.feeder.subproblem import Subproblem
 
-_FORMAT_VERSION = 2
-_SCALAR_COUNT = 10
+_FORMAT_VERSION = 3
+_SCALAR_COUNT = 11
 
 
 def _get_signature(subproblem: Subproblem) -> list[int]:
@@ -23,6 +24,7 @@ def _get_signature(subproblem: Subproblem) -> list[int]:
 def export_iterate(subproblem: Subproblem) -> FloatArray:
     iterate, marginal = subproblem.iterate, subproblem.marginal
     scalars = [
+        subproblem.price_scale,
         subproblem.voltage,
         marginal.real,
         marginal.imag,
@@ -42,6 +44,7 @@ def import_iterate(subproblem: Subproblem, state: FloatArray) -> bool:
         return False
     start = len(signature) + _SCALAR_COUNT
     (
+        price_scale,
         voltage,
         marginal_p,
         marginal_q,
@@ -57,6 +60,11 @@ def import_iterate(subproblem: Subproblem, state: FloatArray) -> bool:
         start += array.size
     monitored = state[start : start + int(monitored_count)].astype(np.int32)
     slack, dual = state[start + len(monitored) :].reshape(2, -1).copy()
+    if price_scale != subproblem.price_scale:  # The state is of a case with another reference price.
+        ratio = subproblem.price_scale / price_scale
+        subproblem.marginal *= ratio
+        iterate.point[MULTIPLIER] *= ratio
+        dual *= ratio
     subproblem.iterate = iterate._replace(slack=slack, dual=dual, monitored=monitored)
     subproblem.work.is_monitored[:] = False
     subproblem.work.is_monitored[monitored] = True

@@ -48,7 +48,8 @@ class Subproblem:
     residuals: Residuals
     _packed_iterate: Iterate | None = None
 
-    def __init__(self, formulation: Formulation, problem: Problem) -> None:
+    def __init__(self, formulation: Formulation, problem: Problem, price_scale: float) -> None:
+        self.price_scale = price_scale  # The scaled cost of 1 $/MWh.
         self.network, self.problem = formulation.compiled.network, problem
         self.options, self.size_mva = formulation.options, formulation.size_mva
         self.first_ratio = 2 * (len(self.network.der_offset) - 1)
@@ -70,7 +71,7 @@ class Subproblem:
         self.voltage = 1.0
         self.marginal = 0j  # The multipliers of the P and Q coupling, which are minus the cost's gradient.
         self.response = [[0.0]]  # See assembly.close_source.
-        self.barrier = 0.0
+        self.barrier = self.linearized_barrier = 0.0
         self.regularization_floor = 0.0
         self.softness = 0.0
         self.regularization = 0.0
@@ -134,15 +135,23 @@ class Subproblem:
         if not count:
             self._add_marked_limits()
             return self._linearize_from(regularization, is_adaptive=True)
-        self.factorization_count += count
+        self.factorization_count, self.linearized_barrier = self.factorization_count + count, self.barrier
         self.residuals, self.response = Residuals._make(residuals), self.work.response.tolist()
         return regularization
 
     def linearize(self) -> None:
         """Factor the KKT system, regularized until it is convex, and solve for the sensitivity columns."""
-        # The floor limits steps along directions that are almost flat, as between two DERs of equal cost.
-        regularization = max(min(self.regularization, 1e3) / 4, math.sqrt(self.barrier), self.regularization_floor)
+        options = self.options
+        regularization = max(
+            min(self.regularization, options.largest_inherited_weight) / options.proximal_decay,
+            options.proximal_weight_per_root_barrier * math.sqrt(self.barrier),
+            self.regularization_floor,
+        )
         self.regularization = self._linearize_from(regularization, is_adaptive=True)
+
+    def raise_regularization(self, factor: float) -> None:
+        """Make the next ``linearize`` start from ``factor`` times the present proximal weight."""
+        self.regularization *= factor * self.options.proximal_decay
 
     def compute_step(
         self, barrier: float, voltage: float, marginal_step: complex, overshoot: float = 1.0

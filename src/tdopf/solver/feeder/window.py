@@ -47,8 +47,7 @@ def _find_distances(arrays: PackedArrays, size_mva: float) -> tuple[float, float
 def estimate_voltage_window(subproblem: Subproblem) -> tuple[float, float]:
     """Return the boundary voltages at which a limit is first reached, to first order.
 
-    For a feeder with controls, each limit is first widened by an allowance for them. Its window then always contains
-    its present voltage strictly, so it limits the master's steps but can never bind at the solution.
+    For a feeder with controls, each limit is first widened by an allowance for them.
     """
     down, up = _find_distances(subproblem.pack_arrays(), subproblem.size_mva)
     return subproblem.voltage - down, subproblem.voltage + up

@@ -1,25 +1,29 @@
-"""The choice of the next barrier."""
+"""The choice of the next barrier, as pure functions."""
 
 import numpy as np
 
-from tdopf.solver.master.coupled import CoupledIterate, Residuals
+from tdopf.solver.master.residuals import Residuals
 from tdopf.solver.options import SolverOptions
 
 
-def compute_final_barrier(iterate: CoupledIterate) -> float:
-    """Return the barrier at which the objective exceeds the optimum by the relative gap.
+def compute_final_barrier(objective: float, active_weight: float, options: SolverOptions) -> float:
+    """Return the barrier at which the scaled ``objective`` exceeds the optimum by the relative gap.
 
-    Each active inequality adds the barrier times its weight, and about one is active per free variable.
+    Each active inequality adds the barrier times its weight; ``active_weight`` is the sum of those weights.
     """
-    network, options = iterate.problem.network, iterate.options
-    gap = np.clip(options.relative_gap_per_feeder * len(iterate.power), *options.relative_gap_range)
-    weight = 1 + 2 * network.generators.in_service.sum() + 4 * abs(iterate.power).sum() / network.base_mva
-    return float(
-        np.clip(gap * iterate.cost_scale * abs(iterate.compute_objective()) / weight, *options.final_barrier_range)
-    )
+    return float(np.clip(options.relative_gap * abs(objective) / active_weight, *options.final_barrier_range))
 
 
-def choose_barrier(
+def is_barrier_final(barrier: float, final_barrier: float, options: SolverOptions) -> bool:
+    return barrier <= options.final_barrier_factor * final_barrier
+
+
+def is_centered(residuals: Residuals, barrier: float, options: SolverOptions) -> bool:
+    """Return whether the barrier problem is solved so well that only a smaller barrier can bring progress."""
+    return max(residuals.largest_primal, residuals.worst_dual) <= options.centered_tolerance * barrier
+
+
+def lower_barrier(
     barrier: float,
     mean_product: float,
     step_length: float,
@@ -31,6 +35,21 @@ def choose_barrier(
 
     ``mean_product`` is the mean of the master's ``slack * dual``, and ``step_length`` that of the last step.
     """
+    if is_barrier_final(barrier, final_barrier, options):
+        return barrier
     target = mean_product * max(options.barrier_ratio, (1 - step_length) ** 2)
     error = max(residuals.primal, residuals.mismatch, residuals.largest_dual)
-    return min(barrier, max(target, error / options.level_tolerance, final_barrier))
+    floor = max(error / options.level_tolerance, residuals.relative_mismatch / options.relative_mismatch_tolerance)
+    return min(barrier, max(target, floor, final_barrier))
+
+
+def raise_barrier(
+    target: float, barrier: float, omitted_product: float, regularization: float, options: SolverOptions
+) -> float:
+    """Return ``target``, or more if the Newton direction from ``barrier`` toward it shows that it is too small.
+
+    Newton's method omits each product ``ds * dz``. Where the largest, ``omitted_product``, far exceeds the barrier,
+    the step cannot follow the central path. This test does not depend on the scale of any variable or price.
+    """
+    off_path = min(omitted_product / options.product_tolerance, options.barrier_growth * barrier, options.cold_barrier)
+    return max(target, off_path, min(barrier, options.barrier_per_regularization * regularization))

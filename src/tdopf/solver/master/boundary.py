@@ -11,6 +11,7 @@ from scipy import sparse
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 
@@ -18,7 +19,8 @@ from tdopf.solver.transmission.iterate import MasterIterate
 class Attachment:
     """Which bus each feeder is attached to."""
 
-    def __init__(self, network: TransmissionNetwork, bus_numbers: Sequence[int]) -> None:
+    def __init__(self, network: TransmissionNetwork, names: Sequence[str], bus_numbers: Sequence[int]) -> None:
+        self.feeder_names = names
         self.bus_index = find_bus_indices(network.buses, bus_numbers)
         count = len(bus_numbers)
         entries = (np.full(count, 1 / network.base_mva), (self.bus_index, np.arange(count)))
@@ -33,7 +35,9 @@ class FeederModels:
     """The quadratic models of one round of replies, at the master iterate and the barrier of that round."""
 
     def __init__(self, attachment: Attachment, replies: FloatArray, iterate: MasterIterate, barrier: float) -> None:
-        self._attachment, self._replies, self._barrier = attachment, replies, barrier
+        self.attachment, self.replies, self.barrier = attachment, replies, barrier
+        self._voltage = iterate.voltage
+        self._compliance = replies[:, Reply.COMPLIANCE_P : Reply.COMPLIANCE_Q + 1]
         self._slope = replies[:, Reply.SLOPE_P : Reply.SLOPE_Q + 1]
         self.voltage_mismatch = iterate.voltage[attachment.bus_index] - replies[:, Reply.ANCHOR_V]
         # The master's stationarity residual in the feeders' P and Q.
@@ -41,35 +45,60 @@ class FeederModels:
 
     def compute_matrix_terms(self) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the curvature, slope and compliance that ``NewtonSystem`` takes."""
-        replies, sum_by_bus = self._replies, self._attachment.sum_by_bus
-        first, ratio = replies[:, Reply.COMPLIANCE_P], replies[:, Reply.Q_PER_P]
-        entries = np.column_stack(
-            [first, ratio * first, ratio * first, ratio**2 * first + replies[:, Reply.COMPLIANCE_Q]]
-        )
+        replies, sum_by_bus = self.replies, self.attachment.sum_by_bus
+        (first, second), ratio = self._compliance.T, replies[:, Reply.Q_PER_P]
+        entries = np.column_stack([first, ratio * first, ratio * first, ratio**2 * first + second])
         return sum_by_bus(replies[:, Reply.CURVATURE]), sum_by_bus(self._slope), sum_by_bus(entries).reshape(-1, 2, 2)
 
-    def compute_step(self, direction: MasterIterate | None) -> FloatArray:
-        """Return the STEP columns of ``Request`` for the master's full step along ``direction``."""
-        replies, bus_index = self._replies, self._attachment.bus_index
-        rise = self.voltage_mismatch + (direction.voltage[bus_index] if direction else 0.0)
-        p_price, q_price = (self.price_mismatch + (direction.y[bus_index] if direction else 0.0)).T
-        u = -replies[:, Reply.COMPLIANCE_P] * (p_price + replies[:, Reply.Q_PER_P] * q_price)
-        return np.column_stack([replies[:, Reply.ANCHOR_V] + rise, u, -replies[:, Reply.COMPLIANCE_Q] * q_price])
+    def describe_step(self, direction: MasterIterate | None) -> tuple[FloatArray, FloatArray]:
+        """Return each feeder's voltage after the full step ``direction``, and the change of its marginal values."""
+        bus_index = self.attachment.bus_index
+        if direction is None:
+            return self._voltage[bus_index], self.price_mismatch
+        return self._voltage[bus_index] + direction.voltage[bus_index], self.price_mismatch + direction.y[bus_index]
 
-    def predict_power(self, step: FloatArray, barrier: float) -> FloatArray:
-        """Return each feeder's boundary P and Q at the end of ``step``."""
-        replies, (voltage, u, w) = self._replies, step.T
-        power = replies[:, Reply.ANCHOR_P : Reply.ANCHOR_Q + 1] + np.column_stack(
-            [u, replies[:, Reply.Q_PER_P] * u + w]
-        )
-        power += (barrier - self._barrier) * replies[:, Reply.ANCHOR_P_BY_BARRIER : Reply.ANCHOR_Q_BY_BARRIER + 1]
+    def _compute_responses(self, marginal_step: FloatArray) -> FloatArray:
+        """Return [feeder, (u, w)]; see ``Reply``."""
+        p_price, q_price = marginal_step.T
+        return -self._compliance * np.column_stack([p_price + self.replies[:, Reply.Q_PER_P] * q_price, q_price])
+
+    def predict_power(self, direction: MasterIterate | None, barrier: float) -> FloatArray:
+        """Return each feeder's boundary P and Q after the full step ``direction``."""
+        replies, (voltage, marginal_step) = self.replies, self.describe_step(direction)
+        power = self._compute_responses(marginal_step)
+        power[:, 1] += replies[:, Reply.Q_PER_P] * power[:, 0]
+        power += replies[:, Reply.ANCHOR_P : Reply.ANCHOR_Q + 1]
+        power += (barrier - self.barrier) * replies[:, Reply.ANCHOR_P_BY_BARRIER : Reply.ANCHOR_Q_BY_BARRIER + 1]
         return power + self._slope * (voltage - replies[:, Reply.ANCHOR_V])[:, None]
+
+    def restrict_powers(self, direction: MasterIterate, options: SolverOptions) -> bool:
+        """Return whether ``direction`` asks a feeder for much more power than its DERs have.
+
+        If so, replace the tangent of every saturating response by its secant.
+        """
+        replies, response = self.replies, self._compute_responses(self.describe_step(direction)[1])
+        size, ranges = replies[:, Reply.SIZE, None], replies[:, Reply.P_FALL : Reply.Q_RISE + 1]
+        allowed = np.where(response > 0, ranges[:, 2:], ranges[:, :2]) + options.power_range_allowance * size
+        if not (abs(response) > allowed + options.power_excess_fraction * size).any():
+            return False
+        self._compliance = self._compliance / np.maximum(abs(response) / allowed, 1.0)
+        return True
+
+    def compute_window_distances(self, rise: FloatArray, smallest_pu: float) -> FloatArray:
+        """Return how far each bus's voltage can move in the direction of ``rise`` within its feeders' windows."""
+        replies, bus_index = self.replies, self.attachment.bus_index
+        voltage, distances = self._voltage[bus_index], np.full(len(rise), np.inf)
+        distance = np.where(
+            rise[bus_index] > 0, replies[:, Reply.VOLTAGE_MAX] - voltage, voltage - replies[:, Reply.VOLTAGE_MIN]
+        )
+        np.minimum.at(distances, bus_index, np.maximum(distance, np.maximum(abs(self.voltage_mismatch), smallest_pu)))
+        return distances
 
     def compute_right_hand_sides(self, barrier: float) -> tuple[FloatArray, FloatArray]:
         """Return each bus's draw and voltage gradient at the master's present iterate and at ``barrier``."""
-        replies, sum_by_bus = self._replies, self._attachment.sum_by_bus
-        gradient = replies[:, Reply.GRADIENT_V] + (barrier - self._barrier) * replies[:, Reply.GRADIENT_V_BY_BARRIER]
+        replies, sum_by_bus = self.replies, self.attachment.sum_by_bus
+        gradient = replies[:, Reply.GRADIENT_V] + (barrier - self.barrier) * replies[:, Reply.GRADIENT_V_BY_BARRIER]
         gradient += replies[:, Reply.CURVATURE] * self.voltage_mismatch + (self._slope * self.price_mismatch).sum(
             axis=1
         )
-        return sum_by_bus(self.predict_power(self.compute_step(None), barrier)), sum_by_bus(gradient)
+        return sum_by_bus(self.predict_power(None, barrier)), sum_by_bus(gradient)

@@ -1,31 +1,26 @@
 """The master's iterate together with the feeders' replies to it, and the moves that keep the two consistent."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.interface import ConvergenceError, FeederCommand, FeederPool, Operation
+from tdopf.solver.interface import ConvergenceError, FeederCommand, FeederPool, Operation, StepDetails
 from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
+from tdopf.solver.master.acceptance import is_step_acceptable
+from tdopf.solver.master.barrier_update import compute_final_barrier, is_centered, lower_barrier
 from tdopf.solver.master.boundary import Attachment, FeederModels
-from tdopf.solver.master.proximal import ProximalWeights
-from tdopf.solver.master.windows import VoltageWindows
+from tdopf.solver.master.residuals import Residuals, compute_residuals
+from tdopf.solver.master.step import Step, compute_step
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.protocol import (
-    Action,
-    AdvanceParameters,
-    DevicePolicy,
-    Reply,
-    Request,
-    StartParameters,
-)
+from tdopf.solver.protocol import Action, AdvanceParameters, DevicePolicy, Reply, Request, StartParameters
 from tdopf.solver.transmission.iterate import MasterIterate
-from tdopf.solver.transmission.newton import NewtonSystem
-from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, Softness, compute_max_norm
+from tdopf.solver.transmission.problem import MasterPoint, MasterProblem, Softness
 from tdopf.solver.transmission.start import build_cold_start
-from tdopf.solver.transmission.steps import Step, compute_corrected_direction
-from tdopf.solver.units import PRICE_SCALE
+
+_DIVERGED = Residuals(*[math.inf] * len(Residuals._fields))
 
 
 class ViolationPenalty(NamedTuple):
@@ -33,28 +28,6 @@ class ViolationPenalty(NamedTuple):
 
     master: float
     feeder: float
-
-
-class Residuals(NamedTuple):
-    """Optimality errors of the whole problem. Primal ones are in per unit, and dual ones relative to the price."""
-
-    primal: float
-    mismatch: float  # Between the master's boundary values and the feeders'.
-    violation: float  # Of the feeders' limits.
-    dual: float  # A mean magnitude, which bounds the first-order gain in relative cost.
-    complementarity: float
-
-    @property
-    def largest_primal(self) -> float:
-        return max(self.primal, self.mismatch, self.violation)
-
-    @property
-    def largest_dual(self) -> float:
-        return max(self.dual, self.complementarity)
-
-
-def _compute_mean_magnitude(values: FloatArray) -> float:
-    return float(abs(values).sum() / max(1, values.size))
 
 
 class CoupledIterate:
@@ -70,7 +43,6 @@ class CoupledIterate:
     def __init__(self, problem: MasterProblem, attachment: Attachment, pool: FeederPool) -> None:
         self.problem, self.attachment, self.pool = problem, attachment, pool
         self.options, self.cost_scale = problem.options, problem.cost_scale
-        self._windows = VoltageWindows(problem.formulation, attachment.bus_index, self.options)
         self.iteration_count = 0
         self.round_count = 0
 
@@ -84,11 +56,12 @@ class CoupledIterate:
     ) -> None:
         """Begin a run. With ``violation_penalty``, it minimizes the violations instead of the cost."""
         problem, bus_index = self.problem, self.attachment.bus_index
-        self.minimizes_violation, softness = violation_penalty is not None, violation_penalty or (0.0, 0.0)
+        self.minimizes_violation = violation_penalty is not None
+        self._penalty = violation_penalty or ViolationPenalty(0.0, 0.0)
         problem.cost_scale = 0.0 if self.minimizes_violation else self.cost_scale
-        self.barrier, self.length, self._regularization, self._softness = barrier, 0.0, 0.0, softness[0]
-        self._proximal = ProximalWeights(problem.bus_count, bus_index, self.options)
-        price = 0.0 if self.minimizes_violation else self.options.cold_price
+        self.barrier, self.length, self._regularization = barrier, 0.0, 0.0
+        self._step: Step | None = None
+        price = 0.0 if self.minimizes_violation else self.options.reference_price
         if warm is None:
             buses = problem.network.buses
             voltage = np.clip(1.0, buses.voltage_min_pu[bus_index], buses.voltage_max_pu[bus_index])
@@ -96,12 +69,9 @@ class CoupledIterate:
         else:
             rows = np.column_stack([warm.voltage[bus_index], warm.y[bus_index]])
         rows = np.column_stack([rows, device_policies or [DevicePolicy.OPTIMIZE] * len(rows)])
-        parameters = StartParameters(warm is not None, problem.cost_scale * problem.network.base_mva, softness[1])
-        self.replies = self._exchange(Operation.START, parameters, rows)
-        self.power = self._get_draw()
-        self._windows.remove_windows()
-        if not self.minimizes_violation:
-            self._windows.apply_windows(self.replies, None)
+        price_scale = problem.cost_scale * problem.network.base_mva
+        self._exchange(Operation.START, StartParameters(warm is not None, price_scale, self._penalty.feeder), rows)
+        self.power = self.replies[:, Reply.DRAW_P : Reply.DRAW_Q + 1]
         if warm is None:
             self.master = build_cold_start(problem, barrier, self.attachment.sum_by_bus(self.power))
             self.master.y[:, 0] = price * problem.network.buses.in_service * (len(bus_index) > 0)
@@ -109,159 +79,118 @@ class CoupledIterate:
             self.master = warm.copy()
             center_pairs(self.master.s, self.master.z, barrier, 1.0)
         self._evaluate()
+        self._check_finite()
 
     def recenter(self, barrier: float, *, rounds_devices: bool = False) -> None:
         """Move the slacks and duals to ``barrier``."""
-        self.barrier, self.length = barrier, 0.0
+        self.barrier, self.length, self._step = barrier, 0.0, None
         center_pairs(self.master.s, self.master.z, barrier, 1.0)
         parameters = AdvanceParameters(Action.ROUND if rounds_devices else Action.RECENTER)
-        self.replies = self._exchange(Operation.ADVANCE, parameters, np.zeros((len(self.power), len(Request))))
+        self._exchange(Operation.ADVANCE, parameters, np.zeros((len(self.power), len(Request))))
         self._evaluate()
+        self._check_finite()
 
     def take_step(
-        self, barrier: float, strategy: SolverOptions, final_weight: float = 0.0, prediction_tolerance: float = 0.0
+        self, final_barrier: float, options: SolverOptions, final_weight: float = 0.0, *, is_stalling: bool = False
     ) -> None:
-        """Take one Newton step of the master toward the central point at ``barrier``."""
-        models, start, start_power = self._models, self.master, self.power
-        for _ in range(self.options.direction_limit):
-            system, target, (direction, length, dual_length) = self._compute_direction(barrier, strategy, final_weight)
-            if target > self.options.voltage_radius_barrier or not self._proximal.damp_long_step(
-                direction, strategy.voltage_radius_pu
-            ):
-                break
-        # A feeder's cost is comparable between two points only at one barrier.
-        searches_line, barrier, self.barrier = strategy.searches_line and target == self.barrier, target, target
-        step = models.compute_step(direction)
-        action = Action.TRIAL_STEP if searches_line else Action.STEP
-        parameters = AdvanceParameters(action, length, final_weight, strategy.overshoot, strategy.feeder_step_limit)
-        if strategy.predicts_replies:
-            # A feeder can defer only a full step, and its marginal values follow the master's primal length.
-            dual_length = max(dual_length, length)
-            power_tolerance_mw = self.options.primal_tolerance * self.problem.network.base_mva
-            parameters = parameters._replace(
-                prediction_tolerance=prediction_tolerance, power_tolerance_mw=power_tolerance_mw
-            )
-        if strategy.length_quantile is not None and len(step):
-            lengths = self._exchange(Operation.PROBE, parameters, step)
-            limit = float(np.quantile(lengths, strategy.length_quantile, method="lower"))
-            length, dual_length = min(length, limit), min(dual_length, limit)
-
-        self.iteration_count += 1
-        weight = 2 * compute_max_norm(start.y + direction.y) if searches_line else 0.0
-        merit = self._compute_merit(weight) if searches_line else 0.0
-        for _ in range(self.options.backtrack_limit):
-            self.length = min(length, dual_length)
-            self.master = MasterIterate(
-                start.x + length * direction.x, start.y + length * direction.y, start.s.copy(), start.z.copy()
-            )
-            step_pairs(self.master.s, self.master.z, direction.s, direction.z, length, dual_length, barrier)
-            self.power = start_power + length * (models.predict_power(step, barrier) - start_power)
-            rows = np.column_stack([step, self.master.voltage[self.attachment.bus_index], self.power])
-            self.replies = self._exchange(Operation.ADVANCE, parameters._replace(action=action, length=length), rows)
-            self._evaluate(moves_windows=not final_weight or self.residuals.mismatch > self.options.settled_mismatch)
-            if not searches_line or self._compute_merit(weight) <= merit + 1e-9 * abs(merit):
-                break
-            action, length, dual_length = Action.RETRY, length / 2, dual_length / 2
-        if not self.minimizes_violation:
-            self._proximal.adapt_weights(system.point, self.point, self.length, barrier)
-
-    def _compute_direction(
-        self, barrier: float, strategy: SolverOptions, final_weight: float
-    ) -> tuple[NewtonSystem, float, Step]:
-        """Return the factored system, the barrier that the step aims at, and the step."""
-        curvature, slope, compliance = self._models.compute_matrix_terms()
-        system = NewtonSystem(
+        """Take one Newton step of the master along the central path, shortened while the replies reject it."""
+        models, start_power, start_residuals, master = self._models, self.power, self.residuals, self.master
+        mean_product = float(master.s @ master.z) / len(master.s) if len(master.s) else self.barrier
+        self._step = step = compute_step(
             self.point,
-            curvature + self._proximal.voltage_weight,
-            slope,
-            compliance,
-            previous_regularization=self._regularization,
-            proximal_weight=max(self._proximal.weight, final_weight * self.options.master_final_weight_factor),
+            models,
+            lower_barrier(self.barrier, mean_product, self.length, start_residuals, final_barrier, options),
+            options,
+            is_centered=is_centered(start_residuals, self.barrier, options),
+            last_rise=self.length * self._step.direction.voltage if is_stalling and self._step else None,
+            regularization=self._regularization,
+            proximal_weight=final_weight * options.master_final_weight_factor,
         )
-        self._regularization = system.regularization or self._regularization
-        barrier = max(barrier, min(self.barrier, self.options.barrier_per_regularization * system.regularization))
-        draw, gradient = self._models.compute_right_hand_sides(barrier)
-        fraction, margin = 0.99 + strategy.overshoot, strategy.margin * barrier**0.5
-        return system, barrier, compute_corrected_direction(system, barrier, draw, gradient, fraction, margin)
+        self.barrier, self._regularization = step.barrier, step.regularization or self._regularization
+        power_step = models.predict_power(step.direction, step.barrier) - start_power
+        parameters = AdvanceParameters(
+            Action.STEP,
+            step.length,
+            final_weight,
+            options.overshoot,
+            options.feeder_step_limit,
+            options.primal_tolerance * self.problem.network.base_mva,
+        )
+        self.iteration_count += 1
+        for self._rejection_count in range(options.rejection_limit + 1):
+            self.length = parameters.length
+            self.master, self.power = _move_master(step, self.length), start_power + self.length * power_step
+            boundary = (self.master.voltage[self.attachment.bus_index], self.power)
+            self._exchange(
+                Operation.ADVANCE, parameters, np.column_stack([*models.describe_step(step.direction), *boundary])
+            )
+            self._evaluate()
+            if is_step_acceptable(start_residuals, self.residuals, step.barrier, options):
+                break
+            parameters = parameters._replace(action=Action.RETRY, length=options.backtracking_factor * self.length)
+        self._check_finite()
 
     def compute_objective(self) -> float:
         """Return the cost of generators and DERs in $/h."""
         if self.minimizes_violation:
             return self.point.cost
-        return self.point.cost + float(self.replies[:, Reply.DER_COST].sum()) / (
-            self.cost_scale * self.problem.network.base_mva
-        )
+        feeder_cost = float(self.replies[:, Reply.DER_COST].sum())
+        return self.point.cost + feeder_cost / (self.cost_scale * self.problem.network.base_mva)
 
-    def compute_mean_product(self) -> float:
-        """Return the mean of the master's ``slack * dual``."""
-        return float(self.master.s @ self.master.z) / len(self.master.s) if len(self.master.s) else self.barrier
+    def estimate_balanced_objective(self) -> float:
+        """Return the objective in $/h after a step that only removes the master's imbalance, to first order."""
+        return self.compute_objective() + float((self.master.y * self.point.balance).sum()) / self.cost_scale
+
+    def compute_final_barrier(self) -> float:
+        """About one inequality is active for each generator's P and Q, and one for each DER's, weighted by its size."""
+        network = self.problem.network
+        weight = 1 + 2 * network.generators.in_service.sum() + 4 * abs(self.power).sum() / network.base_mva
+        return compute_final_barrier(self.cost_scale * self.compute_objective(), float(weight), self.options)
 
     def has_relaxed_devices(self) -> bool:
         return bool(self.replies[:, Reply.RELAXED_DEVICE_COUNT].any())
 
-    def _get_draw(self) -> FloatArray:
-        return self.replies[:, Reply.DRAW_P : Reply.DRAW_Q + 1]
+    def describe_step(self) -> StepDetails:
+        step, errors = self._step, self.replies[:, Reply.PRIMAL_RESIDUAL : Reply.VIOLATION + 1].max(axis=1)
+        return StepDetails(
+            violation=self.residuals.violation,
+            regularization=step.regularization if step else 0.0,
+            factorization_count=step.factorization_count if step else 0,
+            rejection_count=self._rejection_count if step else 0,
+            worst_feeder_index=int(errors.argmax()) if len(errors) else None,
+        )
 
-    def _exchange(self, operation: Operation, parameters: tuple[float, ...], rows: FloatArray) -> FloatArray:
+    def _exchange(self, operation: Operation, parameters: tuple[float, ...], rows: FloatArray) -> None:
+        self.replies = np.empty((0, len(Reply)))
         if not len(rows):
-            return np.empty((0, len(Reply)))
+            return
         self.round_count += 1
-        replies = self.pool.exchange(
-            FeederCommand(operation, self.barrier, self.options.boundary_penalty, tuple(map(float, parameters))), rows
-        )
-        if not np.isfinite(replies).all():
-            index = np.isfinite(replies).all(axis=1).argmin()
-            raise ConvergenceError(f"did not converge: the power flow of the feeder in row {index + 1} diverged")
-        return replies
+        command = FeederCommand(operation, self.barrier, self.options.boundary_penalty, tuple(map(float, parameters)))
+        self.replies = self.pool.exchange(command, rows)
 
-    def _compute_merit(self, weight: float) -> float:
-        """Return the barrier objective plus ``weight`` times the l1 norm of all residuals and mismatches."""
-        point, replies = self.point, self.replies
-        mismatch = abs(self.power - replies[:, Reply.ANCHOR_P : Reply.ANCHOR_Q + 1]).sum()
-        voltage_term = 2 * abs(replies[:, Reply.GRADIENT_V] * self._models.voltage_mismatch).sum()
-        feeder_terms = (replies[:, Reply.COST].sum() + weight * mismatch + voltage_term) / self.problem.network.base_mva
-        return (
-            self.problem.cost_scale * point.cost
-            - self.barrier * point.log_slack_sum
-            + weight * point.violation
-            + feeder_terms
-        )
+    def _evaluate(self) -> None:
+        if not np.isfinite(self.replies).all():
+            self.residuals = _DIVERGED
+            return
+        softness = Softness(self._penalty.master, self._penalty.master)
+        draw, gradient = map(self.attachment.sum_by_bus, (self.power, self.replies[:, Reply.GRADIENT_V]))
+        self._models = FeederModels(self.attachment, self.replies, self.master, self.barrier)
+        self.point = self.problem.evaluate_point(self.master, draw, gradient, softness)
+        residuals = compute_residuals(self.point, self._models, self.power)
+        self.residuals = residuals if np.isfinite(residuals).all() else _DIVERGED
 
-    def _evaluate(self, *, moves_windows: bool = True) -> None:
-        replies, master = self.replies, self.master
-        if moves_windows and not self.minimizes_violation:
-            self._windows.apply_windows(replies, master)
-        self._models = models = FeederModels(self.attachment, replies, master, self.barrier)
-        softness = Softness(
-            self._softness,
-            self._softness
-            or self.options.balance_softness_per_barrier * max(self.barrier - self.options.exact_balance_barrier, 0.0),
-        )
-        draw, gradient = map(self.attachment.sum_by_bus, (self.power, replies[:, Reply.GRADIENT_V]))
-        self.point = point = self.problem.evaluate_point(master, draw, gradient, softness)
-        # The weight serves the stopping test on the cost; it would only delay the barrier's earlier reductions.
-        # Among many feeders, a small cycle can hold the weighted residual above the tolerance.
-        is_weighted = (
-            self.barrier <= self.options.weighted_stationarity_barrier
-            and not self.minimizes_violation
-            and len(replies) < self.options.large_grid_feeder_count
-        )
-        stationarity = point.stationarity * (self.options.stationarity_weight if is_weighted else 1.0) / PRICE_SCALE
-        # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
-        stationarity[1 : master.y.size : 2] /= 1 + abs(self.attachment.sum_by_bus(replies[:, Reply.CURVATURE])) / (
-            10 * PRICE_SCALE
-        )
-        dual_terms = (stationarity, replies[:, Reply.DUAL_RESIDUAL], models.price_mismatch / PRICE_SCALE)
-        largest_product = compute_max_norm(master.s * master.z) / (PRICE_SCALE * point.dual_scale)
-        self.residuals = Residuals(
-            primal=max(point.primal_error, compute_max_norm(replies[:, Reply.PRIMAL_RESIDUAL])),
-            mismatch=max(
-                compute_max_norm(self.power - self._get_draw()) / self.problem.network.base_mva,
-                compute_max_norm(models.voltage_mismatch),
-            ),
-            violation=compute_max_norm(replies[:, Reply.VIOLATION]),
-            dual=max(map(_compute_mean_magnitude, dual_terms)) / point.dual_scale,
-            complementarity=max(largest_product, _compute_mean_magnitude(replies[:, Reply.COMPLEMENTARITY])),
-        )
-        if not np.isfinite(self.residuals).all():
-            raise ConvergenceError("did not converge: the transmission network's residuals are not finite")
+    def _check_finite(self) -> None:
+        if self.residuals is not _DIVERGED:
+            return
+        if len(rows := np.flatnonzero(~np.isfinite(self.replies).all(axis=1))):
+            raise ConvergenceError(
+                f"did not converge: the power flow of feeder {self.attachment.feeder_names[rows[0]]} diverged"
+            )
+        raise ConvergenceError("did not converge: the transmission network's residuals are not finite")
+
+
+def _move_master(step: Step, length: float) -> MasterIterate:
+    start, direction = step.start, step.direction
+    end = MasterIterate(start.x + length * direction.x, start.y + length * direction.y, start.s.copy(), start.z.copy())
+    step_pairs(end.s, end.z, direction.s, direction.z, length, length, step.barrier)
+    return end

@@ -10,7 +10,6 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.solver.interface import ConvergenceError
-from tdopf.solver.master.barrier_update import choose_barrier
 from tdopf.solver.master.coupled import CoupledIterate, ViolationPenalty
 from tdopf.solver.master.loop import Observer, report_iteration
 from tdopf.solver.protocol import Reply
@@ -38,7 +37,15 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
 
     Raise ``ConvergenceError`` if it reaches neither a feasible point nor a stationary violation.
     """
-    options = replace(iterate.options, barrier_ratio=0.1, level_tolerance=300, iteration_limit=60)
+    options = replace(
+        iterate.options,
+        barrier_ratio=0.1,
+        level_tolerance=300,
+        iteration_limit=60,
+        trust_region_barrier=0.0,
+        product_tolerance=np.inf,
+        rejection_limit=0,
+    )
     softness, smallest_violation = _FEEDER_SOFTNESS, np.inf
     iterate.start(_INITIAL_BARRIER, None, violation_penalty=ViolationPenalty(_MASTER_SOFTNESS, softness))
     history: list[tuple[float, float]] = []
@@ -47,17 +54,7 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
             softness *= (smallest_violation / _TYPICAL_VIOLATION) ** 2
             iterate.start(_INITIAL_BARRIER, None, violation_penalty=ViolationPenalty(_MASTER_SOFTNESS, softness))
             history.clear()
-        iterate.take_step(
-            choose_barrier(
-                iterate.barrier,
-                iterate.compute_mean_product(),
-                iterate.length,
-                iterate.residuals,
-                _FINAL_BARRIER,
-                options,
-            ),
-            options,
-        )
+        iterate.take_step(_FINAL_BARRIER, options)
         report_iteration(iterate, observe)
         smallest_violation = min(smallest_violation, iterate.residuals.violation)
         if max(*iterate.residuals[:3], compute_max_norm(_get_master_violations(iterate))) <= RELEASE_TOLERANCE:

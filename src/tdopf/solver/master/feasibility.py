@@ -13,10 +13,16 @@ from tdopf.solver.transmission.problem import MasterProblem
 
 
 def is_feasible(
-    network: TransmissionNetwork, feeder_bus_numbers: Sequence[int], pool: FeederPool, options: SolverOptions
+    network: TransmissionNetwork,
+    feeder_names: Sequence[str],
+    feeder_bus_numbers: Sequence[int],
+    pool: FeederPool,
+    options: SolverOptions,
 ) -> bool:
     """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
-    iterate = CoupledIterate(MasterProblem(network, options), Attachment(network, feeder_bus_numbers), pool)
+    iterate = CoupledIterate(
+        MasterProblem(network, options), Attachment(network, feeder_names, feeder_bus_numbers), pool
+    )
     with suppress(ConvergenceError):
         while True:
             with suppress(FeederStateLostError):

@@ -20,11 +20,11 @@ class InfeasibilityMonitor:
     def suggests_infeasibility(self, iterate: CoupledIterate) -> bool:
         """Record ``iterate``, and return whether a violation is steady or the multipliers diverge."""
         point, y, options, history = iterate.point, iterate.master.y, self._options, self._violations
-        imbalance = abs(point.balance[:, 0] + point.softness.balance * y[:, 0]).sum()
+        imbalance = abs(point.balance[:, 0]).sum()
         history.append(np.append(iterate.replies[:, Reply.VIOLATION], imbalance))
         threshold = np.maximum(options.steady_ratio * np.max(history, axis=0), options.smallest_steady_violation)
         is_steady = np.min(history, axis=0) > threshold
-        is_steady[-1] &= compute_max_norm(y) > options.scarcity_price and imbalance > 2 * abs(point.balance[:, 0]).sum()
+        is_steady[-1] &= compute_max_norm(y) > options.scarcity_price
         self._lengths.append(iterate.length)
         is_conclusive = len(history) == history.maxlen and sum(self._lengths) >= options.steady_total_length
         return bool(is_conclusive and is_steady.any()) or point.dual_scale > options.diverged_dual_scale

@@ -4,14 +4,16 @@ import math
 from enum import Enum, auto
 from typing import NamedTuple
 
-from tdopf.solver.master.coupled import Residuals
+from tdopf.solver.master.acceptance import FilterEntry, update_filter
+from tdopf.solver.master.barrier_update import is_barrier_final
+from tdopf.solver.master.residuals import Residuals
 from tdopf.solver.options import SolverOptions
 
 
 class Status(Enum):
     CONVERGED = auto()
     READY_TO_ROUND = auto()
-    STALLED = auto()  # The run returns to a larger barrier.
+    STALLED = auto()  # A restoration follows.
     FAILED = auto()
     PROGRESSING = auto()
 
@@ -20,50 +22,69 @@ class Snapshot(NamedTuple):
     """What the decisions know about an iterate."""
 
     residuals: Residuals
-    objective: float
+    objective: float  # In $/h, with the balances' residuals valued at their prices.
     barrier: float
     final_barrier: float
     has_relaxed_devices: bool = False
-    has_predicted_replies: bool = False
 
 
 class Progress(NamedTuple):
-    best_error: float = math.inf
-    best_objective: float = math.inf
-    stall_count: int = 0  # Iterations since the last progress.
-    recovery_count: int = 0
+    """What the decisions remember of a run."""
+
+    entries: tuple[FilterEntry, ...] = ()
+    stall_count: int = 0  # Iterations since the filter accepted one.
+    restoration_count: int = 0
+    objective: float = math.inf  # Of the last iterate.
+    # Of a proximal term that grows while the point is stationary, so that the remaining steps only restore balance.
+    final_weight: float = 0.0
 
 
 def compute_error(residuals: Residuals, options: SolverOptions) -> float:
     """Return the largest residual as a multiple of its tolerance."""
-    return max(residuals.largest_primal / options.primal_tolerance, residuals.largest_dual / options.dual_tolerance)
+    return max(
+        residuals.largest_primal / options.primal_tolerance,
+        residuals.largest_dual / options.dual_tolerance,
+        residuals.worst_dual / options.worst_dual_tolerance,
+    )
 
 
-def is_barrier_final(barrier: float, final_barrier: float, options: SolverOptions) -> bool:
-    return barrier <= options.final_barrier_factor * final_barrier
+def _is_stationary(snapshot: Snapshot, previous_objective: float, options: SolverOptions) -> bool:
+    """Along an almost flat direction, a residual within ``dual_tolerance`` can still hide a gain of 1e-6."""
+    residuals, change = snapshot.residuals, abs(snapshot.objective - previous_objective)
+    return residuals.dual <= options.dual_tolerance and (
+        residuals.master_dual <= options.master_dual_tolerance
+        or change <= options.objective_change_tolerance * abs(snapshot.objective)
+    )
+
+
+def _adapt_final_weight(weight: float, is_stationary: bool, options: SolverOptions) -> float:
+    """The weight falls gradually, because without it the next step can undo the balance that the last ones restored."""
+    smallest, largest = options.final_weight_range
+    if is_stationary:
+        return min(max(options.final_weight_growth * weight, smallest), largest)
+    return weight / options.final_weight_decay if weight > smallest / options.final_weight_growth else 0.0
 
 
 def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOptions) -> tuple[Status, Progress]:
     """Return what the loop does next, and the updated record of its progress."""
     if snapshot.has_relaxed_devices and snapshot.barrier <= options.rounding_barrier:
-        return Status.READY_TO_ROUND, progress._replace(best_error=math.inf)
-    error, objective = compute_error(snapshot.residuals, options), snapshot.objective
-    if (
-        error <= 1
-        and is_barrier_final(snapshot.barrier, snapshot.final_barrier, options)
-        and not snapshot.has_predicted_replies
-    ):
+        return Status.READY_TO_ROUND, Progress(restoration_count=progress.restoration_count)
+    error = compute_error(snapshot.residuals, options)
+    is_final = is_barrier_final(snapshot.barrier, snapshot.final_barrier, options)
+    is_stationary = is_final and _is_stationary(snapshot, progress.objective, options)
+    if is_stationary and error <= 1:
         return Status.CONVERGED, progress
-    if error < options.progress_ratio * progress.best_error:
-        return Status.PROGRESSING, progress._replace(best_error=error, best_objective=objective, stall_count=0)
-    if objective < progress.best_objective - options.significant_cost_fraction * abs(objective):
-        return Status.PROGRESSING, progress._replace(best_objective=objective, stall_count=0)
-    progress = progress._replace(stall_count=progress.stall_count + 1)
-    if progress.stall_count < options.stall_limit:
-        return Status.PROGRESSING, progress
-    if (
-        progress.recovery_count == options.recovery_limit
-        or snapshot.residuals.primal > options.recoverable_primal_residual
-    ):
+    is_stationary &= snapshot.residuals.worst_dual <= options.worst_dual_tolerance
+    final_weight = _adapt_final_weight(progress.final_weight, is_stationary, options) if is_final else 0.0
+    progress = progress._replace(objective=snapshot.objective, final_weight=final_weight)
+
+    # A lower cost counts as progress once it exceeds a fraction of what the barrier itself adds to the cost.
+    gap = options.relative_gap * abs(snapshot.objective) * snapshot.barrier / snapshot.final_barrier
+    candidate = FilterEntry(error, snapshot.objective, snapshot.barrier)
+    if entries := update_filter(progress.entries, candidate, options.significant_gap_fraction * gap, options):
+        return Status.PROGRESSING, progress._replace(entries=entries, stall_count=0)
+    if progress.stall_count + 1 < options.stall_limit:
+        return Status.PROGRESSING, progress._replace(stall_count=progress.stall_count + 1)
+    if progress.restoration_count == options.restoration_limit:
         return Status.FAILED, progress
-    return Status.STALLED, progress._replace(best_error=math.inf, recovery_count=progress.recovery_count + 1)
+    return Status.STALLED, Progress(restoration_count=progress.restoration_count + 1)

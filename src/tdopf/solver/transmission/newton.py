@@ -122,7 +122,7 @@ def _increase_regularization(current: float, previous: float, options: SolverOpt
             f"did not converge: the master's KKT matrix has the wrong inertia at regularization {current:.0e}"
         )
     if current == 0:
-        return max(previous / 3, smallest) if previous else first
+        return max(previous / options.inertia_decay, smallest) if previous else first
     return current * (8 if previous else 100)
 
 

@@ -45,7 +45,8 @@ class MasterProblem:
         self.formulation = build_formulation(network)
         self.secondary_costs = SecondaryCosts(network, len(self.formulation.lower))
         self.bus_count = len(network.buses.number)
-        self.cost_scale = _compute_cost_scale(self.formulation)
+        reference_price = _estimate_reference_price(self.formulation, network.base_mva, options)
+        self.cost_scale = options.reference_price / reference_price
         self.linear_solver = BlockLDL(self.bus_count, list_edges(self.formulation))
 
     def evaluate_point(
@@ -155,9 +156,14 @@ def compute_nominal_ranges(model: Formulation) -> tuple[FloatArray, FloatArray]:
     return (lower + upper) / 2, upper - lower
 
 
-def _compute_cost_scale(model: Formulation) -> float:
-    generator_start = 2 * len(model.load)
-    generation = compute_nominal_ranges(model)[0][generator_start:].reshape(-1, 3)
-    marginal_cost = np.abs(equations.evaluate_costs(model.cost_polynomial, generation, 0)[1]) + model.epigraph_cost
-    largest = marginal_cost[model.is_free[generator_start::3]].max(initial=PRICE_SCALE)
-    return PRICE_SCALE / float(largest)
+def _estimate_reference_price(model: Formulation, base_mva: float, options: SolverOptions) -> float:
+    """Return, in $/h per unit of power, the price level of a merit-order dispatch. Idle offers do not affect it."""
+    midpoint, width = (values[2 * len(model.load) :].reshape(-1, 3) for values in compute_nominal_ranges(model))
+    offer = equations.evaluate_costs(model.cost_polynomial, midpoint, 0)[1] + model.epigraph_cost / 2
+    order = np.argsort(offer, kind="stable")
+    price, capacity = abs(offer[order]), width[order, 0]
+    demand = model.load.real.sum() - (midpoint[:, 0] - width[:, 0] / 2).sum()
+    dispatch = np.clip(demand - (capacity.cumsum() - capacity), 0.0, capacity)
+    floor = min(price[capacity > 0].max(initial=0.0), options.typical_price_per_mwh * base_mva)
+    levels = (price[dispatch > 0][-1], price @ dispatch / dispatch.sum()) if dispatch.any() else ()
+    return float(max(*levels, floor, options.smallest_price_per_mwh * base_mva))

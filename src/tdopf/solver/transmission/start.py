@@ -63,8 +63,9 @@ def export_iterate(problem: MasterProblem, iterate: MasterIterate) -> FloatArray
 def import_iterate(problem: MasterProblem, stored: FloatArray, barrier: float) -> MasterIterate | None:
     """Map an exported iterate onto ``problem``, whose loads, limits, costs and in-service flags may differ.
 
-    Inequalities that were stored keep their slack and multiplier, so a moved limit becomes a slack residual; new ones
-    are centered at ``barrier``. Return ``None`` if the numbers of buses, generators or branches differ.
+    An active inequality keeps its slack and multiplier, so the first step follows a limit that has moved. An inactive
+    one gets its present value as its slack, and a new one is centered at ``barrier``. Return ``None`` if the numbers of
+    buses, generators or branches differ.
     """
     model = problem.formulation
     if tuple(stored[: _HEADER_LENGTH - 1]) != _get_row_counts(model):
@@ -81,6 +82,8 @@ def import_iterate(problem: MasterProblem, stored: FloatArray, barrier: float) -
     stored_rows = np.searchsorted(stored_keys, keys)
     is_stored = np.append(stored_keys, -1)[stored_rows] == keys
     iterate.s[is_stored], iterate.z[is_stored] = s[stored_rows[is_stored]], z[stored_rows[is_stored]]
+    is_inactive = iterate.z < iterate.s
+    iterate.s[is_inactive] = np.maximum(problem.evaluate_point(iterate).inequality[is_inactive], 0.0)
     _center_inequalities(problem, iterate, np.flatnonzero(~is_stored), barrier)
     return iterate
 

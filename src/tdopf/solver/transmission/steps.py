@@ -1,41 +1,62 @@
-"""Higher-order corrections of the Newton direction. Each costs one solve with the existing factor."""
+"""The length of a Newton direction, and its second-order correction, which costs one solve with the existing factor."""
 
 from dataclasses import replace
-from typing import NamedTuple
 
 from tdopf.model.arrays import FloatArray
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
+from tdopf.solver.transmission.problem import MasterPoint
+from tdopf.solver.units import FRACTION_TO_BOUNDARY
 
 
-class Step(NamedTuple):
-    direction: MasterIterate
-    primal_length: float
-    dual_length: float
+def _compute_lengths(
+    iterate: MasterIterate, direction: MasterIterate, barrier: float, options: SolverOptions
+) -> tuple[float, float]:
+    widened = replace(iterate, s=iterate.s + options.margin * barrier**0.5)
+    return compute_step_lengths(widened, direction, FRACTION_TO_BOUNDARY + options.overshoot)
 
 
-def compute_corrected_direction(
+def compute_length(iterate: MasterIterate, direction: MasterIterate, barrier: float, options: SolverOptions) -> float:
+    """Return the largest step length, at most 1, at which no slack overshoots by more than ``options`` allow."""
+    return _compute_lengths(iterate, direction, barrier, options)[0]
+
+
+def _measure_constraint_curvature(
+    point: MasterPoint, direction: MasterIterate, length: float
+) -> tuple[FloatArray, FloatArray]:
+    """Return the second-order terms of the balances and the inequalities, per unit of ``length``."""
+    start = point.iterate
+    ahead, behind = (
+        point.problem.evaluate_point(replace(start, x=start.x + each * direction.x), point.draw, None, point.softness)
+        for each in (length, -length)
+    )
+    return (
+        ((ahead.balance + behind.balance) / 2 - point.balance) / length,
+        ((ahead.inequality + behind.inequality) / 2 - point.inequality) / length,
+    )
+
+
+def correct_direction(
     system: NewtonSystem,
+    direction: MasterIterate,
     barrier: float,
     draw: FloatArray,
     voltage_gradient: FloatArray,
-    fraction: float,
-    margin: float = 0.0,
-) -> Step:
-    """Return the step towards ``s * z = barrier``, corrected for the term ``ds * dz`` that Newton's method omits.
+    options: SolverOptions,
+) -> tuple[MasterIterate, float]:
+    """Return ``direction`` corrected for the terms that Newton's method omits, and its length.
 
-    A step of length ``a`` contains that term ``a^2`` times and the correction ``a`` times, hence the factor ``a``.
-    The step lengths are those of slacks that are larger by ``margin``.
+    Those are ``ds * dz`` and the constraints' curvature. A step of length ``a`` contains them ``a^2`` times and the
+    correction ``a`` times, hence the factor ``a``.
     """
-    iterate = replace(system.point.iterate, s=system.point.iterate.s + margin)
-
-    def compute_step(target: float | FloatArray) -> Step:
-        direction = system.compute_direction(target, draw, voltage_gradient)
-        return Step(direction, *compute_step_lengths(iterate, direction, fraction))
-
-    direction, primal_length, dual_length = step = compute_step(barrier)
-    corrected = compute_step(direction.s * direction.z * -min(primal_length, dual_length) + barrier)
-    ratio_min = system.point.problem.options.corrector_length_ratio
-    if corrected.primal_length * corrected.dual_length < ratio_min * primal_length * dual_length:
-        return step
-    return corrected
+    iterate = system.point.iterate
+    length, dual_length = _compute_lengths(iterate, direction, barrier, options)
+    balance_term, inequality_term = _measure_constraint_curvature(system.point, direction, length)
+    target = barrier - min(length, dual_length) * direction.s * direction.z - iterate.z * inequality_term
+    corrected = system.compute_direction(target, draw + balance_term, voltage_gradient)
+    corrected.s[:] += inequality_term
+    corrected_length, corrected_dual_length = _compute_lengths(iterate, corrected, barrier, options)
+    if corrected_length * corrected_dual_length < options.corrector_length_ratio * length * dual_length:
+        return direction, length
+    return corrected, corrected_length

@@ -50,6 +50,7 @@ from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
+from tdopf.solver.protocol import Reply
 
 
 class AcceptedReply(NamedTuple):
@@ -259,6 +260,8 @@ class Attempt:
                 case [AcceptReply(is_used)]:
                     active.accepted.append(AcceptedReply(send, reply, is_used))
                     active.audit.used_counts[reply.tag] += int(np.count_nonzero(is_used))
+                    if isinstance(active.task, Exchange):
+                        active.audit.linearized_counts.update(reply.rows[is_used, Reply.LINEARIZED_BARRIER].tolist())
                 case [DiscardReply(reason)]:
                     active.audit.discarded_counts[reason] += 1
         self._execute_actions(active, [])

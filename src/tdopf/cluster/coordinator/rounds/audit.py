@@ -23,6 +23,8 @@ class RoundAudit:
     operation: str
     feeder_count: int  # Requested.
     used_counts: Counter[RoundTag] = field(default_factory=Counter)  # Feeders, by the tag of the reply used for them.
+    # Feeders, by the barrier at which the gradient and curvature in that reply were computed.
+    linearized_counts: Counter[float] = field(default_factory=Counter)
     hedged_request_count: int = 0
     discarded_counts: Counter[str] = field(default_factory=Counter)  # Replies, by reason.
     seconds: float | None = None  # None if the round was abandoned, so that nothing of it reached the master.
@@ -39,6 +41,9 @@ class AuditLog:
                 "operation": audit.operation,
                 "feeder_count": audit.feeder_count,
                 "used": [{"tag": _format_tag(tag), "feeder_count": count} for tag, count in audit.used_counts.items()],
+                "linearized": [
+                    {"barrier": barrier, "feeder_count": count} for barrier, count in audit.linearized_counts.items()
+                ],
                 "hedged_request_count": audit.hedged_request_count,
                 "discarded": audit.discarded_counts,
                 "seconds": audit.seconds,

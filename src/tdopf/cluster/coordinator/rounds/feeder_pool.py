@@ -12,7 +12,7 @@ import numpy as np
 from tdopf.cluster.coordinator.rounds.attempt import AcceptedReply, Attempt, group_feeders
 from tdopf.cluster.coordinator.rounds.round import RoundRules
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
-from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders, changes_state
+from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
@@ -91,8 +91,7 @@ class ClusterFeederPool:
         replies = np.empty((len(rows), accepted[0].reply.rows.shape[1] if accepted else 0))
         for request, reply, is_used in accepted:
             replies[request.feeder_indices[is_used]] = reply.rows[is_used]
-        if changes_state(command):
-            self._state_replies, self._state_rows = accepted, replies.copy()
+        self._state_replies, self._state_rows = accepted, replies.copy()
         return replies
 
     async def _describe_violations(self, feeder_indices: list[int]) -> list[str]:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from tdopf.cluster.protocol.tags import RoundTag
-from tdopf.cluster.protocol.work import Exchange, FeederSetup, History, Step, Task, WorkRequest, changes_state
+from tdopf.cluster.protocol.work import Exchange, FeederSetup, History, Step, Task, WorkRequest
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.grid import GridSettings
 from tdopf.solver.interface import Operation
@@ -19,7 +19,7 @@ class RequestLog:
         self._settings = settings
         self._setups = setups
         self._is_priority = is_priority
-        self.steps: list[Step] = []  # The completed rounds that changed state, from the last START on.
+        self.steps: list[Step] = []  # The completed exchanges, from the last START on.
         # Per worker and feeder, the last step that was sent. A worker executes its requests in order, so the next one
         # can build on this before it is answered. The worker checks that, and refuses if a request was lost.
         self._sent_rounds: dict[str, IndexArray] = defaultdict(lambda: np.full(len(setups), _NOT_SET_UP, np.int32))
@@ -39,16 +39,14 @@ class RequestLog:
                 [self._setups[index] for index in indices.tolist()],
                 [Step(step.round_number, step.command, step.rows[indices]) for step in steps],
             )
-        is_step = isinstance(task, Exchange) and changes_state(task.command)
-        sent_rounds[indices] = tag.round_number if is_step else state_round or 0
+        sent_rounds[indices] = tag.round_number if isinstance(task, Exchange) else state_round or 0
         return WorkRequest(tag, task, indices, rows[indices], state_round, self._is_priority, is_hedge, history)
 
     def record_round(self, tag: RoundTag, task: Exchange, rows: FloatArray) -> None:
         """Append a completed round to the log."""
         if _is_start(task):
             self.steps = []
-        if changes_state(task.command):
-            self.steps.append(Step(tag.round_number, task.command, rows.copy()))
+        self.steps.append(Step(tag.round_number, task.command, rows.copy()))
 
     def record_failure(self, worker: str, indices: IndexArray) -> None:
         """Note that ``worker`` may have missed a request, so that its next one carries the history."""

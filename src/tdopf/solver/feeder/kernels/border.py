@@ -228,12 +228,15 @@ def _update_admittance(arrays: PackedArrays, cluster: Record, row: int, column: 
 
 
 @compile_subroutine
-def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s: Block) -> float:
-    """Add the border to the block ``target``, once the bus's results are saved; return the copies' balance residual."""
+def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s: Block) -> tuple[float, float]:
+    """Add the border to the block ``target``, once the bus's results are saved.
+
+    Return the copies' summed balance residual, and their balances' term of the Lagrangian.
+    """
     network, _, iterate, _, work = unpack_arrays(arrays)
     cluster, point, blocks = network.clusters[index], iterate.point, work.blocks
     own, size = 2 * cluster.carried_count, 2 * cluster.conductor_count
-    stride, entries, balance_error = compute_stride(size), blocks.flat, 0.0
+    stride, entries, balance_error, balance_cost = compute_stride(size), blocks.flat, 0.0, 0.0
     for row in range(own):
         keep_loop_rolled()
         entry, current = BLOCK_RESIDUALS * size * stride + row, point[CURRENT, cluster.slot + row]
@@ -241,6 +244,7 @@ def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s
         entries[target + entry + stride] += current
         entries[cluster.block + entry + stride] -= current
         balance_error += abs(entries[cluster.block + entry + stride])
+        balance_cost += point[MULTIPLIER, cluster.slot + row] * entries[cluster.block + entry + stride]
     _save_result(work.arena, own, _S, s)
     for tile in range(0, own, _TILE_SIZE):
         keep_loop_rolled()
@@ -251,7 +255,7 @@ def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s
             _update_admittance(arrays, cluster, row, column, target)
             if row <= column:
                 _update_curvature(arrays, cluster, row, column, target)
-    return balance_error
+    return balance_error, balance_cost
 
 
 @compile_inline

@@ -19,29 +19,32 @@ from tdopf.solver.linalg.primitives import clear_range
 @compile_subroutine
 def factor_system(
     arrays: PackedArrays, addresses: KernelAddresses, regularization: float
-) -> tuple[bool, float, float, float]:
+) -> tuple[bool, float, float, float, float]:
     """Sweep up, after ``condense_inequalities`` and ``evaluate_loads``.
 
-    Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, and the controls'
-    cost.
+    Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, the controls'
+    cost, and the balances' term of the Lagrangian.
     """
     network, _, _, _, work = unpack_arrays(arrays)
     assemble_current_limits(arrays)
     clear_range(work.blocks, 0, len(work.blocks))
-    negative_count, balance_error, dual_error, der_cost = 0, 0.0, 0.0, 0.0
+    negative_count, balance_error, dual_error, der_cost, balance_cost = 0, 0.0, 0.0, 0.0, 0.0
     for index in range(len(network.chunks) - 1, 0, -1):
         start, end = network.chunks[index - 1], network.chunks[index]
         first = network.clusters[start.cluster]
         assemble_voltage_limits(arrays, start.voltage, end.voltage)
         assemble_loads(arrays, start.load, end.load)
         cost, der_error = assemble_ders(arrays, start.der, end.der, regularization)
-        count, balance, network_error = eliminate_chunk(addresses, first, arrays, start.cluster, end.cluster)
+        count, balance, network_error, chunk_cost = eliminate_chunk(
+            addresses, first, arrays, start.cluster, end.cluster
+        )
         negative_count, balance_error = negative_count + count, balance_error + balance
         dual_error, der_cost = dual_error + der_error + network_error, der_cost + cost
+        balance_cost += chunk_cost
         if first.device >= 0:
             count, ratio_error, cost = condense_ratio(arrays, first, regularization)
             negative_count, dual_error, der_cost = negative_count + count, dual_error + ratio_error, der_cost + cost
-    return negative_count <= 0, balance_error, dual_error, der_cost
+    return negative_count <= 0, balance_error, dual_error, der_cost, balance_cost
 
 
 @compile_subroutine

@@ -84,6 +84,8 @@ KERNEL_OPTIONS = np.dtype(
             "damping_per_violation",
             "largest_window_allowance_pu",
             "largest_window_distance_pu",
+            "edge_range_pu",
+            "feeder_inertia_growth",
             "limit_dual_per_slack",
             "limit_margin",
             "limit_overshoot",

@@ -67,10 +67,10 @@ def linearize_system(
     jump_distance, kink_error = evaluate_loads(arrays, edge_width, lifts_jumps)
     count = 1
     while True:
-        is_convex, balance_error, dual_error, der_cost = factor_system(arrays, addresses, regularization)
+        is_convex, balance_error, dual_error, der_cost, balance_cost = factor_system(arrays, addresses, regularization)
         if is_convex or not (is_adaptive and regularization < _LARGEST_REGULARIZATION):
             break
-        count, regularization = count + 1, 8 * regularization
+        count, regularization = count + 1, options.feeder_inertia_growth * regularization
     solve_sensitivities(arrays, addresses, voltage, marginal)
 
     # Convert the balance residual to the error it can cause in a voltage, and in the most limited current.
@@ -79,4 +79,9 @@ def linearize_system(
     primal = select_larger(voltage_error, max(current_error, jump_distance / 100))
     cost = max(size_mva * max(PRICE_SCALE, math.hypot(marginal.real, marginal.imag)), abs(voltage_gradient))
     dual, violation = (kink_error + dual_error) / cost, select_larger(violation, excess)
-    return count, regularization, damping, (primal, dual, gap / cost, violation, der_cost, der_cost + lagrangian)
+    return (
+        count,
+        regularization,
+        damping,
+        (primal, dual, gap / cost, violation, der_cost, der_cost + lagrangian + balance_cost),
+    )

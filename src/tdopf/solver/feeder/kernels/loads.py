@@ -39,7 +39,6 @@ _EDGES, _CUT_OFF = 4, 3
 _ROW_COUNT, _ROW_LENGTH = 5, 8
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
-_EDGE_RANGE_PU = 0.01
 _PREFETCH_DISTANCE = 12
 
 
@@ -137,7 +136,7 @@ def _evaluate_near_edge(
     power, slope, curvature = _evaluate_power(shapes, shape, side, load.conjugate_power, u)
     # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
     blend, width = float(below + (distance > 0)), 0.0
-    if abs(distance) < _EDGE_RANGE_PU and u > vlow:
+    if abs(distance) < problem.options[0].edge_range_pu and u > vlow:
         fraction = previous[BLEND] - below + distance / (previous[WIDTH] or step_size)
         is_lifted = lifts_jumps and side == below
         if 0 < fraction < 1 or is_lifted:
@@ -178,7 +177,7 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
     """
     network, problem, iterate, _, work = unpack_arrays(arrays)
     ports, loads, shapes = network.load_ports, problem.loads, problem.load_shapes
-    point, admittances = iterate.point, work.admittances
+    point, admittances, edge_range = iterate.point, work.admittances, problem.options[0].edge_range_pu
     present, jump_distance, kink_error = iterate.load_edges[PRESENT].flat, 0.0, 0.0
     for index in range(len(ports)):
         ahead, at_edges = mark_nonnegative(min(index + _PREFETCH_DISTANCE, len(ports) - 1)), _STATE_COUNT * index
@@ -198,7 +197,7 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
         u = np.sqrt(squared) * load.inverse_rated_voltage
         shape = load["shape"]
         vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
-        if max(vlow, vmin + _EDGE_RANGE_PU) < u < vmax - _EDGE_RANGE_PU:
+        if max(vlow, vmin + edge_range) < u < vmax - edge_range:
             power, slope, curvature = _evaluate_power(shapes, shape, IN_BAND, load.conjugate_power, u)
             present[at_edges + BLEND], present[at_edges + SIDE], present[at_edges + WIDTH] = IN_BAND, IN_BAND, 0.0
         else:

@@ -114,16 +114,17 @@ def _add_range(blocks: FloatArray, offset: int, addends: FloatArray, start: int,
 @compile_in_place
 def eliminate_clusters(
     static_size: Size | None, has_border: bool | None, arrays: PackedArrays, start: int, end: int
-) -> tuple[int, float, float]:
+) -> tuple[int, float, float, float]:
     """Add the passive network's terms to a chunk's blocks, sweep up, and clear the blocks for their next clusters.
 
-    ``has_border`` is True or None, which removes its branches at compile time. Return the negative eigenvalue count
-    and the summed balance and dual residuals. Each dual residual is weighted by its current, which makes it a cost.
+    ``has_border`` is True or None, which removes its branches at compile time. Return the negative eigenvalue count,
+    the summed balance and dual residuals, and the balances' term of the Lagrangian. Each dual residual is weighted by
+    its current, which makes it a cost.
     """
     network, _, iterate, _, work = unpack_arrays(arrays)
     clusters, matrices, point, is_monitored = network.clusters, network.matrices, iterate.point, work.is_monitored
     blocks, factors, limits, rows, slot_count = work.blocks, work.factors, work.limit_blocks, work.rows, point.shape[1]
-    negative_count, balance_error, dual_error = 0, 0.0, 0.0
+    negative_count, balance_error, dual_error, balance_cost = 0, 0.0, 0.0, 0.0
     for position in range(end - 1, start - 1, -1):
         index = mark_nonnegative(position)
         cluster = clusters[index]
@@ -190,6 +191,8 @@ def eliminate_clusters(
             cost = rows.flat[stride + offset] * point.flat[CURRENT * slot_count + slot + offset]
             balance_error = accumulate_sum(balance_error, abs(rows.flat[offset]))
             dual_error = accumulate_sum(dual_error, abs(cost))
+            price = point.flat[MULTIPLIER * slot_count + slot + offset]
+            balance_cost = accumulate_sum(balance_cost, price * rows.flat[offset])
 
         a = view_block(factors, at_f, count, size) @ add_right_side(a, balance)
         n = s @ a - q
@@ -221,11 +224,12 @@ def eliminate_clusters(
         _add_rows(blocks, target + BLOCK_P * area + corner, stride, size, width, p)
         _add_rows(blocks, target + BLOCK_A * area + corner, stride, size, width, a)
         if has_border is not None:
-            balance_error += eliminate_border(arrays, index, target, at_f, s)
+            border_error, border_cost = eliminate_border(arrays, index, target, at_f, s)
+            balance_error, balance_cost = balance_error + border_error, balance_cost + border_cost
         clear_vectors(blocks, block, compute_block_length(own + count))
         if not is_identity:
             transfer_to_parent(arrays, cluster, own + count, parent)
-    return negative_count, balance_error, dual_error
+    return negative_count, balance_error, dual_error, balance_cost
 
 
 @compile_in_place

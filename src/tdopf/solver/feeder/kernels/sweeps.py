@@ -16,7 +16,7 @@ from tdopf.solver.linalg.static_blocks import ONE, TWO, make_size
 KernelAddresses = NDArray[np.intp]
 
 _THREE = make_size(3)
-_ELIMINATION_RESULT = types.Tuple([types.intp, types.float64, types.float64])
+_ELIMINATION_RESULT = types.Tuple([types.intp, types.float64, types.float64, types.float64])
 # Each kernel with its signature, in the order of the addresses. The first None selects a dynamic size.
 SWEEP_KERNELS: list[tuple[Any, Any]] = [
     (kernel, result(typeof(size), typeof(has_border), PACKED_TYPE, types.intp, types.intp))

@@ -1,0 +1,149 @@
+"""The master's step: a Newton direction that is computed again until it lies within its trust region.
+
+A component that leaves the region gets the extra curvature that would have kept it inside. That changes the matrix but
+not the residuals, so it leaves the solution unchanged, and the other components keep their full Newton steps.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.master.barrier_update import raise_barrier
+from tdopf.solver.master.boundary import FeederModels
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.newton import NewtonSystem
+from tdopf.solver.transmission.problem import MasterPoint, compute_max_norm
+from tdopf.solver.transmission.steps import compute_length, correct_direction
+
+
+class Step(NamedTuple):
+    start: MasterIterate  # The iterate, with larger duals for the inequalities that would have blocked the step.
+    direction: MasterIterate
+    length: float
+    barrier: float  # The barrier that the step aims at.
+    regularization: float  # Of the inertia correction.
+    factorization_count: int
+
+
+class _StepProblem:
+    """The quadratic model at one iterate, with the curvature that its trust region has added so far."""
+
+    system: NewtonSystem
+
+    def __init__(
+        self, point: MasterPoint, models: FeederModels, options: SolverOptions, last_rise: FloatArray | None
+    ) -> None:
+        self.point, self.models, self.options, self._last_rise = point, models, options, last_rise
+        self._voltage_weight, self._price_weight = np.zeros(point.problem.bus_count), 0.0
+        self.price_radius = options.price_radius + options.relative_price_radius * compute_max_norm(point.iterate.y)
+
+    def factor_system(self, regularization: float, proximal_weight: float) -> None:
+        curvature, slope, compliance = self.models.compute_matrix_terms()
+        compliance += self._price_weight * np.eye(2)
+        self.system = NewtonSystem(
+            self.point, curvature + self._voltage_weight, slope, compliance, regularization, proximal_weight
+        )
+
+    def compute_direction(self, barrier: float, voltage_force: FloatArray | float = 0.0) -> MasterIterate:
+        draw, gradient = self.models.compute_right_hand_sides(barrier)
+        return self.system.compute_direction(barrier, draw, gradient + voltage_force)
+
+    def restrict_direction(self, direction: MasterIterate, barrier: float) -> bool:
+        """Return whether ``direction`` leaves the trust region. If so, the system must be factored again."""
+        voltages = self._restrict_voltages(direction, barrier)
+        powers = self.models.restrict_powers(direction, self.options)
+        # Larger duals raise the prices further, so excessive prices are treated first.
+        return (
+            self._restrict_prices(direction, barrier) or self._restrict_slacks(direction, barrier) or voltages or powers
+        )
+
+    def _restrict_voltages(self, direction: MasterIterate, barrier: float) -> bool:
+        """Keep each voltage within a radius and within the windows of its bus's feeders."""
+        options, rise = self.options, direction.voltage
+        radius = options.voltage_radius_pu if barrier <= options.voltage_radius_barrier else np.inf
+        allowed = np.minimum(self.models.compute_window_distances(rise, options.smallest_window_distance_pu), radius)
+        if self._last_rise is not None:
+            # A step that undoes the last one has crossed a kink of a feeder's cost, which neither side's model shows.
+            buses = self.models.attachment.bus_index
+            buses = buses[rise[buses] * self._last_rise[buses] < 0]
+            distance = options.voltage_reversal_fraction * abs(self._last_rise[buses])
+            allowed[buses] = np.minimum(allowed[buses], np.maximum(distance, options.smallest_window_distance_pu))
+        if not (abs(rise) > options.voltage_excess_factor * allowed).any():
+            return False
+        # One solve with trial forces gives each bus's stiffness, and thus the force that removes its excess.
+        excess = np.sign(rise) * np.maximum(abs(rise) - allowed, 0.0)
+        response = rise - self.compute_direction(barrier, excess).voltage
+        buses = np.flatnonzero(excess * response > 0)
+        self._voltage_weight[buses] += excess[buses] / response[buses] * abs(excess[buses]) / allowed[buses]
+        return True
+
+    def _restrict_prices(self, direction: MasterIterate, barrier: float) -> bool:
+        """Relax the linearized balances where they are almost infeasible, as stabilized SQP does."""
+        excess, point = compute_max_norm(direction.y) / self.price_radius, self.point
+        if excess <= 1:
+            return False
+        imbalance = compute_max_norm(point.balance + self.models.compute_right_hand_sides(barrier)[0] - point.draw)
+        self._price_weight = max(
+            self.options.price_weight_growth * excess * self._price_weight,
+            self.options.relaxed_imbalance_fraction * imbalance / self.price_radius,
+        )
+        return True
+
+    def _restrict_slacks(self, direction: MasterIterate, barrier: float) -> bool:
+        """Raise the duals of the inequalities that shorten the step, which raises their curvature ``z / s``."""
+        options, point, iterate = self.options, self.point, self.point.iterate
+        if compute_length(iterate, direction, barrier, options) >= options.smallest_unblocked_length:
+            return False
+        decrease = -direction.s / (iterate.s + options.margin * barrier**0.5)
+        # An inequality that is violated already needs its whole step.
+        rows = np.flatnonzero((decrease > 1) & (point.slack_residual > -iterate.s))
+        dual = iterate.z.copy()
+        dual[rows] *= np.minimum(decrease[rows], options.largest_slack_decrease) ** options.dual_growth_exponent
+        self.point = point.problem.evaluate_point(
+            replace(iterate, z=dual), point.draw, point.voltage_gradient, point.softness
+        )
+        return True
+
+
+def compute_step(
+    point: MasterPoint,
+    models: FeederModels,
+    barrier: float,
+    options: SolverOptions,
+    *,
+    is_centered: bool,
+    last_rise: FloatArray | None,
+    regularization: float,
+    proximal_weight: float,
+) -> Step:
+    """Return the step toward ``barrier``, or, unless ``is_centered``, toward a larger one if that is too far.
+
+    ``regularization`` is the last inertia correction, and ``proximal_weight`` adds curvature to every variable.
+    ``last_rise`` is the last step of the voltages, if this step must not undo it.
+    """
+    problem, count = _StepProblem(point, models, options, last_rise), 1
+    problem.factor_system(regularization, proximal_weight)
+    direction = problem.compute_direction(barrier)
+    omitted_product = compute_max_norm(direction.s * direction.z)
+    target = (
+        barrier
+        if is_centered
+        else raise_barrier(barrier, models.barrier, omitted_product, problem.system.regularization, options)
+    )
+    if target > barrier:
+        direction = problem.compute_direction(target)
+    is_restricted = target <= options.trust_region_barrier
+    while is_restricted and count < options.direction_limit and problem.restrict_direction(direction, target):
+        regularization = problem.system.regularization * options.inertia_decay or regularization
+        problem.factor_system(regularization, proximal_weight)
+        direction, count = problem.compute_direction(target), count + 1
+    direction, length = correct_direction(
+        problem.system, direction, target, *models.compute_right_hand_sides(target), options
+    )
+    price_step = length * compute_max_norm(direction.y)
+    if is_restricted and price_step > (largest := options.price_excess_factor * problem.price_radius):
+        length *= largest / price_step
+    return Step(problem.point.iterate, direction, length, target, problem.system.regularization, count)

@@ -1,0 +1,41 @@
+"""The master's warm start: its stored form, and the barrier from which it continues."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
+from tdopf.solver.transmission.start import export_iterate, import_iterate
+
+_FORMAT_VERSION = 1
+
+
+def encode_warm_start(problem: MasterProblem, master: MasterIterate) -> bytes:
+    return np.append([_FORMAT_VERSION, problem.cost_scale], export_iterate(problem, master)).tobytes()
+
+
+def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterate | None:
+    """Return the stored iterate at the cost scale of ``problem``, or None if it is of another format or network."""
+    stored = np.frombuffer(warm_start)
+    warm = import_iterate(problem, stored[2:], problem.options.warm_barrier) if stored[0] == _FORMAT_VERSION else None
+    if warm is None:
+        return None
+    ratio = problem.cost_scale / stored[1]
+    return replace(warm, y=ratio * warm.y, z=ratio * warm.z)
+
+
+def start_warm(iterate: CoupledIterate, warm: MasterIterate) -> bool:
+    """Start at a barrier in proportion to the change of load and offers; return False if a cold start is better."""
+    options = iterate.options
+    iterate.start(options.warm_barrier, warm)
+    model, point, generators = iterate.problem.formulation, iterate.point, slice(warm.y.size, None, 3)
+    load = abs(model.load.real).sum() + abs(point.draw[:, 0]).sum()
+    capacity = compute_nominal_ranges(model)[1][generators]
+    offer_change = abs(point.stationarity[generators]) @ capacity / (capacity.sum() or 1.0)
+    barrier = max(abs(point.balance[:, 0]).sum() / (load or 1.0), options.barrier_per_offer_change * offer_change)
+    smallest, largest = options.warm_barrier_range
+    if smallest < barrier <= largest:
+        iterate.start(float(barrier), warm)
+    return bool(barrier <= largest)
