@@ -16,10 +16,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from benchmarks.measurement import print_report as print_report
-from benchmarks.measurement import sum_cpu_seconds as sum_cpu_seconds
-from benchmarks.measurement import sum_memory_gib as sum_memory_gib
-from benchmarks.measurement import summarize_values as summarize_values
+from benchmarks.measurement import sum_cpu_seconds
 from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid

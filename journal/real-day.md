@@ -43,8 +43,25 @@ are p50 and maximum. All 42 forecasts were published.
 does when it optimizes: 260-1,800 steps per interval among the 658 devices of 200 feeders. 234be93 does not report held
 devices, so the benchmark also counts the results in which no device moved.
 
-Short samples flatter it. One chain from midnight at 200 feeders (`--local`, three processes, on a busy machine, so
-without timings) was stopped after 06:50:
+Short samples flatter it, because a chain's device positions get worse. These chains at 200 feeders ran on the same kind
+of machine, once each, for three hours or until 300 s had passed. Every failure is "did not converge", and counts as
+infinite in the medians.
+
+| From | Published | Warm p50: latency, s; iterations | Most iterations of a published one | No tap moved | Tap steps |
+|---|---|---|---|---|---|
+| 06:00 | 9 of 19 | infinite | 94 | 4 of 8 | 3,336 |
+| 09:00 | 36 of 36 | 5.1; 95 | 360 | 26 of 35 | 5,120 |
+| 12:00 | 35 of 36 | 6.3; 168 | 311 | 25 of 34 | 8,064 |
+| 15:00 | 11 of 19 | 5.1; 121 | 127 | 5 of 10 | 5,498 |
+| 18:00 | 9 of 21 | infinite | 82 | 6 of 8 | 2,593 |
+| 21:00 | 35 of 36 | 5.1; 131 | 304 | 28 of 34 | 4,739 |
+| All | **135 of 167** | | | **94 of 129** | 29,350 |
+
+That is 228 tap steps per published warm result, or 839 per result in which a tap moved. Three chains were still failing
+when they were stopped, since 07:00, 15:55 and 18:45. Those hours are feasible from a fresh start: 6ebc9a0 publishes the
+first three forecasts from each of 07:00, 16:00 and 19:00. No whole day of 234be93 was run at either size.
+
+One chain from midnight (`--local`, three processes, on a busy machine, so without timings) was stopped after 06:50:
 
 | Forecasts | Published | Did not converge | Called infeasible | Warm iterations of the published: p50; maximum | Warm start abandoned; no tap moved |
 |---|---|---|---|---|---|
@@ -68,6 +85,7 @@ The outcome is chaotic. The cold solve of 12:00 took 92 iterations on one machin
 ## Ipopt on hundreds of feeders
 
 `benchmarks.optimality` gives its first ten grids 410-500 feeders of about 40 nodes, because 234be93 changed its rules
-above 400 feeders and no comparison reached that size. Ipopt needs about 95 s for one such grid. Where half of the
+above 400 feeders and no comparison reached that size. Ipopt needs about 95 s for one such grid, and at
+ba2652b seeds 0 to 2 agree with it within 5.1e-7. Where half of the
 feeders also had their loads' edges moved inside the voltage limits, as a third of the small grids have, it stopped at
 its limit of 500 iterations, after nine minutes in all. These grids therefore keep the generator's own edges.

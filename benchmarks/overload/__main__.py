@@ -23,7 +23,7 @@ from pathlib import Path
 
 from benchmarks import cluster_job
 from benchmarks.cluster_job import GridJob
-from benchmarks.measurement import summarize_values
+from benchmarks.measurement import print_report, summarize_values
 from benchmarks.overload.clients import FeederController, RepeatingReader, Response, run_clients
 from benchmarks.overload.floods import FLOODS, Floods
 from benchmarks.overload.submitters import format_present_time, publish_at_once, publish_forecast
@@ -174,7 +174,7 @@ def main() -> None:
         benchmark = Benchmark(options, cluster, work_directory)
         for name in options.scenarios:
             figures = benchmark.measure_flood(name) if name in FLOODS else getattr(benchmark, f"measure_{name}")()
-            cluster_job.print_report(figures, None, None)
+            print_report(figures, None, None)
             report |= figures
         term_count = sum(cluster.read_log(node).count("leading a grid") for node in cluster.get_node_names())
         print(f"{term_count} leader terms for {options.grids + 1} grids")
