@@ -2,16 +2,38 @@
 
 import re
 import shutil
-from urllib.parse import urlencode
+from datetime import UTC, datetime, timedelta
+from email.utils import format_datetime
+from urllib.parse import urlsplit
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from testbed.cluster import wait_until
-from testbed.service import FEEDER_ROWS, encode_forecast, publish_forecast, run_forecast, write_grid
+from testbed.grids import SMALL_TRANSMISSION, write_grid_directory
+from testbed.service import (
+    FEEDER_ROWS,
+    INFEASIBLE_FORECAST,
+    encode_forecast,
+    publish_forecast,
+    run_forecast,
+    use_https,
+    write_grid,
+)
+from tests.support.web_page import (
+    DelayedReplies,
+    assert_no_grid_data,
+    compute_min_contrast,
+    get_min_font_size,
+    list_clipped_elements,
+    open_dashboard,
+    open_loaded_dashboard,
+    sign_in,
+)
 
 CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
 MARKUP_NAME = "<img src=x onerror=alert(1)> & #1?"
+WALL_DISPLAY = {"width": 1920, "height": 1080}
+PHONE = {"width": 390, "height": 844}
 
 pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not on PATH")
 expect.set_options(timeout=60_000)
@@ -27,13 +49,14 @@ def browser():
 def page(cluster, browser):
     """A page that must raise no script error and request nothing from another origin."""
     errors, urls = [], []
-    with browser.new_context() as context:
+    # Chromium cannot be given the cluster's authority; the client's tests check the certificate.
+    with browser.new_context(ignore_https_errors=True) as context:
         page = context.new_page()
         page.on("pageerror", lambda error: errors.append(error))
         page.on("request", lambda request: urls.append(request.url))
         yield page
     assert errors == []
-    assert all(url.startswith(cluster.urls[1]) for url in urls)
+    assert {urlsplit(url).netloc for url in urls} == {urlsplit(cluster.urls[1]).netloc}
 
 
 @pytest.fixture(scope="module")
@@ -46,51 +69,19 @@ def objectives(client, tmp_path_factory):
     return texts
 
 
-class DelayedReplies:
-    """Holds the page's requests whose URL matches ``pattern`` until ``deliver_replies``."""
-
-    def __init__(self, page, pattern):
-        self._page = page
-        self._routes = []
-        self._is_holding = True
-        page.route(re.compile(pattern), self._handle_route)
-
-    def _handle_route(self, route):
-        if self._is_holding:
-            self._routes.append(route)
-        else:
-            route.continue_()
-
-    def wait_for_request(self):
-        wait_until(lambda: self._page.wait_for_timeout(20) or self._routes)
-
-    def deliver_replies(self):
-        self._is_holding = False
-        for route in self._routes:
-            route.continue_()
-
-
-def open_dashboard(page, cluster, grid, feeder=None):
-    selection = {"token": cluster.tokens.read, "grid": grid, "feeder": feeder}
-    page.goto(f"{cluster.urls[1]}/#{urlencode({name: value for name, value in selection.items() if value})}")
-
-
-def open_loaded_dashboard(page, cluster, grid, feeder=None):
-    open_dashboard(page, cluster, grid, feeder)
-    expect(page.locator("#profile-note")).to_contain_text("Lowest")
-    expect(page.locator("main")).not_to_contain_text("…")
-
-
-def sign_in(page, token):
-    page.fill("#token", token)
-    page.get_by_role("button", name="Sign in").click()
-
-
-def assert_no_grid_data(page):
-    """Check hidden elements too, and do not retry: the data must be gone at once."""
-    assert page.locator("main :is(table, svg, dd)").count() == 0
-    assert page.text_content("#model") == ""
-    assert not re.search("fresh|published|Lowest", page.text_content("main"))
+@pytest.fixture(scope="module")
+def crowded_grid(client, tmp_path_factory):
+    """A grid with the longest name, 250 generators at a limit, a congested branch, a warning and a newer failure."""
+    directory, name = tmp_path_factory.mktemp("crowded"), "crowded-" + "w" * 56
+    transmission = SMALL_TRANSMISSION.read_text()
+    for table, row in (("gen", "10 0 0 1 -1 1 100 1 1 0;"), ("gencost", "2 0 0 3 0 500 0;")):
+        transmission = transmission.replace(f"mpc.{table} = [", f"mpc.{table} = [" + f"\n{row}" * 250)
+    (directory / "crowded.m").write_text(transmission)
+    feeder_rows = [FEEDER_ROWS[0], FEEDER_ROWS[1] | {"feeder": "w" * 100}, FEEDER_ROWS[0] | {"feeder": "spare"}]
+    client.add_grid(write_grid_directory(directory, directory / "crowded.m", feeder_rows, name=name))
+    publish_forecast(client, name, 0, b"feeder,element,rating_mva,in_service\n,branch.1,35,\nspare,feeder,,false\n")
+    assert run_forecast(client, name, 1, INFEASIBLE_FORECAST).status == "failed"
+    return name
 
 
 def test_sign_in_needs_a_valid_token(cluster, page):
@@ -126,6 +117,7 @@ def test_page_follows_results_and_shows_why_a_case_failed(cluster, client, page,
     expect(page.locator("#latest-state")).to_have_text("stale")
     expect(page.locator("#latest-alerts")).to_contain_text(failed.reason)
     expect(page.locator("#cases .detail")).to_have_text(failed.reason)
+    expect(page.locator("#convergence-state")).to_have_text("failed")
     expect(page.locator("#latency-note")).to_contain_text("1 of 2 published")
     expect(page.locator("main img")).to_have_count(0)
     expect(page.locator("#connection-error")).to_be_hidden()
@@ -173,11 +165,13 @@ def test_choosing_a_feeder_or_a_kind_of_case_clears_the_last_one(cluster, object
 def test_new_result_is_not_shown_over_the_details_of_the_last_one(cluster, client, grid, page):
     publish_forecast(client, grid, 0)
     open_loaded_dashboard(page, cluster, grid)
-    DelayedReplies(page, "/results/")
+    replies = DelayedReplies(page, "/results/")
     publish_forecast(client, grid, 1)
     expect(page.locator("#forecast-time")).to_contain_text("10:05")
     assert page.text_content("#profile-body") == page.text_content("#limits-body") == "Loading…"
     assert page.text_content("#age") == "…"
+    replies.deliver_replies()
+    expect(page.locator("#profile-note")).to_contain_text("Lowest")
 
 
 def test_grid_is_not_confused_with_a_deleted_one_of_the_same_name(cluster, client, grid, page, tmp_path):
@@ -227,7 +221,9 @@ def test_link_to_an_unknown_name_shows_nothing_instead(cluster, objectives, page
 @pytest.mark.parametrize("fault", ["stalled", "down"])
 def test_next_user_sees_nothing_until_the_gateway_accepts_the_token(cluster, objectives, page, fault):
     open_loaded_dashboard(page, cluster, "north")
-    page.route(re.compile("/v1/"), lambda route: route.abort() if fault == "down" else None)
+    replies = DelayedReplies(page, "/v1/")
+    if fault == "down":
+        page.route(re.compile("/v1/"), lambda route: route.abort())
     page.get_by_role("button", name="Sign out").click()
     assert_no_grid_data(page)
     sign_in(page, "any text")
@@ -235,6 +231,121 @@ def test_next_user_sees_nothing_until_the_gateway_accepts_the_token(cluster, obj
     expect(page.locator("#sign-in")).to_be_visible()
     assert_no_grid_data(page)
     assert not re.search("north|radial|coordinator", page.text_content("body"))
+    replies.deliver_replies()
+    page.unroute_all()
+    expect(page.locator("#sign-in-error")).to_contain_text("not valid")
+
+
+def test_every_binding_limit_is_listed_with_congestion_first(cluster, client, crowded_grid, page):
+    limits = client.get_result(crowded_grid).read_table("limits")
+    expected = limits[limits.feeder.isna() | (limits.feeder == "radial")]
+    assert len(expected) > 250
+    open_loaded_dashboard(page, cluster, crowded_grid, "radial")
+    rows = page.locator("#limits tbody tr")
+    expect(rows).to_have_count(len(expected))
+    expect(rows.first.locator("td")).to_contain_text(["branch.1", "flow max", "35 MVA"])
+    expect(page.locator("#congestion-count")).to_have_text("1")
+    expect(page.locator("#latest-alerts")).to_contain_text(client.get_latest(crowded_grid).warnings[0])
+
+
+def test_wall_display_shows_every_panel_legibly(cluster, crowded_grid, page):
+    page.set_viewport_size(WALL_DISPLAY)
+    open_loaded_dashboard(page, cluster, crowded_grid, "w" * 100)
+    assert page.evaluate("document.documentElement.scrollHeight") == WALL_DISPLAY["height"]
+    for element in page.locator("main .card, main dd, .health-rows, .plot svg, #latest-alerts .banner").all():
+        expect(element).to_be_in_viewport(ratio=1)
+    assert list_clipped_elements(page) == []
+    assert get_min_font_size(page) >= 16
+    for color_scheme in ("light", "dark"):
+        page.emulate_media(color_scheme=color_scheme)
+        assert compute_min_contrast(page, ".badge, .banner") >= 4.5
+
+
+def test_phone_clips_nothing_and_keeps_the_connection_warning_in_view(cluster, crowded_grid, page):
+    page.set_viewport_size(PHONE)
+    open_loaded_dashboard(page, cluster, crowded_grid, "w" * 100)
+    expect(page.locator("#cases .detail")).to_contain_text("radial")
+    assert list_clipped_elements(page) == []
+    for element in page.locator("main dd").all():
+        expect(element).to_be_in_viewport(ratio=1)
+
+    page.locator("#latency").scroll_into_view_if_needed()
+    page.route(re.compile("/v1/"), lambda route: route.abort())
+    warning = page.locator("#connection-error")
+    expect(warning).to_have_text(re.compile(r"^The gateway has not answered since [\d-]+ [\d:]+ UTC\. The dimmed"))
+    expect(warning).to_be_in_viewport(ratio=1)
+    assert compute_min_contrast(page, "#connection-error .banner") >= 4.5
+
+
+def test_age_follows_the_gateway_clock_and_advances_without_replies(cluster, client, objectives, page):
+    case = client.get_result("north").case
+    gateway_time = case.received_at + timedelta(minutes=9, seconds=case.latency_seconds + 1)
+
+    def replace_date(route):
+        response = route.fetch()
+        route.fulfill(response=response, headers=response.headers | {"date": format_datetime(gateway_time, True)})
+
+    page.clock.install(time=datetime(2001, 1, 1, tzinfo=UTC))
+    page.route(re.compile("/v1/"), replace_date)
+    open_dashboard(page, cluster, "north")
+    expect(page.locator("#age")).to_have_text(re.compile(r"^9 min \d s"))
+    page.route(re.compile("/v1/"), lambda route: route.abort())
+    expect(page.locator("#health-state")).to_have_text("unknown")
+    page.clock.fast_forward("01:00:00")
+    expect(page.locator("#age")).to_have_text(re.compile(r"^1 h \d+ min"))
+
+
+def test_failure_of_the_first_forecast_is_obvious(cluster, client, grid, page):
+    failed = run_forecast(client, grid, 0, INFEASIBLE_FORECAST)
+    open_dashboard(page, cluster, grid)
+    expect(page.locator("#latest-state .bad")).to_have_text("failed")
+    expect(page.locator("#latest-alerts .bad")).to_contain_text(failed.reason)
+    expect(page.locator("#convergence-state .bad")).to_have_text("failed")
+
+
+def test_voltage_profile_names_its_extremes_and_the_node_under_the_pointer(cluster, http, objectives, page):
+    profile = http.get("/v1/grids/north/results/latest/feeders/regulators/voltages").json()
+    nodes = sorted((node for node in profile["nodes"] if node["is_limited"]), key=lambda node: node["vm_pu"])
+    lowest, highest = (f"{node['vm_pu']:.4f} pu at {node['node']}" for node in (nodes[0], nodes[-1]))
+    page.set_viewport_size(WALL_DISPLAY)
+    open_loaded_dashboard(page, cluster, "north", "regulators")
+    expect(page.locator("#profile-note")).to_contain_text(f"Lowest {lowest} · highest {highest}")
+    path = " ".join(item.get_attribute("d") for item in page.locator("#profile [data-series^=Phase]").all())
+    x, y = max(([*map(float, point)] for point in re.findall(r"M([\d.]+) ([\d.]+)", path)), key=lambda point: point[1])
+    page.locator("#profile svg").hover(position={"x": x, "y": y})
+    expect(page.locator("#profile .tooltip")).to_have_text(f"{lowest} (0.950 to 1.050)")
+
+
+def test_model_and_feeders_are_those_of_the_result_shown(cluster, client, grid, page, tmp_path):
+    publish_forecast(client, grid, 0)
+    open_loaded_dashboard(page, cluster, grid, "regulators")
+    client.add_grid(write_grid(tmp_path / "smaller", grid, FEEDER_ROWS[:1]))
+    expect(page.locator("#model")).to_have_text(re.compile("^Model version 1 .* 2 feeders .* version 2 has no result"))
+    expect(page.locator("#profile-note")).to_contain_text("at bus 3")
+    publish_forecast(client, grid, 1)
+    expect(page.locator("#model")).to_have_text(re.compile("^Model version 2 .* 1 feeder .* nodes$"))
+    expect(page.locator("#profile-body")).to_have_text('There is no feeder named "regulators".')
+
+
+def test_cluster_panel_stays_current_while_the_catalog_is_unavailable(cluster, objectives, page):
+    open_loaded_dashboard(page, cluster, "north")
+    members = ("etcd-0", "etcd-1")
+    for name in members:
+        cluster.stop_node(name)
+    expect(page.locator("#connection-error")).to_contain_text("unable to refresh this page since")
+    expect(page.locator("#health")).to_contain_text("the catalog is unavailable")
+    expect(page.locator("#latest-figures")).to_have_css("opacity", "0.4")
+    assert page.locator("#health.outdated").count() == 0
+    for name in members:
+        cluster.start_node(name, wait=False)
+    expect(page.locator("#health-state")).to_have_text("healthy")
+
+
+def test_page_works_over_https(cluster, objectives, page):
+    with use_https(cluster):
+        open_loaded_dashboard(page, cluster, "north")
+        assert page.url.startswith("https://")
+        expect(page.locator("#objective")).to_contain_text(objectives["north"])
 
 
 def test_page_shows_a_lost_worker_and_a_lost_gateway(cluster, client, grid, page):

@@ -25,7 +25,9 @@ function updatePage() {
 
   const isSignedIn = Boolean(state.grids || state.health);
   getElement("dashboard").hidden = getElement("navigation").hidden = !isSignedIn;
-  showSignInForm(!isSignedIn && (token === null || failures.length > 0));
+  const isSigningIn = !isSignedIn && token !== null && !failures.length;
+  getElement("signing-in").hidden = !isSigningIn;
+  showSignInForm(!isSignedIn && !isSigningIn);
   renderConnection(failures, isSignedIn);
   renderPanels(state);
 }

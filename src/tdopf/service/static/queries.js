@@ -2,8 +2,8 @@
 
 const RETRY_MS = 1000;
 const ABSENT_REFRESH_MS = 3000;
-const OVERDUE_MS = 4000;
-const REQUEST_TIMEOUT_MS = 10000;
+const POLL_TIMEOUT_MS = 7000;  // Longer than the 5 s for which a gateway waits for etcd.
+const DOWNLOAD_TIMEOUT_MS = 30000;  // For a resource that is fetched once.
 
 let clockOffsetMs = 0;
 
@@ -17,14 +17,13 @@ export const getGatewayTime = () => Date.now() + clockOffsetMs;
 class Query {
   data = undefined;
   failure = null;
-  refreshMs = null;
   #text;
   #updatedAt = getGatewayTime();
   #controller = new AbortController();
   #timer = null;
 
-  constructor(url, token, onChange) {
-    Object.assign(this, { url, token, onChange });
+  constructor(url, token, refreshMs, onChange) {
+    Object.assign(this, { url, token, refreshMs, onChange });
     this.#refresh();
   }
 
@@ -42,21 +41,21 @@ class Query {
 
   async #refresh() {
     this.#timer = null;
-    const overdueTimer = setTimeout(() => this.#setFailure({}), OVERDUE_MS);
     const error = await this.#fetchData().catch(() => ({}));
-    clearTimeout(overdueTimer);
     if (this.#controller.signal.aborted) return;
     const delay = error ? RETRY_MS : this.refreshMs ?? (this.data === null ? ABSENT_REFRESH_MS : null);
     if (delay !== null) this.#timer = setTimeout(() => this.#refresh(), delay);
-    this.#setFailure(error);
+    this.failure = error && { ...error, since: this.#updatedAt };
+    this.onChange();
   }
 
   /** Update `data` and return null, or return the gateway's error. Throw if no reply of the API arrives. */
   async #fetchData() {
+    const timeoutMs = this.refreshMs ? POLL_TIMEOUT_MS : DOWNLOAD_TIMEOUT_MS;
     const response = await fetch(this.url, {
       headers: { Authorization: `Bearer ${this.token}` },
       cache: "no-store",
-      signal: AbortSignal.any([this.#controller.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+      signal: AbortSignal.any([this.#controller.signal, AbortSignal.timeout(timeoutMs)]),
     });
     const receivedAt = Date.now();
     const text = await response.text();
@@ -67,11 +66,6 @@ class Query {
     if (response.headers.has("Date")) clockOffsetMs = Date.parse(response.headers.get("Date")) - receivedAt;
     this.#updatedAt = getGatewayTime();
     return null;
-  }
-
-  #setFailure(error) {
-    this.failure = error && { ...error, since: this.#updatedAt };
-    this.onChange();
   }
 }
 
@@ -96,7 +90,7 @@ export class QuerySet {
     const result = read((segments, { parameters = {}, version = null, refreshMs = null } = {}) => {
       const url = `v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
       const key = JSON.stringify([token, url, version]);
-      const query = this.#queries.get(key) ?? previous.get(key) ?? new Query(url, token, this.#onChange);
+      const query = this.#queries.get(key) ?? previous.get(key) ?? new Query(url, token, refreshMs, this.#onChange);
       this.#queries.set(key, Object.assign(query, { refreshMs }));
       return query;
     });
