@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 
 # While a thread runs Python code, the event loop waits this long for the GIL after each system call (default: 5 ms).
 _GIL_SWITCH_SECONDS = 0.0002
-_START_TIMEOUT_SECONDS = 3.0  # A gateway also starts without etcd or the storage nodes.
+_START_TIMEOUT_SECONDS = 4.0  # A gateway also starts without etcd or the storage nodes.
 
 
 def preload() -> None:
@@ -40,7 +40,7 @@ async def run_gateway(context: NodeContext) -> None:
     await runner.setup()
     try:
         await gateway.access.refresh_rotations()
-        await _load_priority_models(gateway)
+        await _prepare_for_forecasts(gateway)
         tls_context = context.create_https_context()
         await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
         async with asyncio.TaskGroup() as tasks:
@@ -53,13 +53,21 @@ async def run_gateway(context: NodeContext) -> None:
         gateway.parsers.close()
 
 
-async def _load_priority_models(gateway: Gateway) -> None:
-    """Load the priority grids' name indexes before listening, so that clients use a gateway that has them."""
+async def _prepare_for_forecasts(gateway: Gateway) -> None:
+    """Prepare for the largest priority grid before listening, so that until then clients use another gateway.
+
+    A parser process is several times slower on its first table, which has to touch all of its memory.
+    """
     with suppress(TimeoutError, InputError, *UNAVAILABLE_ERRORS):
         async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-            for grid in await gateway.catalog.store.read_all_grids():
-                if grid.policy.is_priority:
-                    await gateway.inputs.load_model(grid.name, grid.model)
+            grids = [grid for grid in await gateway.catalog.store.read_all_grids() if grid.policy.is_priority]
+            if not grids:
+                return
+            grid = max(grids, key=lambda grid: grid.model.node_count)
+            await gateway.inputs.load_model(grid.name, grid.model)
+            if grid.latest:
+                table = await gateway.context.blobs.get(grid.latest.case.forecast)
+                await gateway.inputs.validate_table(grid, table, "forecast", is_priority=True)
 
 
 async def _prefetch_models(gateway: Gateway) -> None:

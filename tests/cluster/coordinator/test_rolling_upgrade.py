@@ -16,8 +16,8 @@ from testbed.deployment import start_deployment
 from testbed.service import encode_forecast, publish_forecast, write_grid
 from testbed.solving_cluster import get_leader
 
-# The next release reverses each reply row on the wire, so a solve that mixed builds would fail.
-NEXT_RELEASE_EDITS = (
+# The next version reverses each reply row on the wire, so a solve that mixed builds would fail.
+NEXT_VERSION_EDITS = (
     ("cluster/transport/versions.py", r"(?m)^PROTOCOL_VERSION = ", "PROTOCOL_VERSION = 1 + "),
     ("cluster/worker/session.py", r"np\.array\(rows\)", "np.array(rows)[:, ::-1]"),
     ("cluster/coordinator/rounds/feeder_pool.py", r"reply\.rows\[is_used\]", "reply.rows[is_used][:, ::-1]"),
@@ -26,10 +26,10 @@ NEXT_RELEASE_EDITS = (
 
 
 @pytest.fixture
-def next_release(tmp_path):
+def next_version(tmp_path):
     """The directory of the changed package. It includes the compiled kernels, which the edits do not affect."""
     package = shutil.copytree(Path(tdopf.__file__).parent, tmp_path / "next" / "tdopf")
-    for name, pattern, replacement in NEXT_RELEASE_EDITS:
+    for name, pattern, replacement in NEXT_VERSION_EDITS:
         source, count = re.subn(pattern, replacement, (package / name).read_text())
         assert count == 1, name
         (package / name).write_text(source)
@@ -38,7 +38,7 @@ def next_release(tmp_path):
 
 def test_every_forecast_is_published_while_hosts_are_upgraded_in_turn(tmp_path, request):
     with start_deployment(tmp_path, "abc") as cluster:
-        next_release = request.getfixturevalue("next_release")  # After the first start has compiled the kernels.
+        next_version = request.getfixturevalue("next_version")  # After the first start has compiled the kernels.
         ca_file = cluster.directory.authority_certificate_path
         with Client(cluster.urls, cluster.tokens.admin, ca_file=ca_file, timeout=60) as client:
             client.add_grid(write_grid(tmp_path / "grid", "grid"))
@@ -52,10 +52,10 @@ def test_every_forecast_is_published_while_hosts_are_upgraded_in_turn(tmp_path, 
             for host in "cab":
                 cluster.get_host(host).stop()
                 results.append(publish_forecast(client, "grid", len(results), encode_forecast()))
-                with mock.patch.dict(os.environ, PYTHONPATH=str(next_release)):
+                with mock.patch.dict(os.environ, PYTHONPATH=str(next_version)):
                     cluster.start_host(host)
                 cluster.wait_until_ready(timeout=600)
-                if host == "a":  # Most workers now run the next release, and so does the coordinator on c.
+                if host == "a":  # Most workers now run the next version, and so does the coordinator on c.
                     wait_until(lambda: get_leader_build() not in (None, BUILD_ID))
                     wait_until(lambda: "2 builds" in str(client.get_health().warnings))
                 results.append(publish_forecast(client, "grid", len(results), encode_forecast()))

@@ -162,9 +162,9 @@ async def test_peer_that_stops_reading_neither_blocks_the_sender_nor_grows_its_q
                 await calls[-1]
 
 
-async def test_peer_without_a_common_protocol_version_is_named_as_another_release(serving_peer):
+async def test_peer_without_a_common_protocol_version_is_named_as_another_tdopf_version(serving_peer):
     serving_peer.server._tls_context.set_alpn_protocols(["tdopf/999"])
-    with pytest.raises(UnavailableError, match="another tdopf release, which speaks none of tdopf/"):
+    with pytest.raises(UnavailableError, match="another tdopf version, which speaks none of tdopf/"):
         await serving_peer.call(RECORD_NUMBER, 1)
     assert not serving_peer.numbers
 

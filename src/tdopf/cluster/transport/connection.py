@@ -84,7 +84,7 @@ class Connection:
             return
         if tls_socket.selected_alpn_protocol() is None:
             tls_socket.close()
-            self.close(f"the peer runs another tdopf release, which speaks none of {', '.join(PROTOCOL_NAMES)}")
+            self.close(f"the peer runs another tdopf version, which speaks none of {', '.join(PROTOCOL_NAMES)}")
             return
         self._socket = tls_socket
         self.last_receive_time = self._loop.time()

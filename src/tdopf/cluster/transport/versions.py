@@ -5,8 +5,8 @@ from pathlib import Path
 
 import tdopf
 
-# The calls between any two nodes. A release also speaks the version of the previous one, so that hosts can be upgraded
-# one at a time. Peers agree on a version in the TLS handshake, by ALPN.
+# The calls between any two nodes. Each tdopf version also speaks its predecessor's protocol, so that hosts can be
+# upgraded one at a time. Peers agree on the protocol in the TLS handshake, by ALPN.
 PROTOCOL_VERSION = 1
 OLDEST_PROTOCOL_VERSION = 1
 PROTOCOL_NAMES = [f"tdopf/{version}" for version in range(PROTOCOL_VERSION, OLDEST_PROTOCOL_VERSION - 1, -1)]
