@@ -37,7 +37,6 @@ from tdopf.cluster.worker.node import Worker
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
 from tdopf.results import lifecycle
-from tdopf.results.pipeline import FeederFinalizer
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 from tdopf.solver.protocol import Reply
@@ -112,7 +111,7 @@ def replace_numerics(monkeypatch):
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
     monkeypatch.setattr(lifecycle, "apply_overrides", lambda *_: None)
-    monkeypatch.setattr(FeederFinalizer, "finalize_solution", lambda _, conditions, solution, *__: (solution, b"part"))
+    monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda self, *_: (self.solver.get_solution(), b"part"))
 
 
 class MemoryBlobs(dict):

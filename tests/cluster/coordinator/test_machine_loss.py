@@ -82,7 +82,7 @@ async def test_new_leader_routes_around_the_silent_domain_at_once_and_evenly():
 
 @pytest.mark.parametrize(
     ("iteration_count", "diverges_at", "expected_command_count"),
-    [(8, None, 6), (5, None, 0), (3, None, 7), (8, 2, 17)],
+    [(8, None, 3), (5, None, 0), (3, None, 4), (8, 2, 9)],
     ids=["longer", "same length", "shorter", "other rows"],
 )
 @simulate
