@@ -158,6 +158,13 @@ def test_infeasible_present_taps_are_left_in_the_first_run(tmp_path, monkeypatch
     assert len(runs) == 1
 
 
+@pytest.mark.parametrize(("seed", "voltage_min_pu"), [(0, 0.96), (4, 0.96), (9, 0.96), (10, 0.965), (11, 0.95)])
+def test_isolated_feasible_positions_are_found(tmp_path, seed, voltage_min_pu):
+    """The widest margin of any positions is between 0.00007 and 0.0022 pu, and a step is 0.00625 pu."""
+    grid = read_grid_directory(write_regulator_chain(tmp_path, seed, voltage_min_pu=voltage_min_pu), process_count=1)
+    assert read_summary(solve_grid(grid, None, process_count=1))["held_device_count"] == 0
+
+
 def fail_runs(monkeypatch, failure_count, feeder_index):
     """Fail the first runs at their optimum, with a large residual in that feeder. Return the growing list of runs."""
     load_kernels()  # This solves a grid too.

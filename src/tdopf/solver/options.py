@@ -176,7 +176,12 @@ class SolverOptions:
     whole_step_fraction: float = 0.05  # A device this near a whole position is fixed without a trial.
     rounding_pass_limit: int = 3
     neighbor_trial_limit: int = 24
-    recovery_margin_pu: float = 3e-3  # Narrows the voltage limits in the trials of a feeder that has failed.
+    repair_pass_limit: int = 3  # Linearizations of the limits; see feeder/repair.py.
+    repair_margin_pu: float = 5e-4  # The distance from the limits that a repair aims at,
+    recovery_margin_pu: float = 3e-3  # and that of a feeder that has failed.
+    repair_round_limit: int = 6
+    repair_rows_per_round: int = 40
+    repair_beam_width: int = 1000
     failing_error_fraction: float = 0.1  # A feeder has failed if its residual is this fraction of the largest.
 
     # The elastic coupling. An inverse penalty is the shift per unit of unpredicted gradient, for a feeder of 1 MVA.

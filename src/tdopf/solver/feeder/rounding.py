@@ -6,9 +6,12 @@ Every comparison uses a trial's merit, so the search that improves feasible posi
 from collections.abc import Iterator, Sequence
 from operator import attrgetter
 
+import numpy as np
+
 from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.devices import DeviceRange, count_relaxed_devices
 from tdopf.solver.feeder.model.network import Device
+from tdopf.solver.feeder.repair import find_feasible_steps
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.trials import Positions, Trial, TrialSolver
 from tdopf.solver.protocol import DevicePolicy
@@ -26,13 +29,37 @@ def round_devices(
         return
     ranges, stages = [DeviceRange(device, conditions) for device in devices], subproblem.network.clusters["device"]
     solver = TrialSolver(subproblem, ranges, price_scale * conditions.device_operation_cost)
-    order, best = stages[stages >= 0].tolist(), None
+    order, options = stages[stages >= 0].tolist(), subproblem.options
+    search = _PositionSearch(solver, order)
+    best = search.find_best_trial()
     if policy == DevicePolicy.MAXIMIZE_MARGIN:
-        best = _PositionSearch(solver, order, subproblem.options.recovery_margin_pu).find_best_trial()
-        best = solver.solve_trial(best.positions, best)
-    if best is None or not best.is_feasible:
-        best = _PositionSearch(solver, order, 0.0).find_best_trial()
+        widest = _maximize_margin(solver, order, best, options.recovery_margin_pu)
+        best = widest if widest.is_feasible else _choose_best(best, widest)
+    elif not best.is_feasible:
+        best = _choose_best(best, search.improve_trial(_maximize_margin(solver, order, best, options.repair_margin_pu)))
     solver.adopt_trial(best)
+
+
+def _maximize_margin(solver: TrialSolver, order: list[int], trial: Trial, sufficient_margin_pu: float) -> Trial:
+    """Follow the positions that the linearized limits propose until they are feasible; return the last trial."""
+    last_positions = np.array([len(each.values) - 1 for each in solver.ranges])
+    for _ in range(solver.options.repair_pass_limit):
+        positions = np.array(trial.positions)
+        directions = np.where(positions < last_positions, 1, -1)
+        points = [trial.positions, *map(tuple, (positions + np.diag(directions)).tolist())]
+        columns = [solver.evaluate_limits(point, trial) for point in points]
+        slack, *moved = (column[: min(map(len, columns))] for column in columns)
+        gain = (np.array(moved) - slack).T * directions
+        if not np.isfinite(gain).all():
+            break
+        bounds, steps = (-positions[order], (last_positions - positions)[order]), np.zeros_like(positions)
+        steps[order] = find_feasible_steps(slack, gain[:, order], bounds, sufficient_margin_pu, solver.options)
+        if not steps.any():
+            break
+        trial = solver.solve_trial(tuple((positions + steps).tolist()), trial)
+        if trial.is_feasible:
+            break
+    return trial
 
 
 def _choose_best(*trials: Trial) -> Trial:
@@ -45,32 +72,27 @@ def _replace_position(positions: Positions, device: int, position: int) -> Posit
 
 
 class _PositionSearch:
-    def __init__(self, solver: TrialSolver, order: list[int], margin_pu: float) -> None:
+    def __init__(self, solver: TrialSolver, order: list[int]) -> None:
         """``order`` lists the devices from the source outward."""
-        self._solver, self._order, self._margin_pu = solver, order, margin_pu
+        self._solver, self._order = solver, order
         self._ranges, self._options = solver.ranges, solver.options
 
     def find_best_trial(self) -> Trial:
         """Return a trial whose merit is at most that of the present positions."""
         relaxed = self._solver.relaxed
-        if self._margin_pu:
-            relaxed = self._solve_trial(relaxed.positions, relaxed)
-        best = self._solve_trial(tuple(each.present for each in self._ranges), relaxed)
+        best = self._solver.solve_trial(tuple(each.present for each in self._ranges), relaxed)
         pairs = zip(self._ranges, relaxed.values, strict=True)
         if not best.is_feasible or any(each.list_nearest_positions(value)[0] != each.present for each, value in pairs):
-            rounded = self._improve_trial(self._round_with_restarts(relaxed))
+            rounded = self.improve_trial(self._round_with_restarts(relaxed))
             if rounded.merit < best.merit - self._solver.smallest_gain:
                 return rounded
-        return self._improve_trial(best)
+        return self.improve_trial(best)
 
-    def _improve_trial(self, trial: Trial) -> Trial:
+    def improve_trial(self, trial: Trial) -> Trial:
         last_trial_count = self._solver.trial_count + self._options.neighbor_trial_limit
         while better := self._find_better_neighbor(trial, last_trial_count):
             trial = better
         return trial
-
-    def _solve_trial(self, positions: Positions, start: Trial) -> Trial:
-        return self._solver.solve_trial(positions, start, self._margin_pu)
 
     def _round_with_restarts(self, relaxed: Trial) -> Trial:
         """Round in order. A device that has no feasible position then is fixed first in the next pass."""
@@ -95,19 +117,21 @@ class _PositionSearch:
             positions = _replace_position(positions, device, nearer)
             if abs(values[nearer] - value) < self._options.whole_step_fraction * abs(values[nearer] - values[farther]):
                 continue
-            start, trial = trial, self._solve_trial(positions, trial)
+            start, trial = trial, self._solver.solve_trial(positions, trial)
             if not trial.is_feasible:
-                trial = _choose_best(trial, self._solve_trial(_replace_position(positions, device, farther), start))
+                trial = _choose_best(
+                    trial, self._solver.solve_trial(_replace_position(positions, device, farther), start)
+                )
             if not trial.is_feasible and blocked is None:
                 blocked = device
             positions = trial.positions
-        return self._solve_trial(positions, trial), blocked
+        return self._solver.solve_trial(positions, trial), blocked
 
     def _find_better_neighbor(self, trial: Trial, last_trial_count: int) -> Trial | None:
         for positions in self._list_promising_neighbors(trial):
             if self._solver.trial_count >= last_trial_count:
                 break
-            neighbor = self._solve_trial(positions, trial)
+            neighbor = self._solver.solve_trial(positions, trial)
             if neighbor.merit < trial.merit - self._solver.smallest_gain:
                 return neighbor
         return None

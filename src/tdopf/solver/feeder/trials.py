@@ -17,6 +17,8 @@ from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
 
 Positions = tuple[int | None, ...]  # Per device, an index into its DeviceRange. None leaves the device relaxed.
+_PENALTY_TOLERANCE = 1.1
+_FROZEN_REGULARIZATION, _POWER_FLOW_STEP_COUNT = 1e30, 2
 
 
 class Trial(NamedTuple):
@@ -34,33 +36,46 @@ class TrialSolver:
     def __init__(self, subproblem: Subproblem, ranges: Sequence[DeviceRange], operation_cost: float) -> None:
         self.ranges, self.operation_cost, self.options = ranges, operation_cost, subproblem.options
         self.smallest_gain = self.options.trial_barrier * subproblem.size_mva  # The barrier distorts merits this much.
-        self.trial_count = 0
-        self._subproblem, self._problem, self._softness = subproblem, subproblem.problem, subproblem.softness
+        self._subproblem, self._softness = subproblem, subproblem.softness
         self._voltage, self._voltage_penalty = subproblem.voltage, self.options.trial_penalty * subproblem.size_mva
         # The transmission network balances the relaxed voltage gradient, and any smaller one of the same sign.
         gradient = subproblem.response[0][-1] + subproblem.response[0][NEWTON]
         self._balanced_gradients = (min(gradient, 0.0), max(gradient, 0.0))
-        self._trials: dict[tuple[Positions, float], Trial] = {}
+        self._trials: dict[Positions, Trial] = {}
         self.relaxed = self._create_trial(self._compute_cost(), (None,) * len(ranges), is_feasible=True)
 
-    def solve_trial(self, positions: Positions, start: Trial, margin_pu: float = 0.0) -> Trial:
-        """Solve from the state of ``start``, with the voltage limits narrowed by ``margin_pu`` on both sides."""
-        if (positions, margin_pu) not in self._trials:
-            self._trials[positions, margin_pu] = self._solve_new_trial(positions, start, margin_pu)
-            self.trial_count += 1
-        return self._trials[positions, margin_pu]
+    @property
+    def trial_count(self) -> int:
+        return len(self._trials)
+
+    def solve_trial(self, positions: Positions, start: Trial) -> Trial:
+        """Solve from the state of ``start``, unless these positions have been tried."""
+        if positions not in self._trials:
+            self._trials[positions] = self._solve_new_trial(positions, start)
+        return self._trials[positions]
 
     def adopt_trial(self, trial: Trial) -> None:
         """Leave the subproblem at ``trial``, with its own limits and without a linearization."""
-        self._subproblem.problem = self._problem
         self._load_state(trial.positions, trial)
         self._subproblem.softness = self._softness
 
-    def _solve_new_trial(self, positions: Positions, start: Trial, margin_pu: float) -> Trial:
-        subproblem, problem, options = self._subproblem, self._problem, self.options
-        subproblem.problem = problem._replace(
-            voltage_bounds=problem.voltage_bounds + np.array([[margin_pu], [-margin_pu]])
-        )
+    def evaluate_limits(self, positions: Positions, start: Trial) -> FloatArray:
+        """Return the limits' values in the power flow at ``positions``, the relaxed voltage and the DERs of ``start``.
+
+        A later call can return further limits after these.
+        """
+        subproblem = self._subproblem
+        self._load_state(positions, start)
+        subproblem.set_boundary(self._voltage, subproblem.marginal)
+        for _ in range(_POWER_FLOW_STEP_COUNT):
+            subproblem.regularization_floor = _FROZEN_REGULARIZATION
+            subproblem.linearize()
+            subproblem.compute_step(0.0, self._voltage, 0j)
+            subproblem.take_step(0.0, 1.0)
+        return np.array(subproblem.evaluate_limits()[subproblem.hard_count :])
+
+    def _solve_new_trial(self, positions: Positions, start: Trial) -> Trial:
+        subproblem, options = self._subproblem, self.options
         self._load_state(positions, start)
         subproblem.softness = options.trial_softness
         subproblem.start_warm(options.trial_barrier)
@@ -101,6 +116,13 @@ class TrialSolver:
         voltage_cost = rise * (self._voltage_penalty * rise / 2 - self._balanced_gradients[rise < 0])
         return subproblem.residuals.lagrangian + marginal.real * p[-1] + marginal.imag * q[-1] + voltage_cost
 
+    def _is_balanced(self) -> bool:
+        """Return whether the power flow is solved, and the duals have grown to match any violation's penalty."""
+        subproblem, tolerance = self._subproblem, self.options.trial_primal_tolerance
+        penalized_violation = subproblem.softness * subproblem.iterate.dual.max()
+        unpenalized_violation = subproblem.residuals.violation - _PENALTY_TOLERANCE * penalized_violation
+        return bool(max(subproblem.residuals.primal, unpenalized_violation) <= tolerance)
+
     def _run_newton(self) -> bool:
         """Minimize ``_compute_cost``; return whether that converged."""
         subproblem, options, (smallest, largest) = self._subproblem, self.options, self._balanced_gradients
@@ -112,8 +134,7 @@ class TrialSolver:
             excess = gradient - min(max(gradient, smallest), largest)
             voltage = self._voltage - excess / (self._voltage_penalty + curvature)
             length, decrease = subproblem.compute_step(options.trial_barrier, voltage, 0j)
-            is_balanced = subproblem.residuals.primal <= options.trial_primal_tolerance
-            if is_balanced and length == 1 and decrease <= options.trial_largest_decrease:
+            if length == 1 and decrease <= options.trial_largest_decrease and self._is_balanced():
                 return True
             if 2 * step_count >= options.trial_step_limit:  # A growing proximal term ends a cycle across a load's edge.
                 subproblem.regularization_floor = options.trial_proximal_growth * subproblem.regularization
