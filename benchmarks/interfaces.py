@@ -30,6 +30,8 @@ from testbed.cluster import RunningCluster
 from testbed.service import open_http, run_tdopf
 from testbed.solving_cluster import wait_until_replicated
 
+_CSV_TABLES = ("buses", "generators", "boundaries", "ders", "devices", "limits", "branches", "prices")
+
 
 class Timings(defaultdict[str, list[float]]):
     def __init__(self) -> None:
@@ -98,6 +100,7 @@ def measure_reads(job: GridJob, http: httpx.Client, work_directory: Path, timing
     client, grid, result = job.client, job.name, job.client.get_result(job.name)
     feeder = max(result.list_feeders(), key=lambda entry: entry.node_count).name
     output_directory = work_directory / "download"
+    base = client.list_cases(grid, limit=2)[1].result_id
     feeder_path = f"results/latest/feeders/{feeder}"
     # By operation: the command's arguments, the HTTP paths, and the client's call.
     operations = {
@@ -115,6 +118,18 @@ def measure_reads(job: GridJob, http: httpx.Client, work_directory: Path, timing
             partial(result.get_voltage_profile, feeder),
         ),
         "binding limits": (["limits", grid], ["results/latest/binding-limits"], result.list_binding_limits),
+        "branch flows": (["branches", grid], ["results/latest/branches"], result.list_branch_flows),
+        "price components": (["prices", grid], ["results/latest/prices"], result.list_bus_prices),
+        "comparison": (
+            ["compare", grid, base],
+            [f"results/latest/comparison/{base}"],
+            partial(result.compare_with, base),
+        ),
+        "export CSV": (
+            ["export", "csv", grid, "--output", output_directory],
+            [f"results/latest/{name}.csv" for name in _CSV_TABLES],
+            partial(result.export_csv, output_directory),
+        ),
         "export MATPOWER": (
             ["export", "matpower", grid, "--output", work_directory / "solved.m"],
             ["results/latest/matpower"],

@@ -68,7 +68,9 @@ def test_every_read_operation_matches_the_openapi_document(http, result):
     document = http.get("/openapi.json").json()
     for path, operations in document["paths"].items():
         if "get" in operations and not path.endswith("/initial-state"):  # This grid has no ramp or move limits.
-            response = http.get(path.format(grid="solved", time="latest", feeder="radial", file="summary.json"))
+            response = http.get(
+                path.format(grid="solved", time="latest", feeder="radial", file="summary.json", base="latest")
+            )
             assert response.status_code == 200, path
             media_type = response.headers["Content-Type"].split(";")[0]
             schema = operations["get"]["responses"]["200"]["content"][media_type]["schema"]

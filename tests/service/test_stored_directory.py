@@ -34,6 +34,10 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
 
         replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
         assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)
+        stored = client.get_result(GRID_NAME, latest_case.case_id)
+        assert stored.list_branch_flows().loss_mw == pytest.approx(replay.list_branch_flows().loss_mw, rel=1e-3)
+        assert stored.read_table("prices").congestion_per_mwh.notna().all()
+        assert replay.compare_with(stored).objective_change == replay.summary.objective - stored.summary.objective
 
         assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
         is_outdated = archive_path.name == "version-1.tar.xz"

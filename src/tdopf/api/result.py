@@ -3,19 +3,24 @@
 import io
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from functools import partial
 from itertools import cycle
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
+from tdopf.api.errors import InvalidRequestError
+from tdopf.api.explanation import BranchFlows, BusPrices, Comparison
 from tdopf.api.gateways import GatewayPool, format_path, quote_segment
 from tdopf.api.types import BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
 
 if TYPE_CHECKING:
     import pandas
 
-TableName = Literal["buses", "generators", "boundaries", "dc_lines", "ders", "devices", "nodes", "limits"]
+TableName = Literal[
+    "buses", "generators", "boundaries", "dc_lines", "ders", "devices", "nodes", "limits", "branches", "prices"
+]
 
 _CONCURRENT_DOWNLOADS = 4
 _CONCURRENT_EXPORTS_PER_GATEWAY = 4
@@ -71,6 +76,34 @@ class Result:
         """Return the first ``limit`` binding limits: of all, of one ``feeder``, or of transmission if it is ""."""
         query = {"feeder": feeder, "limit": limit}
         return self._gateways.request_json("GET", self._format_path("binding-limits"), BindingLimits, query=query)
+
+    def list_branch_flows(self, *, limit: int | None = None) -> BranchFlows:
+        """Return the ``limit`` most loaded branches. ``read_table("branches")`` has all of them."""
+        return self._gateways.request_json("GET", self._format_path("branches"), BranchFlows, query={"limit": limit})
+
+    def list_bus_prices(self, *, limit: int | None = None) -> BusPrices:
+        """Return the price components of the ``limit`` most congested buses. ``read_table("prices")`` has all."""
+        return self._gateways.request_json("GET", self._format_path("prices"), BusPrices, query={"limit": limit})
+
+    def compare_with(self, base: "Result | str | datetime", *, limit: int | None = None) -> Comparison:
+        """Return what changed from ``base``, a result of the same grid or its time or study ID, to this result."""
+        if isinstance(base, Result):
+            if base.case.grid != self.case.grid:
+                raise InvalidRequestError(f"base is a result of grid {base.case.grid!r}; expected {self.case.grid!r}")
+            base = base.case.result_id
+        path = self._format_path("comparison", base.isoformat() if isinstance(base, datetime) else base)
+        return self._gateways.request_json("GET", path, Comparison, query={"limit": limit})
+
+    def export_csv(self, output_directory: str | PathLike[str], tables: Sequence[str] = ()) -> list[Path]:
+        """Write NAME.csv for each of ``tables``, by default all but "nodes"; return the paths."""
+        stored = [name.removesuffix(".parquet") for name in self.info.file_sizes if name.endswith(".parquet")]
+        tables = tables or [name for name in (*stored, "branches", "prices") if name != "nodes"]
+        paths = [Path(output_directory, f"{quote_segment(name)}.csv") for name in tables]
+        Path(output_directory).mkdir(parents=True, exist_ok=True)
+        with ThreadPoolExecutor(_CONCURRENT_DOWNLOADS) as executor:
+            for path, data in zip(paths, executor.map(self.read_file, [path.name for path in paths]), strict=True):
+                path.write_bytes(data)
+        return paths
 
     def export_matpower(self) -> str:
         """Return the solved transmission case, with the feeders' draws added to the bus loads."""

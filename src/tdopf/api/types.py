@@ -232,6 +232,8 @@ class DerSetpoint(Struct, frozen=True):
     element: str
     p_kw: float
     q_kvar: float
+    price_per_mwh: Annotated[float | None, Meta(description="At the DER's terminals; null if it is not unique.")] = None
+    price_per_mvarh: float | None = None
 
 
 class DeviceSetting(Struct, frozen=True):
@@ -282,6 +284,10 @@ class BindingLimit(Struct, frozen=True):
     value: float
     bound: float
     unit: str
+    shadow_price: Annotated[float | None, Meta(description="$/h per unit; null if it is not unique.")] = None
+    feeder_shadow_price: Annotated[
+        float | None, Meta(description="The same, of all the feeder's limits of this kind together.")
+    ] = None
 
 
 class BindingLimits(Struct, frozen=True):

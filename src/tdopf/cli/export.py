@@ -20,7 +20,20 @@ _output_file_option = click.option(
 
 @click.group("export")
 def command() -> None:
-    """Export a result for MATPOWER or OpenDSS, or the inputs of a case."""
+    """Export a result as CSV or for MATPOWER or OpenDSS, or the inputs of a case."""
+
+
+@command.command("csv")
+@click.argument("grid")
+@time_option
+@click.option("--table", "tables", multiple=True, help="A table such as buses; repeatable.  [default: all but nodes]")
+@click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, required=True, help="The directory to write to.")
+@pass_client
+def export_csv(
+    client: "Client", grid: str, time: str, tables: tuple[str, ...], output_directory: Path, as_json: bool
+) -> None:
+    """Write TABLE.csv for the tables of a result, including branch flows and price components."""
+    _report_files(client.get_result(grid, time).export_csv(output_directory, tables), as_json)
 
 
 @command.command("matpower")

@@ -1,5 +1,6 @@
 """The commands that read results from a cluster."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -14,7 +15,7 @@ from tdopf.model.forecast_time import format_revision
 
 if TYPE_CHECKING:
     from tdopf.api.result import Result
-    from tdopf.api.types import FeederSetpoints
+    from tdopf.api.types import BindingLimit, FeederSetpoints
     from tdopf.client import Client
 
 _output_option = click.option(
@@ -102,9 +103,27 @@ def show_binding_limits(
     if as_json:
         print_json(binding)
         return
-    rows = [[row.feeder, row.element, row.limit, row.value, row.bound, row.unit] for row in binding.limits]
-    print_table(["Feeder", "Element", "Limit", "Value", "Bound", "Unit"], rows)
-    click.echo(f"{len(rows)} of {binding.total_count} binding limits")
+    print_binding_limits(binding.limits)
+    click.echo(f"{len(binding.limits)} of {binding.total_count} binding limits")
+
+
+def print_binding_limits(limits: "Sequence[BindingLimit]") -> None:
+    print_table(
+        ["Feeder", "Element", "Limit", "Value", "Bound", "Unit", "$/h per unit", "For the feeder"],
+        [
+            [
+                row.feeder,
+                row.element,
+                row.limit,
+                row.value,
+                row.bound,
+                row.unit,
+                row.shadow_price,
+                row.feeder_shadow_price,
+            ]
+            for row in limits
+        ],
+    )
 
 
 def _download_result(result: "Result", output_directory: Path) -> None:
@@ -125,7 +144,8 @@ def _print_setpoints(setpoints: "FeederSetpoints", case_id: str) -> None:
     )
     if setpoints.ders:
         click.echo()
-        print_table(["DER", "P (kW)", "Q (kvar)"], [[der.element, der.p_kw, der.q_kvar] for der in setpoints.ders])
+        rows = [[der.element, der.p_kw, der.q_kvar, der.price_per_mwh, der.price_per_mvarh] for der in setpoints.ders]
+        print_table(["DER", "P (kW)", "Q (kvar)", "Price ($/MWh)", "Reactive ($/Mvarh)"], rows)
     if setpoints.devices:
         click.echo()
         print_table(["Device", "Setting"], [[device.element, device.setting] for device in setpoints.devices])

@@ -83,6 +83,10 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
     default="default",
     help="How far feeders solve between master steps.",
 )
+@click.option("--explain", "is_explained", is_flag=True, help="Also write branches.parquet and prices.parquet.")
+@click.option(
+    "--csv", "csv_directory", type=OUTPUT_DIRECTORY, help="Also write every table, and those of --explain, as CSV here."
+)
 @click.option("--verbose", "is_verbose", is_flag=True, help="Print one line per iteration to standard error.")
 @processes_option
 @cache_option
@@ -94,6 +98,8 @@ def solve_locally(
     time: str | None,
     initial_state_path: Path | None,
     coupling: str,
+    is_explained: bool,
+    csv_directory: Path | None,
     is_verbose: bool,
     process_count: int | None,
     uses_cache: bool,
@@ -105,9 +111,11 @@ def solve_locally(
     from tdopf.api.types import Summary
     from tdopf.cli.iteration_log import IterationLog
     from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
-    from tdopf.formats.result.files import SUMMARY_FILE, write_result_directory
+    from tdopf.formats.result.csv_output import write_csv_directory
+    from tdopf.formats.result.files import DERIVED_FILES, SUMMARY_FILE, write_result_directory
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
+    from tdopf.results.derived_files import derive_file
     from tdopf.solver.couplings import get_coupling_options
     from tdopf.solver.interface import Coupling, SolveError
 
@@ -137,7 +145,13 @@ def solve_locally(
             click.echo(f"Warning: {warning}", err=True)
         click.echo(f"Error: {error}", err=True)
         sys.exit(ExitStatus.FAILED)
-    write_result_directory(output_directory, files)
+    network = (forecast or grid.header).transmission
+    derived = {
+        name: derive_file(name, grid.header, network, files) for name in DERIVED_FILES if is_explained or csv_directory
+    }
+    write_result_directory(output_directory, files | derived if is_explained else files)
+    if csv_directory:
+        write_csv_directory(csv_directory, files | derived)
     summary = msgspec.json.decode(files[SUMMARY_FILE], type=Summary)
     if as_json:
         print_json(summary)

@@ -32,6 +32,11 @@ FEEDER_SCHEMAS: dict[str, Schema] = {
     "nodes": {"node": bytes, "vm_pu": float, "va_deg": float},
 }
 LIMITS_SCHEMA: Schema = {"element": bytes, "limit": bytes, "value": float, "bound": float, "unit": bytes}
+# The last columns of buses.parquet, ders.parquet and limits.parquet. Earlier results lack them, and the digest and the
+# release check do not cover them.
+BUS_PRICE_SCHEMA: Schema = {"price_per_mvarh": float}
+DER_PRICE_SCHEMA: Schema = {"price_per_mwh": float, "price_per_mvarh": float}
+LIMIT_PRICE_SCHEMA: Schema = {"shadow_price": float, "feeder_shadow_price": float}
 
 
 def get_transmission_schemas(has_dc_lines: bool) -> dict[str, Schema]:

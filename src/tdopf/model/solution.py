@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.model.prices import FeederPrices, TransmissionPrices
 
 
 @dataclass(frozen=True, slots=True)
@@ -12,6 +13,7 @@ class FeederSolution:
     der_q_kvar: FloatArray
     device_setting: FloatArray
     device_is_held: BoolArray | None = None  # By the solver, although the case asks to optimize it. None: no device is.
+    prices: FeederPrices | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +29,7 @@ class TransmissionSolution:
     boundary_q_mvar: FloatArray
     # [line, (MW taken at the from bus, MW delivered to the to bus, Mvar injected at each)], if there are DC lines.
     dc_line_power: FloatArray | None = None
+    prices: TransmissionPrices | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
 
@@ -12,6 +12,7 @@ import numpy as np
 from tdopf.formats.result.decoding import convert_columns, decode_transmission_tables
 from tdopf.formats.result.encoding import (
     PackedColumns,
+    clear_columns,
     compute_result_digest,
     compute_tables_digest,
     encode_columns,
@@ -36,7 +37,10 @@ from tdopf.formats.result.nodes import (
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader
 from tdopf.model.minimal import build_minimal_feeder
 from tdopf.model.result import (
+    BUS_PRICE_SCHEMA,
+    DER_PRICE_SCHEMA,
     FEEDER_SCHEMAS,
+    LIMIT_PRICE_SCHEMA,
     LIMITS_SCHEMA,
     build_feeder_tables,
     build_transmission_tables,
@@ -44,6 +48,7 @@ from tdopf.model.result import (
 )
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.results.shadow_prices import price_feeder_limits, price_transmission_limits
 from tdopf.results.warnings import list_result_warnings
 from tdopf.solver.interface import SolveError
 from tdopf.verification.feeder import FeederCheck, verify_feeder
@@ -53,6 +58,8 @@ from tdopf.verification.power_flow import analyze_jacobian
 from tdopf.verification.sparse import SparsePattern
 
 _QUOTED_VIOLATION_COUNT = 5
+_PRICED_DERS_SCHEMA = FEEDER_SCHEMAS["ders"] | DER_PRICE_SCHEMA
+_PRICED_LIMITS_SCHEMA = LIMITS_SCHEMA | LIMIT_PRICE_SCHEMA
 
 
 class VerificationError(SolveError):
@@ -112,13 +119,17 @@ class FeederFinalizer:
         node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], self._name_columns)
         tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
         check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva, self._jacobian_pattern)
+        prices = solution.prices
+        der_price = np.full(len(solution.der_p_kw), complex(np.nan, np.nan)) if prices is None else prices.der_price
+        tables["ders"] |= {"price_per_mwh": der_price.real, "price_per_mvarh": der_price.imag}
+        limits |= price_feeder_limits(feeder.circuit, prices, limits)
         result = FeederResult(
             check=check,
             digest=compute_tables_digest(tables, FEEDER_SCHEMAS),
-            ders=pack_columns(tables["ders"], FEEDER_SCHEMAS["ders"]),
+            ders=pack_columns(tables["ders"], _PRICED_DERS_SCHEMA),
             devices=pack_columns(tables["devices"], FEEDER_SCHEMAS["devices"]),
             held_flags=bytes(len(solution.device_setting)) if is_held is None else is_held.tobytes(),
-            binding_limits=pack_columns(limits, LIMITS_SCHEMA),
+            binding_limits=pack_columns(limits, _PRICED_LIMITS_SCHEMA),
             node_layout=node_layout,
         )
         return result, node_part
@@ -142,16 +153,14 @@ def assemble_result(
 
     ``network`` has the forecast applied, and ``feeder_results`` is in feeder order.
     """
+    feeder_results = _withhold_prices(solution, feeder_results)
     names, layouts = header.feeder_names, [result.node_layout for result in feeder_results]
     ders, devices = [result.ders for result in feeder_results], [result.devices for result in feeder_results]
     is_held = np.frombuffer(b"".join(result.held_flags for result in feeder_results), bool)
     with ThreadPoolExecutor(1) as executor:
         # This file takes as long as all the rest, and Arrow encodes it without the GIL.
-        ders_file = executor.submit(encode_feeder_rows, names, ders, FEEDER_SCHEMAS["ders"])
-        files = {
-            f"{name}.parquet": encode_columns(columns, get_transmission_schemas(network.dc_lines is not None)[name])
-            for name, columns in build_transmission_tables(header, solution).items()
-        }
+        ders_file = executor.submit(encode_feeder_rows, names, ders, _PRICED_DERS_SCHEMA)
+        files = _encode_transmission_tables(header, solution)
         tables = decode_transmission_tables(files)
         checks = [result.check for result in feeder_results]
         # The solver's cost includes control_cost, so the check of the objective also checks the solver's value of that.
@@ -170,9 +179,11 @@ def assemble_result(
         if not report.passed:
             raise VerificationError(_describe_failure(report.violations))
 
-        limits = [pack_columns(binding_limits, LIMITS_SCHEMA), *(result.binding_limits for result in feeder_results)]
+        binding_limits |= price_transmission_limits(network, solution.prices, binding_limits)
+        limits = [pack_columns(binding_limits, _PRICED_LIMITS_SCHEMA)]
+        limits += [result.binding_limits for result in feeder_results]
         files["devices.parquet"] = encode_feeder_rows(names, devices, FEEDER_SCHEMAS["devices"], held=is_held)
-        files[LIMITS_FILE] = encode_feeder_rows(["", *names], limits, LIMITS_SCHEMA)
+        files[LIMITS_FILE] = encode_feeder_rows(["", *names], limits, _PRICED_LIMITS_SCHEMA)
         node_footer = encode_node_footer(layouts)
     files["ders.parquet"] = ders_file.result()
     if initial_state is not None:
@@ -203,6 +214,27 @@ def assemble_result(
     summary["digest"] = compute_result_digest(summary, tables, (result.digest for result in feeder_results))
     files[SUMMARY_FILE] = msgspec.json.format(msgspec.json.encode(summary), indent=2) + b"\n"
     return AssembledResult(summary, files, node_footer, tuple(layout.byte_count for layout in layouts))
+
+
+def _withhold_prices(solution: TransmissionSolution, results: Sequence[FeederResult]) -> Sequence[FeederResult]:
+    """Remove the prices of each feeder whose boundary has no unique ones."""
+    results = list(results)
+    for index in () if solution.prices is None else np.flatnonzero(~solution.prices.is_feeder_determined):
+        result = results[index]
+        results[index] = replace(
+            result,
+            ders=clear_columns(result.ders, len(DER_PRICE_SCHEMA)),
+            binding_limits=clear_columns(result.binding_limits, len(LIMIT_PRICE_SCHEMA)),
+        )
+    return results
+
+
+def _encode_transmission_tables(header: GridHeader, solution: TransmissionSolution) -> dict[str, bytes]:
+    tables, prices = build_transmission_tables(header, solution), solution.prices
+    schemas = get_transmission_schemas("dc_lines" in tables)
+    schemas = schemas | {"buses": schemas["buses"] | BUS_PRICE_SCHEMA}
+    tables["buses"]["price_per_mvarh"] = prices.price_per_mvarh if prices else np.full_like(solution.voltage_pu, np.nan)
+    return {f"{name}.parquet": encode_columns(columns, schemas[name]) for name, columns in tables.items()}
 
 
 def _describe_failure(violations: Sequence[Violation]) -> str:

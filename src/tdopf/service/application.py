@@ -11,7 +11,7 @@ from aiohttp import web
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
-from tdopf.service.handlers import cases, feeders, grids, monitoring, results, tokens
+from tdopf.service.handlers import cases, explanations, feeders, grids, monitoring, results, tokens
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -19,8 +19,17 @@ from tdopf.service.state import Gateway
 
 logger = logging.getLogger(__name__)
 
-# The router tries the routes in turn, so the most frequent requests come first.
-ROUTES = (*results.ROUTES, *feeders.ROUTES, *cases.ROUTES, *grids.ROUTES, *tokens.ROUTES, *monitoring.ROUTES)
+# The router tries the routes in turn, so the most frequent requests come first. But the path of a result file
+# would also match those of the explanations.
+ROUTES = (
+    *explanations.ROUTES,
+    *results.ROUTES,
+    *feeders.ROUTES,
+    *cases.ROUTES,
+    *grids.ROUTES,
+    *tokens.ROUTES,
+    *monitoring.ROUTES,
+)
 
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
 _MAX_JSON_BODY_BYTES = 1 << 16

@@ -2,11 +2,11 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
-from typing import TypeVar, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple
 
 from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
@@ -19,6 +19,7 @@ from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_case_id, parse_revision
 from tdopf.service.access import AccessControl
 from tdopf.service.admission import AdmissionControl
+from tdopf.service.derived_files import DerivedFileCache
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
@@ -32,6 +33,7 @@ Arguments = TypeVarTuple("Arguments")
 
 _VIEW_THREAD_COUNT = 2
 _MAX_PENDING_VIEWS = 128
+_MAX_COMPARISONS = 8  # Each holds the tables of two results.
 _MAX_VALIDATIONS = 256
 _MAX_VALIDATIONS_PER_GRID = 16
 
@@ -69,6 +71,8 @@ class Gateway:
         self.last_imports: dict[str, tuple[bytes, ModelManifest]] = {}
         self.long_polls = LongPolls(self.catalog, self.admission.scheduler, self.settings.max_long_polls)
         self.results = ResultReader(self.catalog, Quota("max_download_bytes", self.settings.max_download_bytes))
+        self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
+        self.comparisons = Quota("concurrent comparisons", _MAX_COMPARISONS)
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
 
@@ -79,8 +83,14 @@ class Gateway:
 
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Run a reader's computation off the event loop, in a queue that submissions never wait in."""
+        with self.reserve_view() as run_function:
+            return await run_function(function, *arguments)
+
+    @contextmanager
+    def reserve_view(self) -> Iterator[Callable[..., Awaitable[Any]]]:
+        """Yield a function like ``compute_view`` that is never refused, for one computation at a time."""
         with self._pending_views.reserve():
-            return await asyncio.get_running_loop().run_in_executor(self._view_executor, function, *arguments)
+            yield partial(asyncio.get_running_loop().run_in_executor, self._view_executor)
 
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""

@@ -24,13 +24,13 @@ from testbed.oracle.monolithic import solve_monolithic
 from tests.support.solved_grid import SolvedGrid, copy_solved_grid
 
 EXPECTED_COLUMNS = {
-    "buses.parquet": ["bus", "vm_pu", "va_deg", "price_per_mwh"],
+    "buses.parquet": ["bus", "vm_pu", "va_deg", "price_per_mwh", "price_per_mvarh"],
     "generators.parquet": ["gen", "bus", "p_mw", "q_mvar", "vm_pu"],
     "boundaries.parquet": ["feeder", "bus", "vm_pu", "p_mw", "q_mvar"],
-    "ders.parquet": ["feeder", "element", "p_kw", "q_kvar"],
+    "ders.parquet": ["feeder", "element", "p_kw", "q_kvar", "price_per_mwh", "price_per_mvarh"],
     "devices.parquet": ["feeder", "element", "setting", "held"],
     "nodes.parquet": ["feeder", "node", "vm_pu", "va_deg"],
-    "limits.parquet": ["feeder", "element", "limit", "value", "bound", "unit"],
+    "limits.parquet": ["feeder", "element", "limit", "value", "bound", "unit", "shadow_price", "feeder_shadow_price"],
 }
 NAMES = st.text(st.characters(codec="utf-8", exclude_characters="\0"), min_size=1) | st.just("n" * 300)
 NODE_ROWS = st.lists(st.tuples(NAMES, st.floats(allow_nan=False), st.floats(allow_nan=False)), min_size=1, max_size=4)

@@ -62,17 +62,19 @@ def encode_table(table: pa.Table) -> bytes:
 
 def encode_columns(columns: Columns, schema: Schema) -> bytes:
     """Encode ``columns`` as Parquet, with null for NaN."""
-    arrays = [convert_to_arrow(columns[name], column_type) for name, column_type in schema.items()]
-    for position, (name, column_type) in enumerate(schema.items()):
-        if column_type is float and (is_null := np.isnan(columns[name])).any():
-            arrays[position] = _mask_array(arrays[position], ~is_null)
+    arrays = [_convert_column(columns[name], column_type) for name, column_type in schema.items()]
     return encode_table(pa.Table.from_arrays(arrays, list(schema)))
+
+
+def clear_columns(columns: PackedColumns, count: int) -> PackedColumns:
+    """Return ``columns`` with NaN in the last ``count``, which hold floats."""
+    return (*columns[:-count], *[np.full(len(columns[-1]) // _NUMBER_BYTES, np.nan, "<f8").tobytes()] * count)
 
 
 def encode_feeder_rows(
     feeder_names: Sequence[str], rows: Sequence[PackedColumns], schema: Schema, **flags: BoolArray
 ) -> bytes:
-    """Encode ``rows[k]`` under ``feeder_names[k]``, where an empty name is stored as null. ``flags`` are last columns.
+    """Encode ``rows[k]`` under ``feeder_names[k]``, with null for an empty name and NaN. ``flags`` are last columns.
 
     The rows were verified before they were packed, so the file is decoded again and must equal them exactly.
     """
@@ -92,6 +94,11 @@ def encode_feeder_rows(
     return data
 
 
+def _convert_column(values: np.ndarray, column_type: type) -> pa.Array:
+    array = convert_to_arrow(values, column_type)
+    return _mask_array(array, ~is_null) if column_type is float and (is_null := np.isnan(values)).any() else array
+
+
 def _mask_array(array: pa.Array, is_valid: np.ndarray) -> pa.Array:
     validity = pa.py_buffer(np.packbits(is_valid, bitorder="little"))
     return pa.Array.from_buffers(array.type, len(array), [validity, *array.buffers()[1:]])
@@ -99,7 +106,7 @@ def _mask_array(array: pa.Array, is_valid: np.ndarray) -> pa.Array:
 
 def _unpack_column(data: bytes, column_type: type) -> pa.Array:
     if column_type is not bytes:
-        return convert_to_arrow(np.frombuffer(data, _NUMBER_FORMATS[column_type]), column_type)
+        return _convert_column(np.frombuffer(data, _NUMBER_FORMATS[column_type]), column_type)
     terminators = np.flatnonzero(np.frombuffer(data, np.uint8) == 0)
     offsets = np.append(0, terminators - np.arange(len(terminators))).astype(np.int32)
     buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data.translate(None, b"\0"))]

@@ -1,6 +1,6 @@
 """The files of a result: their names, and access to them without the grid."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import pairwise
 from pathlib import Path
 
@@ -29,6 +29,8 @@ RESULT_FILES = (
     NODES_FILE,
 )
 _OPTIONAL_FILES = (INITIAL_STATE_FILE, DC_LINES_FILE)
+# A cluster computes these on request, and does not store them.
+DERIVED_FILES = BRANCHES_FILE, PRICES_FILE = "branches.parquet", "prices.parquet"
 _PENDING_SUMMARY_FILE = f"{SUMMARY_FILE}.tmp"
 
 
@@ -55,7 +57,7 @@ def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     (directory / SUMMARY_FILE).unlink(missing_ok=True)
     sync_path(directory)
-    for name in RESULT_FILES + _OPTIONAL_FILES:
+    for name in RESULT_FILES + _OPTIONAL_FILES + DERIVED_FILES:
         (directory / name).unlink(missing_ok=True)
     for name, data in files.items():
         path = directory / (_PENDING_SUMMARY_FILE if name == SUMMARY_FILE else name)
@@ -66,9 +68,9 @@ def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
     sync_path(directory)
 
 
-def read_result_directory(directory: Path) -> dict[str, bytes]:
-    """Return the result files that ``directory`` holds."""
+def read_result_directory(directory: Path, names: Sequence[str] = RESULT_FILES + _OPTIONAL_FILES) -> dict[str, bytes]:
+    """Return the files of ``names`` that ``directory`` holds."""
     if not (directory / SUMMARY_FILE).is_file():
         raise InputError(f"{directory}: not a result directory; it has no {SUMMARY_FILE}")
-    paths = [directory / name for name in RESULT_FILES + _OPTIONAL_FILES]
+    paths = [directory / name for name in names]
     return {path.name: path.read_bytes() for path in paths if path.is_file()}

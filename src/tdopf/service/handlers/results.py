@@ -1,11 +1,15 @@
 """The latest result, result files, and views of a whole result."""
 
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
 from tdopf.api.types import (
+    CSV_MEDIA_TYPE,
     JSON_MEDIA_TYPE,
     PARQUET_MEDIA_TYPE,
     BindingLimit,
@@ -18,14 +22,16 @@ from tdopf.api.types import (
 )
 from tdopf.cluster.catalog.catalog import Latest
 from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import (
+    DERIVED_FILES,
     LIMITS_FILE,
     NODES_FILE,
     SUMMARY_FILE,
     decode_table,
 )
 from tdopf.local import export
-from tdopf.model.result import get_transmission_schemas
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.responses import create_json_response, send_file
@@ -115,13 +121,8 @@ async def list_binding_limits(
 )
 async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> web.Response:
     """Export a result as a solved MATPOWER case, with the feeders' draws added to the bus loads."""
-    case = await gateway.find_result(grid, time)
-    model = await gateway.inputs.load_model(grid, case.model)
-    names = [f"{name}.parquet" for name in get_transmission_schemas(model.header.transmission.dc_lines is not None)]
-    files = {name: await gateway.results.read_small_file(case, name) for name in names}
-    forecast = await gateway.inputs.load_forecast(case)
-    text = await gateway.compute_view(export.export_matpower, model.header, forecast.transmission, files)
-    return web.Response(text=text)
+    sources = await gateway.derived_files.load_sources(await gateway.find_result(grid, time))
+    return web.Response(text=await gateway.compute_view(export.export_matpower, *sources))
 
 
 @ROUTES.add(
@@ -129,15 +130,42 @@ async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> w
     "/v1/grids/{grid}/results/{time}/{file}",
     Access.READ,
     other_statuses=(410,),
-    response_media_types=(PARQUET_MEDIA_TYPE,),
+    response_media_types=(PARQUET_MEDIA_TYPE, CSV_MEDIA_TYPE),
     response_type=Summary,
 )
 async def get_result_file(
     gateway: Gateway, request: web.Request, grid: GridName, time: CaseName, file: str
 ) -> web.StreamResponse:
-    """Download a result file. It has the same bytes every time."""
-    async with gateway.results.open_file(await gateway.find_result(grid, time), file) as data:
+    """Download a result file. A stored one has the same bytes every time.
+
+    `branches.parquet` and `prices.parquet` are computed on request. `NAME.csv` is `NAME.parquet` as CSV.
+    """
+    case, is_csv = await gateway.find_result(grid, time), file.endswith(".csv")
+    source = f"{file.removesuffix('.csv')}.parquet" if is_csv else file
+    async with _open_file(gateway, case, source) as data:
+        if is_csv:
+            return await _send_csv(gateway, request, data)
         return await send_file(request, data, JSON_MEDIA_TYPE if file == SUMMARY_FILE else PARQUET_MEDIA_TYPE)
+
+
+@asynccontextmanager
+async def _open_file(gateway: Gateway, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:
+    if file_name in DERIVED_FILES:
+        yield await gateway.derived_files.read_file(case, file_name)
+    else:
+        async with gateway.results.open_file(case, file_name) as data:
+            yield data
+
+
+async def _send_csv(gateway: Gateway, request: web.Request, table: bytes) -> web.StreamResponse:
+    """Convert one batch of rows at a time, so that memory is bounded and other readers' views run in between."""
+    chunks, response = encode_csv_chunks(table), web.StreamResponse()
+    response.content_type, response.charset = CSV_MEDIA_TYPE, "utf-8"
+    with gateway.reserve_view() as compute_view:  # No refusal is possible once the response has begun.
+        while chunk := await compute_view(partial(next, chunks, b"")):
+            await response.prepare(request)
+            await response.write(chunk)
+    return response
 
 
 def _format_etag(latest: Latest) -> str:

@@ -10,6 +10,7 @@ from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual
 from tdopf.solver.feeder.devices import find_held_devices, get_device_settings, hold_devices
 from tdopf.solver.feeder.kernels.layout import VOLTAGE
 from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.prices import compute_feeder_prices
 from tdopf.solver.feeder.reply import build_reply, is_step_negligible
 from tdopf.solver.feeder.rounding import round_devices
 from tdopf.solver.feeder.state import export_iterate, import_iterate
@@ -54,7 +55,7 @@ class FeederSolver:
         return np.array(self._reply)
 
     def get_solution(self) -> FeederSolution:
-        """Return the setpoints and voltages of the iterate that gave the last reply."""
+        """Return the setpoints, voltages and prices of the iterate that gave the last reply."""
         subproblem = self._subproblem
         power_kva = 1e3 * subproblem.iterate.control[: subproblem.first_ratio].reshape(-1, 2).T
         return FeederSolution(
@@ -63,6 +64,7 @@ class FeederSolver:
             der_q_kvar=power_kva[1].copy(),
             device_setting=get_device_settings(subproblem, self._formulation.compiled.devices, self._conditions),
             device_is_held=find_held_devices(self._formulation.compiled.devices, self._conditions, self._device_policy),
+            prices=compute_feeder_prices(self._formulation, subproblem),
         )
 
     def get_warm_start(self) -> FloatArray:

@@ -1,42 +1,127 @@
-"""Which balance multipliers are prices.
+"""The master's multipliers as prices.
 
 At a degenerate optimum a multiplier can take any value in an interval, which may be unbounded. The barrier then selects
 one, and the cost of one more MW differs from the saving of one MW less. See journal/degenerate-prices.md.
 """
 
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import NamedTuple
+
 import numpy as np
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import FloatArray
+from tdopf.model.prices import TransmissionPrices
+from tdopf.model.solution import TransmissionSolution
 from tdopf.solver.master.boundary import FeederModels
 from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.transmission.newton import NewtonSystem
+from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission import equations
+from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.newton import NewtonSystem, sum_by_index
+from tdopf.solver.transmission.problem import MasterPoint
 from tdopf.solver.units import PRICE_SCALE
 
 _PROBE_COUNT = 3
 _LOAD_PERTURBATION_PU = 1e-12
-# A multiplier is a price if no probe moves it by more than the larger of these.
-_RELATIVE_TOLERANCE, _TOLERANCE_PER_MWH = 0.01, 1.0
+_FEEDER_VOLTAGE_PERTURBATION_PU = 1e-9
+# A multiplier is a price if no probe moves it by more than the larger of the relative and its absolute tolerance.
+_RELATIVE_TOLERANCE = 0.01
+_TOLERANCE_PER_MWH = 1.0  # Of the active power price.
+_FINE_TOLERANCE_PER_MWH = 0.1  # Of the others, which are often far smaller; in per unit for a voltage or an angle.
 # The relative tolerance stops growing here. Regularization caps the response of a multiplier that has diverged.
 _LARGEST_MULTIPLIER = 100 * PRICE_SCALE
 
 
-def find_undetermined_prices(iterate: CoupledIterate) -> BoolArray:
-    """Return whether each bus's multiplier depends on perturbations that leave the problem unchanged.
+class _Multipliers(NamedTuple):
+    """Scaled values per unit, or a change of them. See ``TransmissionPrices``."""
 
-    A probe reweights each barrier term at random, and moves each load by a rounding error. A unique multiplier responds
-    in proportion to the barrier, and any other in proportion to its interval.
+    active: FloatArray
+    reactive: FloatArray
+    voltage: FloatArray
+    generator: FloatArray
+    rating: FloatArray
+    angle: FloatArray
+    feeder_voltage: FloatArray  # Each feeder's voltage gradient, per MVA of its size.
+
+
+def add_prices(solution: TransmissionSolution, iterate: CoupledIterate) -> TransmissionSolution:
+    """Return ``solution`` with the prices of the optimum ``iterate``, and NaN for each that is not unique."""
+    network, point, replies = iterate.problem.network, iterate.point, iterate.replies
+    values = _collect_multipliers(point, iterate.master, replies[:, Reply.GRADIENT_V] / replies[:, Reply.SIZE])
+    values = values._replace(generator=values.generator - _compute_marginal_costs(point))
+    responses = [np.abs(changes).max(axis=0) for changes in zip(*_probe_multipliers(iterate), strict=True)]
+    price_scale = iterate.problem.cost_scale * network.base_mva  # The scaled value of 1 $/MWh.
+
+    def select_unique(name: str) -> FloatArray:
+        value, response = getattr(values, name), responses[_Multipliers._fields.index(name)]
+        magnitude = np.abs(value)
+        if name in ("active", "reactive", "generator"):  # A true price of a voltage or an angle can be far larger.
+            magnitude = np.minimum(magnitude, _LARGEST_MULTIPLIER)
+        tolerance = price_scale * (_TOLERANCE_PER_MWH if name == "active" else _FINE_TOLERANCE_PER_MWH)
+        return np.where(response <= np.maximum(_RELATIVE_TOLERANCE * magnitude, tolerance), value / price_scale, np.nan)
+
+    unique = _Multipliers(*map(select_unique, _Multipliers._fields))
+    active, reactive = (np.where(network.buses.in_service, price, 0.0) for price in (unique.active, unique.reactive))
+    prices = TransmissionPrices(
+        price_per_mvarh=reactive,
+        voltage_price=unique.voltage * network.base_mva,
+        generator_margin=unique.generator,
+        rating_price=unique.rating,
+        angle_price=unique.angle * network.base_mva * np.pi / 180,
+        is_feeder_determined=~np.isnan((active + reactive)[iterate.attachment.bus_index] + unique.feeder_voltage),
+    )
+    return replace(solution, price_per_mwh=active, prices=prices)
+
+
+def _probe_multipliers(iterate: CoupledIterate) -> Iterator[_Multipliers]:
+    """Yield the responses to perturbations that leave the problem unchanged.
+
+    A probe reweights each barrier term at random, and moves each load and each feeder's voltage by a rounding error.
+    A unique multiplier responds in proportion to the barrier, and any other in proportion to its interval.
     """
-    point, master = iterate.point, iterate.master
-    models = FeederModels(iterate.attachment, iterate.replies, master, iterate.barrier)
+    point, master, attachment, replies = iterate.point, iterate.master, iterate.attachment, iterate.replies
+    models = FeederModels(attachment, replies, master, iterate.barrier)
     system = NewtonSystem(point, *models.compute_matrix_terms())
     products, rng = master.s * master.z, np.random.default_rng(0)
-    unperturbed, response = system.compute_direction(products).y[:, 0], np.zeros(len(master.y))
+    curvature, slope = replies[:, Reply.CURVATURE], replies[:, Reply.SLOPE_P : Reply.SLOPE_Q + 1]
+    unperturbed = system.compute_direction(products)
     for _ in range(_PROBE_COUNT):
         target = products * (1 + rng.standard_normal(len(products)))
+        shift = _FEEDER_VOLTAGE_PERTURBATION_PU * rng.standard_normal(len(replies))
         draw = point.draw + _LOAD_PERTURBATION_PU * rng.standard_normal(point.draw.shape)
-        response = np.maximum(response, np.abs(system.compute_direction(target, draw).y[:, 0] - unperturbed))
-    network = iterate.problem.network
-    smallest_tolerance = _TOLERANCE_PER_MWH * iterate.problem.cost_scale * network.base_mva
-    magnitude = np.minimum(np.abs(master.y[:, 0]), _LARGEST_MULTIPLIER)
-    is_determined = response <= np.maximum(_RELATIVE_TOLERANCE * magnitude, smallest_tolerance)
-    return network.buses.in_service & ~is_determined
+        draw += attachment.sum_by_bus(slope * shift[:, None])
+        step = system.compute_direction(target, draw, point.voltage_gradient + attachment.sum_by_bus(curvature * shift))
+        step = MasterIterate(step.x - unperturbed.x, step.y - unperturbed.y, step.s, step.z - unperturbed.z)
+        gradient = curvature * (shift + step.voltage[attachment.bus_index])
+        gradient += (slope * step.y[attachment.bus_index]).sum(axis=1)
+        yield _collect_multipliers(point, step, gradient / replies[:, Reply.SIZE])
+
+
+def _collect_multipliers(point: MasterPoint, duals: MasterIterate, feeder_voltage: FloatArray) -> _Multipliers:
+    """Return the multipliers as linear functions of ``duals``, so without the generators' polynomial costs."""
+    model, y, z = point.problem.formulation, duals.y, duals.z
+    branch_count, segments = len(model.terminal_bus) // 2, slice(model.segment_start, model.angle_start)
+    gradient, cost_duals = np.zeros_like(duals.x), np.zeros_like(z)
+    cost_duals[segments] = model.segment_is_cost * z[segments]
+    equations.add_balance_gradient(model, point.iterate.x, point.mutual, y, gradient)
+    equations.subtract_inequality_gradient(model, point.flow_gradient, cost_duals, gradient)
+    by_bound = sum_by_index(model.bound_variable, -model.bound_sign * z[: model.segment_start], len(gradient))
+    by_angle = np.where(model.angle_terminal & 1, -1.0, 1.0) * z[model.angle_start : model.flow_start]
+    by_rating = 2 * np.sqrt(model.flow_weight) * z[model.flow_start :]
+    return _Multipliers(
+        active=y[:, 0],
+        reactive=y[:, 1],
+        voltage=by_bound[1 : y.size : 2],
+        generator=-gradient[y.size :].reshape(-1, 3)[:, :2],
+        rating=sum_by_index(model.flow_terminal >> 1, by_rating, branch_count),
+        angle=sum_by_index(model.angle_terminal >> 1, by_angle, branch_count),
+        feeder_voltage=feeder_voltage,
+    )
+
+
+def _compute_marginal_costs(point: MasterPoint) -> FloatArray:
+    """Return [generator, (P, Q)], scaled, of the polynomial and secondary costs."""
+    problem, iterate = point.problem, point.iterate
+    secondary = problem.secondary_costs.evaluate_cost(iterate.x)[1][iterate.y.size :].reshape(-1, 3)[:, :2]
+    return problem.cost_scale * (np.column_stack([point.marginal_cost, point.reactive_marginal_cost]) + secondary)

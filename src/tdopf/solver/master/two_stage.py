@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-import numpy as np
-
 from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import (
@@ -20,7 +18,7 @@ from tdopf.solver.master.device_recovery import find_failing_feeders, revise_dev
 from tdopf.solver.master.diagnosis import describe_infeasibility, minimize_violations
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
-from tdopf.solver.master.prices import find_undetermined_prices
+from tdopf.solver.master.prices import add_prices
 from tdopf.solver.master.recovery import list_cold_strategies
 from tdopf.solver.master.warm_start import decode_warm_start, encode_warm_start, start_warm
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
@@ -57,8 +55,7 @@ def solve_two_stage(
         max_kkt_residual=iterate.residuals.worst_dual,
         warm_started=is_warm,
     )
-    solution = build_solution(problem, iterate.master, *iterate.power.T.copy())
-    solution.price_per_mwh[find_undetermined_prices(iterate)] = np.nan
+    solution = add_prices(build_solution(problem, iterate.master, *iterate.power.T.copy()), iterate)
     return MasterResult(solution, statistics, encode_warm_start(problem, iterate.master))
 
 

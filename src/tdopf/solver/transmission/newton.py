@@ -7,7 +7,6 @@ from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.transmission import assembly, condensation, equations
-from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
 
@@ -51,7 +50,7 @@ class NewtonSystem:
             solver.off_diagonal,
         )
 
-        self._curvature = _sum_by_index(model.bound_variable, self._weight[: model.segment_start], len(iterate.x))
+        self._curvature = sum_by_index(model.bound_variable, self._weight[: model.segment_start], len(iterate.x))
         self._curvature[~model.is_free] = 1.0  # Keeps the block of an out-of-service bus nonsingular.
         self._curvature[0 : 2 * bus_count : 2] += REFERENCE_CURVATURE * problem.network.buses.is_reference
         if curvature is not None:
@@ -126,7 +125,7 @@ def _increase_regularization(current: float, previous: float, options: SolverOpt
     return current * (8 if previous else 100)
 
 
-def _sum_by_index(indices: UnsignedArray, values: FloatArray, length: int) -> FloatArray:
+def sum_by_index(indices: np.ndarray, values: FloatArray, length: int) -> FloatArray:
     return np.bincount(indices, values, length).astype(np.float64, copy=False)
 
 

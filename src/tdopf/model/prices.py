@@ -1,0 +1,35 @@
+"""The multipliers of an optimum, in $/h per unit of each quantity. NaN marks one that is not unique."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class TransmissionPrices:
+    """A signed price belongs to the upper limit if it is positive, and to the lower limit if it is negative."""
+
+    price_per_mvarh: FloatArray  # Per bus.
+    voltage_price: FloatArray  # Per bus and pu; signed.
+    # [generator, (MW, Mvar)]: the bus price less the marginal cost. The from ends of all DC lines follow the
+    # generators, and then their to ends.
+    generator_margin: FloatArray
+    rating_price: FloatArray  # Per branch and MVA.
+    angle_price: FloatArray  # Per branch and degree; signed.
+    is_feeder_determined: BoolArray  # Whether the marginal values at a feeder's boundary are unique.
+
+
+class LimitPrice(NamedTuple):
+    """The multiplier of a feeder's limit that is at or near its bound."""
+
+    limit: bytes  # As in limits.parquet.
+    subject_index: int  # A port of Circuit.voltage_limits, or a rating index of the limited element.
+    price: float  # Per pu of a voltage, or per 100% of a rating.
+    is_shared: bool  # With a limit on the same voltage or current, so that only their sum is unique.
+
+
+@dataclass(frozen=True, slots=True)
+class FeederPrices:
+    der_price: ComplexArray  # $/MWh + j $/Mvarh of power delivered at each DER's terminals.
+    limits: list[LimitPrice]

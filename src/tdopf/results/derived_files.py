@@ -1,0 +1,66 @@
+"""The tables that are computed on request from a result's stored files and its network."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from tdopf.formats.result.decoding import convert_columns, decode_transmission_solution
+from tdopf.formats.result.encoding import encode_columns
+from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE, decode_table
+from tdopf.model.grid import GridHeader
+from tdopf.model.result import BUS_PRICE_SCHEMA, LIMIT_PRICE_SCHEMA, LIMITS_SCHEMA, Columns, Schema
+from tdopf.model.solution import TransmissionSolution
+from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.results.price_components import split_prices
+from tdopf.results.shadow_prices import split_element_names
+from tdopf.verification.transmission import compute_branch_flows
+
+
+def derive_file(file_name: str, header: GridHeader, network: TransmissionNetwork, files: Mapping[str, bytes]) -> bytes:
+    """Encode one of ``DERIVED_FILES``. ``network`` has the forecast applied.
+
+    ``files`` needs limits.parquet and the transmission tables.
+    """
+    solution = decode_transmission_solution(header, files)
+    limits = _decode_columns(files[LIMITS_FILE], {"feeder": bytes} | LIMITS_SCHEMA | LIMIT_PRICE_SCHEMA)
+    limits = {name: values[limits["feeder"] == b""] for name, values in limits.items()}
+    if file_name == BRANCHES_FILE:
+        columns = _build_branch_columns(network, solution, limits)
+    else:
+        feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
+        load_mw = network.buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(network.buses.number))
+        columns = {"bus": network.buses.number, "price_per_mwh": solution.price_per_mwh}
+        columns |= split_prices(network, solution, load_mw, limits)
+        columns |= _decode_columns(files["buses.parquet"], BUS_PRICE_SCHEMA)
+    return encode_columns(
+        columns, {name: int if column.dtype.kind == "i" else float for name, column in columns.items()}
+    )
+
+
+def _decode_columns(data: bytes, schema: Schema) -> Columns:
+    """Give NaN for a column that the result predates."""
+    table = decode_table(data)
+    stored = convert_columns(table, {name: schema[name] for name in schema if name in table.column_names})
+    return dict.fromkeys(schema, np.full(table.num_rows, np.nan)) | stored
+
+
+def _build_branch_columns(network: TransmissionNetwork, solution: TransmissionSolution, limits: Columns) -> Columns:
+    branches, numbers = network.branches, network.buses.number
+    from_mva, to_mva = compute_branch_flows(network, solution)
+    rating_mva = np.where(np.isfinite(branches.rating_mva), branches.rating_mva, np.nan)
+    shadow_price, rows = np.zeros(len(rating_mva)), limits["limit"] == b"apparent_power_max"
+    shadow_price[split_element_names(limits["element"][rows])[1] - 1] = limits["shadow_price"][rows]
+    return {
+        "branch": np.arange(1, len(rating_mva) + 1),
+        "from_bus": numbers[branches.from_index],
+        "to_bus": numbers[branches.to_index],
+        "p_from_mw": from_mva.real,
+        "q_from_mvar": from_mva.imag,
+        "p_to_mw": to_mva.real,
+        "q_to_mvar": to_mva.imag,
+        "loss_mw": from_mva.real + to_mva.real,
+        "loss_mvar": from_mva.imag + to_mva.imag,
+        "rating_mva": rating_mva,
+        "loading": np.maximum(abs(from_mva), abs(to_mva)) / rating_mva,
+        "shadow_price": shadow_price,
+    }

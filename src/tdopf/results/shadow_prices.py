@@ -1,0 +1,98 @@
+"""The shadow price of each row of limits.parquet: the $/h that relaxing the limit by one unit would save."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.capability import compute_capability_lines
+from tdopf.model.circuit import Circuit
+from tdopf.model.prices import FeederPrices, TransmissionPrices
+from tdopf.model.ratings import get_rated_element
+from tdopf.model.result import Columns
+from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork, find_bus_indices
+from tdopf.verification.findings import Elements
+
+
+def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: Columns) -> Columns:
+    """Return the columns of ``LIMIT_PRICE_SCHEMA`` for a feeder's binding ``limits``."""
+    own, total = np.full((2, len(limits["limit"])), np.nan)
+    if prices is not None and len(own):
+        ports = Elements(circuit.nodes.name, "node.", circuit.voltage_limits.port)
+        by_row, totals = {}, defaultdict[bytes, float](float)
+        for limit, index, price, is_shared in prices.limits:
+            element = get_rated_element(circuit, index) if limit == b"current_max" else ports.get_name(index)
+            by_row[element.encode(), limit] = np.nan if is_shared else price
+            totals[limit] += price
+        rows = list(zip(limits["element"].tolist(), limits["limit"].tolist(), strict=True))
+        # The ratings of a feeder are relaxed together by a common fraction of each.
+        unit = np.where(limits["limit"] == b"current_max", limits["bound"], 1.0)
+        own, total = np.array([(by_row.get(row, 0.0), totals[row[1]]) for row in rows]).T / unit
+    return {"shadow_price": own, "feeder_shadow_price": total}
+
+
+def price_transmission_limits(
+    network: TransmissionNetwork, prices: TransmissionPrices | None, limits: Columns
+) -> Columns:
+    """Return the columns of ``LIMIT_PRICE_SCHEMA`` for the transmission network's binding ``limits``."""
+    own, total = np.full((2, len(limits["limit"])), np.nan)
+    if prices is not None and len(own):
+        kind, number = split_element_names(limits["element"])
+        quantity, _, side = np.strings.rpartition(limits["limit"], b"_")
+        sign, index = np.where(side == b"max", 1.0, -1.0), number - 1
+        rows = kind == b"bus"
+        own[rows] = prices.voltage_price[find_bus_indices(network.buses, number[rows].tolist())]
+        rows = quantity == b"apparent_power"
+        own[rows] = prices.rating_price[index[rows]]
+        rows = quantity == b"angle_difference"
+        own[rows] = prices.angle_price[index[rows]]
+        rows, margin = kind == b"gen", prices.generator_margin
+        own[rows] = _divide_generator_margins(network.generators, margin, index[rows], quantity[rows], sign[rows])
+        if network.dc_lines is not None:
+            rows, margin = kind == b"dcline", margin[len(network.generators.bus_index) :]
+            own[rows] = _select_dc_line_margins(network.dc_lines, margin, index[rows], quantity[rows])
+        own = np.maximum(sign * own, 0.0) + 0.0  # The sum turns -0.0 into 0.0.
+    return {"shadow_price": own, "feeder_shadow_price": total}
+
+
+def split_element_names(elements: np.ndarray) -> tuple[np.ndarray, IntegerArray]:
+    """Return the kind and the number of transmission elements such as ``gen.7``."""
+    if not len(elements):
+        return elements, np.empty(0, np.int64)
+    kind, _, number = np.strings.partition(elements, b".")
+    return kind, number.astype(np.int64)
+
+
+def _divide_generator_margins(
+    generators: Generators, margin: FloatArray, index: IntegerArray, quantity: np.ndarray, sign: FloatArray
+) -> FloatArray:
+    """Return signed prices. A generator's margin is the sum of its binding limits' gradients times their prices."""
+    price = margin[index, (quantity != b"p").astype(int)]
+    q_per_p = np.full(len(margin), np.nan) if generators.q_per_p is None else generators.q_per_p
+    coupled = np.unique(index[(quantity == b"capability") | ~np.isnan(q_per_p[index])])
+    if not len(coupled):
+        return price
+    slope = compute_capability_lines(generators)[0][index, (sign > 0).astype(int)]
+    gradient = np.column_stack([np.where(quantity == b"capability", -slope, quantity == b"p"), quantity != b"p"])
+    for generator in coupled:
+        rows, ratio = index == generator, q_per_p[generator]
+        # A minimum and a maximum that coincide are one equality, with one signed price.
+        distinct, owner = np.unique(
+            np.column_stack([gradient[rows], quantity[rows] == b"q"]), axis=0, return_inverse=True
+        )
+        matrix = distinct[:, :2].T if np.isnan(ratio) else np.array([[1.0, ratio]]) @ distinct[:, :2].T
+        is_unique = np.linalg.matrix_rank(matrix) == len(distinct)
+        price[rows] = (np.linalg.pinv(matrix) @ margin[generator, : len(matrix)])[owner] if is_unique else np.nan
+    return price
+
+
+def _select_dc_line_margins(
+    lines: DcLines, margin: FloatArray, index: IntegerArray, quantity: np.ndarray
+) -> FloatArray:
+    """Return signed prices. The margin of a from end is that of an injection, which is minus the line's flow."""
+    from_end, to_end = margin[index], margin[len(lines.from_index) + index]
+    return np.select(
+        [quantity == b"p_from", quantity == b"p_to", quantity == b"q_from"],
+        [-from_end[:, 0], -from_end[:, 0] / (1 - lines.loss_per_mw[index]), from_end[:, 1]],
+        to_end[:, 1],
+    )

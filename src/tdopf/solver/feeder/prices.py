@@ -1,0 +1,108 @@
+"""A feeder's multipliers as prices. See journal/explained-results.md."""
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.circuit import Circuit
+from tdopf.model.prices import FeederPrices, LimitPrice
+from tdopf.model.ratings import get_rated_element
+from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
+from tdopf.solver.feeder.kernels.layout import CURRENT, MULTIPLIER, VOLTAGE, RecordArray
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.subproblem import Subproblem
+
+# Twice the distance within which a result lists a limit: in pu for a voltage, and relative for a current.
+_VOLTAGE_RANGE_PU, _CURRENT_RANGE = 2e-5, 2e-4
+# Two phasors at their limits are the same quantity if their angles agree to this many radians, apart from a multiple of
+# 30 degrees. Phases, line voltages, winding shifts and the two directions of a current differ by such multiples.
+_ANGLE_TOLERANCE, _ROTATION_COUNT = 2e-6, 12
+_SHARED_FRACTION = 0.01
+
+
+def compute_feeder_prices(formulation: Formulation, subproblem: Subproblem) -> FeederPrices:
+    limits = _list_voltage_prices(formulation, subproblem) + _list_current_prices(formulation, subproblem)
+    return FeederPrices(_compute_der_prices(subproblem), limits)
+
+
+def _get_port_values(row: FloatArray, ports: RecordArray) -> ComplexArray:
+    values, slot, distance = row.view(np.complex128), ports["slot"], ports["distance"]
+    return values[slot // 2] - np.where(distance, values[(slot + distance) // 2], 0)
+
+
+def _compute_der_prices(subproblem: Subproblem) -> ComplexArray:
+    """The balances are of currents, and a DER divides its power equally among its ports."""
+    ports, offset, point = subproblem.network.der_ports, subproblem.network.der_offset, subproblem.iterate.point
+    port_price = (_get_port_values(point[MULTIPLIER], ports) / _get_port_values(point[VOLTAGE], ports)).conj()
+    total: ComplexArray = np.add.reduceat(port_price, offset[:-1])
+    total /= (offset[1:] - offset[:-1]) * subproblem.price_scale
+    return total
+
+
+def _list_voltage_prices(formulation: Formulation, subproblem: Subproblem) -> list[LimitPrice]:
+    network, iterate, prices = subproblem.network, subproblem.iterate, []
+    port_count = len(network.voltage_ports)
+    for side, limit in enumerate((b"voltage_min", b"voltage_max")):
+        start = subproblem.hard_count + side * port_count
+        (rows,) = (iterate.slack[start : start + port_count] < _VOLTAGE_RANGE_PU).nonzero()
+        if len(rows):
+            voltage = _get_port_values(iterate.point[VOLTAGE], network.voltage_ports[rows])
+            voltage *= np.sqrt(network.voltage_scale[rows])
+            price = _convert_duals(subproblem, start + rows) * abs(voltage)
+            prices += _list_prices(limit, formulation.compiled.voltage_order[rows], price, voltage)
+    return prices
+
+
+def _list_current_prices(formulation: Formulation, subproblem: Subproblem) -> list[LimitPrice]:
+    iterate, clusters, start = subproblem.iterate, subproblem.network.clusters, subproblem.permanent_count
+    (rows,) = (iterate.slack[start:] < CURRENT_LIMIT_SCALE * _CURRENT_RANGE).nonzero()
+    if not len(rows):
+        return []
+    counts = clusters["limit_count"]
+    ends = np.cumsum(counts[iterate.monitored])
+    position = np.searchsorted(ends, rows, "right")
+    cluster = iterate.monitored[position]
+    offset = rows - ends[position] + counts[cluster]
+    rating_index = formulation.compiled.limit_rating[(np.cumsum(counts) - counts)[cluster] + offset]
+    loading = np.array([_compute_loading(subproblem, *limit) for limit in zip(cluster, offset, strict=True)])
+    price = _convert_duals(subproblem, start + rows) * CURRENT_LIMIT_SCALE * abs(loading) ** 2
+    return _list_prices(b"current_max", *_sum_by_element(formulation.circuit, rating_index, price, loading))
+
+
+def _convert_duals(subproblem: Subproblem, rows: IntegerArray) -> FloatArray:
+    return subproblem.iterate.dual[rows] * (subproblem.problem.limit_weight / subproblem.price_scale)
+
+
+def _compute_loading(subproblem: Subproblem, cluster_index: int, offset: int) -> complex:
+    """Return the phasor of a cluster's limited current, over its scaled rating."""
+    cluster = subproblem.network.clusters[cluster_index]
+    size, slot = 2 * int(cluster["conductor_count"]), cluster["slot"]
+    coefficients = subproblem.network.limit_matrices[cluster["limit_matrix"] + size * offset :][:size]
+    state = subproblem.iterate.point[[VOLTAGE, CURRENT], slot : slot + size].ravel().view(np.complex128)
+    return complex(coefficients @ state) / subproblem.problem.ampacity_scale
+
+
+def _sum_by_element(
+    circuit: Circuit, rating_index: IntegerArray, price: FloatArray, loading: ComplexArray
+) -> tuple[IntegerArray, FloatArray, ComplexArray]:
+    """Return each element's total price, with the rating index and loading of its conductor with the highest price."""
+    order = np.argsort(-price, kind="stable")
+    elements = [get_rated_element(circuit, index) for index in rating_index[order]]
+    _, first, owner = np.unique(elements, return_index=True, return_inverse=True)
+    return rating_index[order[first]], np.bincount(owner, price[order]).astype(np.float64), loading[order[first]]
+
+
+def _list_prices(limit: bytes, subjects: np.ndarray, price: FloatArray, phasor: ComplexArray) -> list[LimitPrice]:
+    rows = zip(subjects.tolist(), price.tolist(), _find_shared_limits(price, phasor).tolist(), strict=True)
+    return [LimitPrice(limit, *row) for row in rows]
+
+
+def _find_shared_limits(price: FloatArray, phasor: ComplexArray) -> BoolArray:
+    """Return whether each limit and the others on the same phasor both have a significant part of their total price."""
+    if len(price) == 1:
+        return np.zeros(1, bool)
+    angle = np.angle(phasor**_ROTATION_COUNT) / _ROTATION_COUNT
+    order = np.argsort(angle)
+    start, end = np.searchsorted(angle[order], [angle - _ANGLE_TOLERANCE, angle + _ANGLE_TOLERANCE])
+    sums = np.cumulative_sum(price[order], include_initial=True)
+    total = sums[end] - sums[start]
+    return np.minimum(price, total - price) > _SHARED_FRACTION * total

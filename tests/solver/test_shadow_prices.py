@@ -1,0 +1,129 @@
+"""Transmission prices against finite differences of the optimal cost."""
+
+import numpy as np
+import pytest
+
+from tdopf.results.price_components import split_prices
+from tdopf.results.shadow_prices import price_transmission_limits
+from tdopf.solver.transmission_only import solve_transmission
+from tdopf.verification.findings import Findings
+from tdopf.verification.transmission import check_transmission
+from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
+
+# By limit: the network's table and field, the entries of a row that it covers, and the step in the limit's unit.
+LIMIT_FIELDS = {
+    "bus.voltage_{}": ("buses", "voltage_{}_pu", (), 2e-5),
+    "gen.p_{}": ("generators", "p_{}_mw", (), 0.01),
+    "gen.q_{}": ("generators", "q_{}_mvar", (), 0.01),
+    "branch.apparent_power_{}": ("branches", "rating_mva", (), 0.01),
+    "branch.angle_difference_{}": ("branches", "angle_{}_deg", (), 1e-3),
+    "dcline.p_from_{}": ("dc_lines", "p_{}_mw", (), 0.01),
+    "dcline.p_to_{}": ("dc_lines", "p_{}_mw", (), 0.01),
+    "dcline.q_from_{}": ("dc_lines", "q_{}_mvar", (0,), 0.01),
+    "dcline.q_to_{}": ("dc_lines", "q_{}_mvar", (1,), 0.01),
+}
+# The limits of a generator that has more of them at their bounds than it has degrees of freedom.
+REDUNDANT_LIMIT_COUNTS = {"capability_of_fixed_generator": 3, "all_generator_features": 2}
+
+
+def compute_cost(network):
+    return solve_transmission(network).statistics.objective
+
+
+def shift_rows(network, table_name, field, rows, step):
+    return update_rows(network, table_name, rows, **{field: getattr(getattr(network, table_name), field)[rows] + step})
+
+
+def solve_with_limits(network):
+    solution, findings = solve_transmission(network).solution, Findings(None)
+    check_transmission(findings, network, solution, np.empty(0, int))
+    return solution, findings.get_binding_limits()
+
+
+def list_priced_limits(network):
+    solution, limits = solve_with_limits(network)
+    price = price_transmission_limits(network, solution.prices, limits)["shadow_price"]
+    return dict(zip(zip(limits["element"].astype(str), limits["limit"].astype(str), strict=True), price, strict=True))
+
+
+def relax_limit(network, element, limit):
+    """Return the relaxed network, and the step."""
+    (kind, number), (quantity, side) = element.split("."), limit.rsplit("_", 1)
+    row, sign = int(number) - (101 if kind == "bus" else 1), 1 if side == "max" else -1
+    if quantity == "capability":
+        columns = [3, 5] if side == "max" else [2, 4]
+        return shift_rows(network, "generators", "capability_curve", (row, columns), sign * 0.01), 0.01
+    table_name, field, entries, step = LIMIT_FIELDS[f"{kind}.{quantity}_{{}}"]
+    if quantity == "p_from" and network.dc_lines.p_min_mw[row] == 0:
+        step = -step  # A negative limit would apply to the other end.
+    return shift_rows(network, table_name, field.format(side), (row, *entries), sign * step), step
+
+
+@pytest.mark.parametrize("variant", sorted(NETWORK_VARIANTS))
+def test_transmission_shadow_price_is_the_saving_of_a_relaxation(variant):
+    network = NETWORK_VARIANTS[variant](create_network())
+    prices, cost = list_priced_limits(network), compute_cost(network)
+    for (element, limit), price in prices.items():
+        if not np.isnan(price):
+            relaxed, step = relax_limit(network, element, limit)
+            assert (cost - compute_cost(relaxed)) / step == pytest.approx(price, rel=0.02, abs=2e-4 / abs(step)), (
+                element,
+                limit,
+            )
+    assert np.isnan(list(prices.values())).sum() == REDUNDANT_LIMIT_COUNTS.get(variant, 0)
+
+
+def test_identical_parallel_branches_have_no_shadow_price():
+    network = create_network()
+    values = {"resistance_pu": 0.01, "reactance_pu": 0.08, "charging_pu": 0, "tap_ratio": 1, "shift_deg": 0}
+    prices = list_priced_limits(update_rows(network, "branches", [15, 16], rating_mva=20, **values))
+    assert np.isnan([prices[f"branch.{row}", "apparent_power_max"] for row in (16, 17)]).all()
+    assert np.isnan(list(prices.values())).sum() == 2
+
+
+@pytest.mark.parametrize("variant", ["base", "dc_lines", "binding_angles"])
+def test_reactive_price_is_the_cost_of_reactive_load(variant):
+    network = NETWORK_VARIANTS[variant](create_network())
+    expected = [
+        np.diff([compute_cost(shift_rows(network, "buses", "load_mvar", bus, step)) for step in (-0.05, 0.05)])[0] / 0.1
+        for bus in range(12)
+    ]
+    assert max(np.abs(expected)) > 0.05
+    np.testing.assert_allclose(solve_transmission(network).solution.prices.price_per_mvarh, expected, 0.01, 2e-3)
+
+
+def split_network_prices(network):
+    solution, limits = solve_with_limits(network)
+    return solution, split_prices(network, solution, network.buses.load_mw, limits)
+
+
+def test_loss_factor_is_the_derivative_of_generation_by_load():
+    """Only generator 1 can change P. Generators 3 and 4 hold a voltage, and generator 5 holds its Q."""
+    network = NETWORK_VARIANTS["unlimited_branches"](create_network())
+    network = update_rows(network, "generators", [1, 2, 3, 4], p_min_mw=70, p_max_mw=70)
+    network = update_rows(network, "generators", 4, q_min_mvar=10, q_max_mvar=10)
+    network = update_rows(network, "buses", ..., voltage_min_pu=0.8, voltage_max_pu=1.2)
+    network = update_rows(network, "buses", [0, 3, 6], voltage_min_pu=1.03, voltage_max_pu=1.03)
+
+    def compute_generation(bus, step):
+        return solve_transmission(shift_rows(network, "buses", "load_mw", bus, step)).solution.generator_p_mw.sum()
+
+    delivery = np.array([compute_generation(bus, 0.5) - compute_generation(bus, -0.5) for bus in range(12)])
+    expected = delivery / np.average(delivery, weights=network.buses.load_mw) - 1
+    columns = split_network_prices(network)[1]
+    assert np.ptp(expected) > 0.01
+    np.testing.assert_allclose(columns["loss_factor"], expected, atol=2e-5)
+    np.testing.assert_allclose(columns["congestion_per_mwh"], 0, atol=1e-4)
+
+
+@pytest.mark.parametrize("variant", sorted(NETWORK_VARIANTS))
+def test_components_add_up_and_do_not_depend_on_the_reference_bus(variant):
+    network = NETWORK_VARIANTS[variant](create_network())
+    solution, columns = split_network_prices(network)
+    total = columns["energy_per_mwh"] + columns["loss_per_mwh"] + columns["congestion_per_mwh"]
+    np.testing.assert_allclose(total, solution.price_per_mwh, atol=1e-9)
+    assert np.nansum(columns["congestion_per_mwh"] * network.buses.load_mw) == pytest.approx(0, abs=1e-6)
+    if variant == "leaf_reference":
+        expected = split_network_prices(create_network())[1]
+        assert np.ptp(expected["congestion_per_mwh"]) > 1
+        np.testing.assert_allclose(columns["loss_per_mwh"], expected["loss_per_mwh"], atol=0.02)
