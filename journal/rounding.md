@@ -1,34 +1,50 @@
 # Rounding taps and capacitors
 
 Whole positions must be published within twice the latency of a solve with fixed devices. Branch and bound over thousands
-of devices cannot do that, so each feeder rounds its own devices once, at a barrier of 1e-4, one at a time from the source
-outward, and the same solve continues. No other rounding rule has been measured.
+of devices cannot do that, so each feeder chooses its own positions once, at a barrier of 1e-4, and the same solve
+continues. All figures are single runs on a busy machine.
 
-Rounding at 1e-3, 5e-4 or 2e-4 made three regulators of the test feeder alternate by one position under a constant
-forecast (at 1e-3, between costs 3e-5 apart). At 1e-4 they settle. Nothing rules that out in general, because the rounded
-point is not compared with the present positions. The figures below were measured at 1e-3.
+## The first version, 234be93
 
-## Against enumeration
+It fixed the devices from the source outward, and tried the farther position only in doubt. It matched enumeration on five
+small cases, and took 1.5 to 1.8 times the continuous latency at the median. Rounding at a barrier of 1e-3, 5e-4 or 2e-4
+made three regulators alternate under a constant forecast. Its faults:
 
-`tests/solver/test_discrete_controls.py` solves every allowed combination. Costs are in $/h above the best, of about 3,100.
+- Its trial solves stopped at the barrier level's tolerance, a violation of 0.03 pu, and nothing checked the outcome.
+  13 of 420 generated forecasts were lost.
+- It never compared its choice with holding, and 8 to 18 of 106 devices moved in every interval of a constant forecast.
+- After one failed run it froze every device in the grid, also where the present taps were infeasible.
 
-| Devices that move | Feasible combinations | Rounded | Median combination | Present positions |
-|---|---|---|---|---|
-| Substation tap changer, full range | 12 | 0.0000 | 1.26 | 1.41 |
-| Three single-phase regulators, 2 moves | 125 | -0.0001 | 0.46 | 0.46 |
-| Wye and delta capacitors | 8 | 0.0000 | 0.16 | 0.15 |
-| Two taps and two capacitors, 1 move | 54 | 0.0000 | 0.45 | 0.40 |
-| Open-delta bank, 4 moves | 81 | 0.0000 | 0.31 | 0.24 |
+## Trials, 5aa1dbb
 
-Rounding is not always optimal. With all six devices of the `regulators` fixture, one move per interval and a constant
-load, the positions settle after seven intervals at a saving of 2.93 $/h, but the fifth interval costs 0.14 $/h more than
-staying would have. Rounding does not compare its result with the present positions.
+Trials now converge to 1e-6, with penalties steep enough that one merit orders feasible and infeasible positions. Softness
+of 1e-11, 1e-12 and 1e-13 gave the same positions within 1 $/h on six evening intervals of the real day; 2.6%, 4.0% and
+4.9% of the trials did not converge. A feeder took 8 to 23 factorizations per interval before the search over single steps worked.
 
-## Latency
+| Finding | Response |
+|---|---|
+| A capacitor rounded last had no feasible position, because the taps had been fitted to its fraction | Round again with that device first |
+| With a relaxed cost of `n²` operations, feeders and their bus's voltage crept together by one step per interval: 24, 24, 22, 16, 16, 10, 7, 3 and 2 steps under a constant forecast | `n² / 8`: 45, 8 and then 0 steps, with a result 3 $/h of 33,690 higher |
+| The gradient was read from a column that the pivot overwrites, so no single step ever looked promising. Only the enumeration test showed it | A column of its own |
 
-`python -m benchmarks.discrete`, alternating, with positions carried over, on a shared machine. Every result was verified.
+## Isolated positions, 3de58aa
 
-| Grid | Forecasts | Iterations, fixed (p50, max) | Discrete | Latency ratio (p50, max) | Saving (p50) |
-|---|---|---|---|---|---|
-| 8 feeders | 8 | 9, 13 | 13, 17 | 1.54, 2.46 | 3.1 $/h of 7,600 |
-| 200 feeders | 6 | 14, 20 | 17, 25 | 1.74, 2.18 | 251 $/h of 164,000 |
+A chain of three regulator banks on a fixed bus voltage, with 12 seeds and five lower limits from 0.945 to 0.965 pu, has 48
+cases whose relaxation is feasible. Six were lost, although a mixed-integer program on an independent power flow found
+positions with margins of 0.00007 to 0.0022 pu.
+
+| Change | Lost, of 48 |
+|---|---|
+| Single steps; after a failure, a search with limits narrowed by 0.003 pu | 6 |
+| A mixed-integer repair of infeasible trials | 6: trials with violations near 1e-5 counted as feasible |
+| Trials that wait for their duals, and the repair for margin after a failure | 1 |
+| Stopping at the first feasible repair, by beam search | 0 |
+
+`scipy.optimize.milp` was dropped: it hung for good in a process forked after its parent had called it. The beam search is
+not exact. On 24 further seeds it lost 2 of 101 cases: one has no whole positions, and the exact program had solved the
+other. Such a case ends as `did not converge`, without naming the feeder.
+
+## Open
+
+A repeated forecast takes 12 iterations with devices against 8 without, because the solve returns to a barrier of 3e-3
+after the search even if every device is held. The [cost of a step](secondary-costs.md) has its own entry.
