@@ -1,5 +1,10 @@
 # Deferring feeders' steps
 
+**Superseded.** A deferred reply carried the round's tag with the curvature of an older barrier: 27% of all replies, at
+barriers up to 192 times larger. That breaks the guarantee that the master uses only replies to its present barrier, so
+f49a5b1 removed it. `python -m benchmarks.alternatives.predicted_replies` still measures it; the figures for today's
+solver are in [globalization.md](globalization.md#predicted-replies).
+
 ## Problem
 
 Every feeder was factored in every round, yet the objective of a warm solve was final by about the ninth of 20

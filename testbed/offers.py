@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+from pyarrow import parquet
 
 from tdopf.model.forecast import apply_transmission_overrides
 
@@ -74,6 +75,12 @@ def append_offers(forecast_table, offers):
     elements = pa.array([f"gen.{row + 1}" for row in rows], pa.string()).dictionary_encode()
     offer_table = pa.table({"element": elements, "cost_per_mwh": offers[rows]})
     return pa.concat_tables([forecast_table, offer_table], promote_options="default")
+
+
+def encode_forecast_table(table):
+    output = pa.BufferOutputStream()
+    parquet.write_table(table, output, store_schema=False)
+    return output.getvalue().to_pybytes()
 
 
 def _select_capacity(capacity_mw, order, fraction):

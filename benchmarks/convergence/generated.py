@@ -14,9 +14,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import pyarrow as pa
 import tomli_w
-from pyarrow import parquet
 
 from benchmarks.measurement import print_report, summarize_values
 from benchmarks.real_day.local import LocalDriver
@@ -25,7 +23,7 @@ from tdopf.formats.result.files import SUMMARY_FILE, decode_table
 from tdopf.local.solve import LocalSolver
 from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
-from testbed.offers import OfferScenarios, append_offers
+from testbed.offers import OfferScenarios, append_offers, encode_forecast_table
 
 _BUSES_PER_FEEDER = 5
 
@@ -92,14 +90,8 @@ def _solve_scenarios(directory: Path, seed: int, options: argparse.Namespace) ->
             solver.warm_start = solver.initial_state = None
             for interval in range(options.forecasts):
                 table = append_offers(series.build_table(interval), scenarios.compute_offers(scenario, interval))
-                outcome = driver.solve_forecast(_encode_table(table), series.format_time(interval))
+                outcome = driver.solve_forecast(encode_forecast_table(table), series.format_time(interval))
                 count = json.loads(outcome.files[SUMMARY_FILE])["master_iterations"] if outcome.files else math.inf
                 yield Sample(
                     len(grid.feeders), seed, scenario, interval, count, outcome.elapsed_seconds, outcome.reason
                 )
-
-
-def _encode_table(table: pa.Table) -> bytes:
-    output = pa.BufferOutputStream()
-    parquet.write_table(table, output, store_schema=False)
-    return output.getvalue().to_pybytes()

@@ -36,6 +36,16 @@ def forecast_path(tmp_path):
     return path
 
 
+def test_verbose_solve_prints_a_line_for_each_iteration(grid_directory, tmp_path):
+    command = [sys.executable, "-m", "tdopf", "solve", grid_directory, "--output", tmp_path, "--verbose", "--json"]
+    outcome = subprocess.run(command, capture_output=True, text=True, check=True)
+    summary = json.loads(outcome.stdout)
+    rows = [line.split() for line in outcome.stderr.splitlines() if line[:4].strip().isdigit()]
+    assert [int(row[0]) for row in rows] == list(range(summary["master_iterations"] + 1))
+    assert float(rows[-1][1]) == pytest.approx(summary["objective"] + summary["secondary_cost"], rel=1e-8)
+    assert float(rows[-1][2]) == pytest.approx(summary["final_barrier"], rel=1e-2)
+
+
 def test_commands_and_client_load_no_numerical_library():
     names = [name for section in COMMAND_SECTIONS.values() for name in section]
     script = f"""
