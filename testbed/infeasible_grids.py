@@ -1,4 +1,4 @@
-"""Generated grids that one deliberate change makes infeasible without a forecast."""
+"""Generated grids that one deliberate change makes infeasible, in their files or by a forecast."""
 
 import csv
 from dataclasses import replace
@@ -7,8 +7,10 @@ import numpy as np
 
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.formats.matpower.writer import write_matpower
+from tdopf.model.forecast import FeederOverrides, create_empty_forecast
+from tdopf.solver.interface import SolveError
 from tdopf.synthetic.feeder_plan import plan_feeders
-from testbed.grids import write_csv
+from testbed.grids import write_csv, write_grid_directory
 from testbed.random_grids import write_planned_grid
 
 _EXPECTED_PHRASES = {
@@ -73,3 +75,61 @@ def inject_defect(directory, defect):
     write_csv(directory / "feeders.csv", rows)
     write_matpower(directory / "transmission.m", network)
     return [row["feeder"] for row in faulty_rows]
+
+
+def create_limits_forecast(grid, limits_by_feeder):
+    """Return the forecast that gives each named feeder the columns of a ``limits`` row."""
+    feeders = tuple(
+        FeederOverrides({column: np.array([value]) for column, value in limits_by_feeder.get(name, {}).items()})
+        for name in grid.header.feeder_names
+    )
+    return replace(create_empty_forecast(grid.header), feeders=feeders)
+
+
+def choose_infeasible_limits(grid, count, seed):
+    """Return limits for ``count`` feeders: overloads of up to half of them, which have no DERs, and narrow bands."""
+    feeders = [grid.feeders[index] for index in np.random.default_rng(seed).permutation(len(grid.feeders))]
+    passive = [feeder.name for feeder in feeders if not len(feeder.circuit.ders.name)][: count // 2]
+    others = [feeder.name for feeder in feeders if feeder.name not in passive][: count - len(passive)]
+    scales = np.geomspace(0.02, 0.15, len(passive))
+    limits = {name: {"ampacity_scale": scale} for name, scale in zip(passive, scales, strict=True)}
+    return limits | {name: {"voltage_min_pu": 0.999, "voltage_max_pu": 1.001} for name in others}
+
+
+def find_largest_voltage_minimum(solver, grid, feeder_name, resolution_pu):
+    """Return, by bisection, the largest ``voltage_min_pu`` of one feeder with which ``solver`` publishes a result."""
+    conditions = grid.feeders[grid.header.feeder_names.index(feeder_name)].conditions
+    low, high = conditions.voltage_min_pu, conditions.voltage_max_pu
+    while high - low > resolution_pu:
+        middle, solver.warm_start, solver.initial_state = (low + high) / 2, None, None
+        try:
+            solver.solve_forecast(create_limits_forecast(grid, {feeder_name: {"voltage_min_pu": middle}}))
+            low = middle
+        except SolveError:
+            high = middle
+    return low
+
+
+def write_meshed_grid(directory, side_count, seed):
+    """Write a grid whose feeder "mesh" is a square low-voltage network with overloaded cables near its transformers."""
+    rng = np.random.default_rng(seed)
+    lines = [
+        "New Circuit.mesh basekv=12.47 bus1=primary MVAsc3=2000 MVAsc1=2000",
+        "New Linecode.cable nphases=3 r1=0.1 x1=0.08 r0=0.3 x0=0.25 c1=0 c0=0 units=km normamps=80",
+    ]
+    for row, column in np.ndindex(side_count, side_count):
+        bus = f"b{row}_{column}"
+        lines.append(f"New Load.{bus} bus1={bus} kV=0.48 kW={rng.uniform(40, 90):.1f} pf=0.95")
+        if row % 3 == column % 3 == 1:
+            lines.append(
+                f"New Transformer.{bus} buses=[primary {bus}] conns=[delta wye] kvs=[12.47 0.48] kvas=[1500 1500] xhl=4"
+            )
+        for name, other_row, other_column in (("down", row + 1, column), ("across", row, column + 1)):
+            if max(other_row, other_column) < side_count:
+                ends = f"bus1={bus} bus2=b{other_row}_{other_column}"
+                lines.append(
+                    f"New Line.{name}{bus} {ends} linecode=cable length={rng.uniform(0.03, 0.06):.3f} units=km"
+                )
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "mesh.dss").write_text("\n".join([*lines, "Set VoltageBases=[12.47 0.48]", "CalcVoltageBases"]))
+    return write_grid_directory(directory, feeder_rows=[{"feeder": "mesh", "bus": 2, "model": "mesh.dss"}])

@@ -10,7 +10,7 @@ import pytest
 from tdopf.cli.main import COMMAND_SECTIONS
 from tdopf.formats.forecast.reader import read_forecast
 from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.formats.result.files import RESULT_FILES, read_result_directory
+from tdopf.formats.result.files import RESULT_FILES, decode_table, read_result_directory
 from testbed.grids import write_public_grid
 from testbed.public_data import requires_public_data
 from testbed.service import (
@@ -102,6 +102,9 @@ def test_unpublished_case_exits_with_1(tdopf, grid, forecast_path):
     assert tdopf("status", grid, format_interval(1), "--json", expected_status=1) == case
     assert case["reason"] in tdopf("result", grid, format_interval(1), expected_status=1)
     assert "no published result" in tdopf("latest", grid, expected_status=1)
+    table_path = forecast_path.with_name("violations.parquet")
+    tdopf("export", "violations", grid, "--time", format_interval(1), "--output", table_path)
+    assert decode_table(table_path.read_bytes())["feeder"].to_pylist() == ["radial"] * case["violation_count"] != []
 
 
 def test_bad_input_exits_with_2_and_names_the_cause(tdopf, grid, forecast_path, tmp_path):
@@ -145,10 +148,20 @@ def test_infeasible_feeder_is_named_by_check_and_by_solve(tmp_path):
     (finding,) = run_tdopf("grid", "check", directory, "--json", expected_status=1)["findings"]
     assert finding["feeder"] == "radial"
     assert finding["ampacity_scale"] > 0.05
-    outcome = run_tdopf("solve", directory, "--output", tmp_path / "result", "--json", expected_status=1)
+    outputs = ("--output", tmp_path / "result", "--violations", tmp_path / "violations.parquet")
+    outcome = run_tdopf("solve", directory, *outputs, "--json", expected_status=1)
+    assert decode_table((tmp_path / "violations.parquet").read_bytes()).num_rows == outcome["violation_count"] > 0
     assert outcome["status"] == "failed"
     assert "radial" in outcome["reason"]
     assert not (tmp_path / "result").exists()
+
+
+def test_check_takes_a_forecast_and_says_what_it_did_not_check(tmp_path):
+    directory = write_grid(tmp_path / "grid", "healthy")
+    (tmp_path / "forecast.csv").write_bytes(INFEASIBLE_FORECAST)
+    output = run_tdopf("grid", "check", directory, "--forecast", tmp_path / "forecast.csv", expected_status=1)
+    assert "radial: " in output
+    assert "Not checked:\n  the transmission network" in output
 
 
 def test_demo_publishes_every_forecast():

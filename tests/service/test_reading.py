@@ -167,6 +167,14 @@ def test_failure_and_missed_deadline_leave_the_previous_result_stale(client, gri
     latest = client.get_latest(grid)
     assert (latest.digest, latest.stale) == (digest, True)
     assert failed.reason in latest.stale_reason
+    violations = client.list_violations(grid, failed.case_id, limit=1)
+    assert violations.total_count == failed.violation_count > 1
+    assert [(row.feeder, row.limit, row.value > row.bound) for row in violations.limits] == [
+        ("radial", "current_max", True)
+    ]
+    assert violations.limits[0].element in failed.reason
+    assert client.list_violations(grid, failed.case_id, feeder="").total_count == 0
+    assert client.list_violations(grid, format_interval(0)).total_count == 0
 
     assert run_forecast(client, grid, 2, deadline=0.001).status == "missed_deadline"
     assert "missed its deadline" in client.get_latest(grid).stale_reason

@@ -147,6 +147,7 @@ class Case(Struct, frozen=True):
     master_iterations: int | None
     revision: Annotated[int, Meta(description="From 1 for the corrections of a forecast.")] = 0
     warnings: Annotated[tuple[str, ...], Meta(description="About the table; only in the reply to its submission.")] = ()
+    violation_count: Annotated[int, Meta(description="The rows of an infeasible case's violations.parquet.")] = 0
 
     @property
     def result_id(self) -> str:
@@ -276,7 +277,7 @@ class VoltageProfile(Struct, frozen=True):
 
 
 class BindingLimit(Struct, frozen=True):
-    """A row of ``limits.parquet``. ``feeder`` is null for a transmission limit."""
+    """A row of ``limits.parquet`` or ``violations.parquet``. ``feeder`` is null for a transmission limit."""
 
     feeder: str | None
     element: str

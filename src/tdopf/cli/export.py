@@ -20,7 +20,7 @@ _output_file_option = click.option(
 
 @click.group("export")
 def command() -> None:
-    """Export a result as CSV or for MATPOWER or OpenDSS, or the inputs of a case."""
+    """Export a result as CSV or for MATPOWER or OpenDSS, or the inputs or violations of a case."""
 
 
 @command.command("csv")
@@ -88,6 +88,17 @@ def export_forecast(client: "Client", grid: str, time: str, output_path: Path, a
 def export_initial_state(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
     """Write the Parquet table of the state that a case started from, also if it failed."""
     _write_file(output_path, client.read_initial_state(grid, time))
+    _report_files([output_path], as_json)
+
+
+@command.command("violations")
+@click.argument("grid")
+@time_option
+@_output_file_option
+@pass_client
+def export_violations(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
+    """Write the Parquet table of every limit that an infeasible case exceeds."""
+    _write_file(output_path, client.read_violations(grid, time))
     _report_files([output_path], as_json)
 
 

@@ -10,7 +10,7 @@ import click
 from tdopf.cli.connection import pass_client
 from tdopf.cli.output import ExitStatus, json_option, print_json
 from tdopf.cli.parameters import Duration, cache_option, format_duration, grid_directory_argument, processes_option
-from tdopf.cli.solve import read_grid
+from tdopf.cli.solve import forecast_option, read_grid
 from tdopf.cli.terminal import print_fields, print_table, show_progress
 
 if TYPE_CHECKING:
@@ -43,38 +43,60 @@ def add_grid(client: "Client", grid_directory: Path, as_json: bool) -> None:
 
 @command.command("check")
 @grid_directory_argument
+@forecast_option
 @processes_option
 @cache_option
 @json_option
-def check_directory(grid_directory: Path, process_count: int | None, uses_cache: bool, as_json: bool) -> None:
+def check_directory(
+    grid_directory: Path, forecast_path: Path | None, process_count: int | None, uses_cache: bool, as_json: bool
+) -> None:
     """Find the feeders whose limits cannot hold. Needs no cluster.
 
-    Prints the limits that would admit each one, and exits with 1 if there is any.
+    Prints the limits that would admit each one and what was not checked. Exits with 1 if there is such a feeder.
     """
-    from tdopf.local.check import check_grid
+    from tdopf.formats.forecast.reader import read_forecast
+    from tdopf.local.check import check_grid, list_unchecked_conditions
     from tdopf.solver.interface import SolveError
 
     warnings: list[str] = []
     grid, _ = read_grid(grid_directory, process_count, uses_cache, warnings)
+    forecast = read_forecast(forecast_path, grid) if forecast_path else None
+    for warning in forecast.warnings if forecast else ():
+        click.echo(f"Warning: {warning}", err=True)
+        warnings.append(warning)
+    unchecked = list_unchecked_conditions(grid, forecast)
     try:
         with show_progress("Checking feeders"):
-            findings = check_grid(grid, process_count)
+            findings = check_grid(grid, process_count, forecast)
     except SolveError as error:
         raise click.ClickException(str(error)) from error
     if as_json:
         print_json(
-            {"grid": grid.header.name, "feeder_count": len(grid.feeders), "findings": findings, "warnings": warnings}
+            {
+                "grid": grid.header.name,
+                "feeder_count": len(grid.feeders),
+                "findings": findings,
+                "not_checked": unchecked,
+                "warnings": warnings,
+            }
         )
     elif findings:
         for finding in findings:
             click.echo(f"{finding.feeder}: {finding.reason}")
-        click.echo("\nThese values in feeders.csv would admit them:")
+        source = (
+            "feeders.csv, in place of the forecast's own voltage limits and ampacity_scale,"
+            if forecast
+            else "feeders.csv"
+        )
+        click.echo(f"\nThese values in {source} would admit them:")
         columns = ["feeder", "voltage_min_pu", "voltage_max_pu", "ampacity_scale"]
         print_table(columns, [[getattr(finding, column) for column in columns] for finding in findings])
         if names := ", ".join(finding.feeder for finding in findings if finding.replaces_voltage_levels):
             click.echo(f"\nFor {names}, the voltage limits must be the feeder's only row in the voltage_levels table.")
     else:
         click.echo(f"Grid {grid.header.name} is valid, and the limits of all {len(grid.feeders)} feeders can hold.")
+    if not as_json:
+        click.echo("\nNot checked:\n" + "\n".join(f"  {condition}" for condition in unchecked))
     if findings:
         sys.exit(ExitStatus.FAILED)
 

@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
 _MAX_PRINTED_VIOLATIONS = 50
 
-_forecast_option = click.option(
+forecast_option = click.option(
     "--forecast", "forecast_path", type=INPUT_FILE, help="A CSV or Parquet forecast.  [default: the grid's own values]"
 )
 
@@ -68,8 +68,14 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
 
 @click.command("solve")
 @grid_directory_argument
-@_forecast_option
+@forecast_option
 @click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, required=True, help="The result directory.")
+@click.option(
+    "--violations",
+    "violations_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The Parquet file for the limits that the case exceeds, written only if it is infeasible.",
+)
 @click.option("--time", help="The forecast time to record in the result.")
 @click.option(
     "--initial-state",
@@ -95,6 +101,7 @@ def solve_locally(
     grid_directory: Path,
     forecast_path: Path | None,
     output_directory: Path,
+    violations_path: Path | None,
     time: str | None,
     initial_state_path: Path | None,
     coupling: str,
@@ -105,7 +112,7 @@ def solve_locally(
     uses_cache: bool,
     as_json: bool,
 ) -> None:
-    """Solve and verify one forecast on this machine. A solve that fails writes nothing."""
+    """Solve and verify one forecast on this machine. A solve that fails writes no result."""
     import msgspec
 
     from tdopf.api.types import Summary
@@ -113,11 +120,12 @@ def solve_locally(
     from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
     from tdopf.formats.result.csv_output import write_csv_directory
     from tdopf.formats.result.files import DERIVED_FILES, SUMMARY_FILE, write_result_directory
+    from tdopf.formats.result.violations import count_violations, encode_violations
     from tdopf.local.solve import solve_grid
     from tdopf.model.forecast_time import format_time, parse_time
     from tdopf.results.derived_files import derive_file
     from tdopf.solver.couplings import get_coupling_options
-    from tdopf.solver.interface import Coupling, SolveError
+    from tdopf.solver.interface import Coupling, InfeasibleError, SolveError
 
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
@@ -139,8 +147,19 @@ def solve_locally(
                 else lambda report: report_progress(report.iteration, None),
             )
     except SolveError as error:
+        violations = error.violations if isinstance(error, InfeasibleError) else {}
+        if violations_path and violations:
+            violations_path.parent.mkdir(parents=True, exist_ok=True)
+            violations_path.write_bytes(encode_violations(violations))
         if as_json:
-            print_json({"grid": grid.header.name, "status": "failed", "reason": str(error)})
+            print_json(
+                {
+                    "grid": grid.header.name,
+                    "status": "failed",
+                    "reason": str(error),
+                    "violation_count": count_violations(violations),
+                }
+            )
         for warning in forecast.warnings if forecast else ():  # Those of a result are in its summary.
             click.echo(f"Warning: {warning}", err=True)
         click.echo(f"Error: {error}", err=True)
@@ -162,7 +181,7 @@ def solve_locally(
 @click.command("verify")
 @grid_directory_argument
 @click.argument("result_directory", metavar="RESULT_DIR", type=INPUT_DIRECTORY)
-@_forecast_option
+@forecast_option
 @processes_option
 @cache_option
 @json_option

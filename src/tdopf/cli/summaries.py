@@ -35,6 +35,9 @@ def print_case(case: "Case") -> None:
             "Replay of": case.replay_of,
             "Status": case.status,
             "Reason": case.reason,
+            "Violated limits": f"{case.violation_count:,}; see `tdopf export violations`"
+            if case.violation_count
+            else None,
             "Objective": None if case.objective is None else f"{case.objective:,.2f} $/h",
             "Iterations": case.master_iterations,
             "Latency": None if case.latency_seconds is None else f"{case.latency_seconds:.2f} s",

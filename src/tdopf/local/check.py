@@ -1,18 +1,20 @@
-"""The search for feeders that no bus voltage makes feasible, before any forecast."""
+"""The search for feeders that no bus voltage makes feasible."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
 from tdopf.local.solve import LocalSolver
 from tdopf.model.feeder_limits import get_voltage_limits
-from tdopf.model.forecast import FeederOverrides
+from tdopf.model.forecast import FeederOverrides, Forecast, create_empty_forecast
 from tdopf.model.grid import Feeder, Grid
 from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.master.diagnosis import list_infeasible_feeders, minimize_violations
+from tdopf.solver.master.diagnosis import find_causes
+from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.transmission.problem import MasterProblem
 
 _UNLIMITED_MVA = 1e4
@@ -47,9 +49,10 @@ def _isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
 
 
 def _create_finding(feeder: Feeder, reason: str, overrides: FeederOverrides) -> FeederFinding:
-    own, changes = feeder.conditions, overrides.columns
+    own, columns = feeder.conditions, overrides.columns
+    changes = {name: columns[name] for name in _LIMIT_NAMES if name in columns and not np.isnan(columns[name][0])}
     low, high, scale = (float(changes[name][0] if name in changes else getattr(own, name)) for name in _LIMIT_NAMES)
-    replaces_levels = own.port_voltage_limits_pu is not None and changes.keys() != {"ampacity_scale"}
+    replaces_levels = own.port_voltage_limits_pu is not None and bool(changes.keys() - {"ampacity_scale"})
     if replaces_levels:  # A row for all levels replaces both sides, so the unchanged one must admit every level.
         lower, upper = get_voltage_limits(own)
         low, high = (
@@ -59,30 +62,50 @@ def _create_finding(feeder: Feeder, reason: str, overrides: FeederOverrides) -> 
     return FeederFinding(feeder.name, reason, low, high, 0.0 if np.isinf(scale) else scale, replaces_levels)
 
 
-def check_grid(grid: Grid, process_count: int | None = None) -> list[FeederFinding]:
-    """Return the feeders that violate a limit at the grid's own loads, alone or with the others of their bus.
+def _widen_limits(overrides: FeederOverrides, limits: Sequence[float]) -> FeederOverrides:
+    """New voltage limits apply to every node, so they replace a forecast's rows for single buses."""
+    changes = {name: np.array([value]) for name, value in zip(_LIMIT_NAMES, limits, strict=True) if not np.isnan(value)}
+    rows = [row for row in overrides.limit_rows if "ampacity_scale" in changes or not np.isnan(row.rating_scale)]
+    return FeederOverrides(overrides.columns | changes, tuple(rows))
+
+
+def list_unchecked_conditions(grid: Grid, forecast: Forecast | None) -> list[str]:
+    """Return what can make a case fail although ``check_grid`` has no finding."""
+    settings = grid.header.settings
+    conditions = {
+        "the transmission network: its generators, its branches and the bus voltages that it can hold": True,
+        "generator ramp limits": settings.generator_ramp_mw is not None,
+        "whole positions of taps and capacitors, and their moves from the last result": any(
+            (feeder.conditions.device_setting_min < feeder.conditions.device_setting_max).any()
+            for feeder in grid.feeders
+        ),
+        f"any loads and DER outputs but those of the {'forecast' if forecast else 'grid files'}": True,
+    }
+    return [text for text, applies in conditions.items() if applies]
+
+
+def check_grid(grid: Grid, process_count: int | None = None, forecast: Forecast | None = None) -> list[FeederFinding]:
+    """Return the feeders that violate a limit under ``forecast``, alone or with the others of their bus.
 
     Their limits are widened until a solve finds a feasible point, so the returned limits are known to admit them.
     """
     if not grid.feeders:
         return []
-    header, network = grid.header, _isolate_buses(grid.header.transmission)
+    header, forecast = grid.header, forecast or create_empty_forecast(grid.header)
+    network, overrides = _isolate_buses(forecast.transmission), list(forecast.feeders)
     attachment = Attachment(network, header.feeder_names, header.feeder_bus_numbers)
-    overrides = [FeederOverrides()] * len(grid.feeders)
     findings: dict[int, FeederFinding] = {}
     with LocalSolver(grid, process_count) as pool:
         iterate = CoupledIterate(MasterProblem(network), attachment, pool)
         for _ in range(_PASS_LIMIT):
-            if not minimize_violations(iterate):
-                return [findings[index] for index in sorted(findings)]
-            indices = list_infeasible_feeders(iterate)
-            all_limits = pool.call_shards("compute_admitting_limits", np.isin(range(len(overrides)), indices))
-            for index, reason in zip(indices, pool.describe_violations(indices), strict=True):
-                values = zip(_LIMIT_NAMES, all_limits[index], strict=True)
-                changes = {name: np.array([value]) for name, value in values if not np.isnan(value)}
-                overrides[index] = FeederOverrides(overrides[index].columns | changes)
-                first_reason = findings[index].reason if index in findings else reason
-                findings[index] = _create_finding(grid.feeders[index], first_reason, overrides[index])
             pool.call_shards("begin_case", overrides)
+            if (certificate := minimize_violations(iterate)) is None:
+                return [findings[index] for index in sorted(findings)]
+            indices = find_causes(iterate, certificate).feeder_indices
+            all_limits = pool.call_shards("compute_admitting_limits", np.isin(range(len(overrides)), indices))
+            for index, violations in zip(indices, pool.describe_violations(indices), strict=True):
+                overrides[index] = _widen_limits(overrides[index], all_limits[index])
+                first_reason = findings[index].reason if index in findings else violations.description
+                findings[index] = _create_finding(grid.feeders[index], first_reason, overrides[index])
     names = ", ".join(finding.feeder for finding in findings.values())
     raise ConvergenceError(f"did not converge: no limits were found that admit the infeasible feeders {names}")

@@ -13,6 +13,7 @@ from tdopf.formats.codec import decode_value, encode_value
 from tdopf.local.shard import FeederShard
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Grid
+from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.interface import FeederCommand, SolveError
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 
@@ -96,7 +97,7 @@ class LocalPool:
         replies = np.concatenate(self._scatter("execute_command", rows, (command,)))
         return replies[np.argsort(np.concatenate(self._shards))]
 
-    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
+    def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         descriptions = self.call_shards("describe_violations", np.isin(range(self._feeder_count), feeder_indices))
         return [descriptions[index] for index in feeder_indices]
 

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import Feeder, GridSettings
+from tdopf.model.violations import ViolatedLimits
 from tdopf.results.lifecycle import LoadedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.warm_starts import WarmStart, WarmStartStore
@@ -31,8 +32,10 @@ class FeederShard:
     def execute_command(self, rows: FloatArray, command: FeederCommand) -> FloatArray:
         return SerialPool(self._solvers).exchange(command, rows)
 
-    def describe_violations(self, is_selected: BoolArray) -> list[str]:
-        return [solver.describe_violation() if is_selected[index] else "" for index, solver in enumerate(self._solvers)]
+    def describe_violations(self, is_selected: BoolArray) -> list[ViolatedLimits | None]:
+        return [
+            solver.describe_violations() if is_selected[index] else None for index, solver in enumerate(self._solvers)
+        ]
 
     def compute_admitting_limits(self, is_selected: BoolArray) -> list[tuple[float, ...]]:
         return [

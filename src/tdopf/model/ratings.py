@@ -15,6 +15,15 @@ def get_rated_element(circuit: Circuit, rating_index: int) -> str:
     return elements.name[elements.rated.element_index[rating_index - len(lines.name)]].decode()
 
 
+def get_rating_amps(circuit: Circuit, rating_index: int) -> float:
+    """Return the model's rating, before any scale."""
+    lines = circuit.lines
+    if rating_index >= len(lines.name):
+        return float(circuit.elements.rated.max_amps[rating_index - len(lines.name)])
+    base_kv = circuit.nodes.base_kv[lines.from_node[lines.offset[rating_index]]]
+    return float(1e3 * lines.current_max_pu[rating_index] / base_kv)
+
+
 def scale_ratings(circuit: Circuit, rating_scale: FloatArray) -> Circuit:
     lines, elements, count = circuit.lines, circuit.elements, len(circuit.lines.name)
     rated = replace(elements.rated, max_amps=elements.rated.max_amps * rating_scale[count:])
@@ -31,16 +40,11 @@ def describe_rating(circuit: Circuit, rating_index: int, rating_scale: FloatArra
 
 def _describe_model_rating(circuit: Circuit, rating_index: int) -> str:
     """Return the rating before any scale, with the property that sets it."""
-    lines, rated = circuit.lines, circuit.elements.rated
+    lines, rated, amps = circuit.lines, circuit.elements.rated, get_rating_amps(circuit, rating_index)
     if (index := rating_index - len(lines.name)) < 0:
-        amps = (
-            1e3
-            * lines.current_max_pu[rating_index]
-            / circuit.nodes.base_kv[lines.from_node[lines.offset[rating_index]]]
-        )
         winding, is_default = 0, lines.is_default_rating[rating_index]
     else:
-        amps, winding, is_default = rated.max_amps[index], rated.winding[index], rated.is_default[index]
+        winding, is_default = rated.winding[index], rated.is_default[index]
     if winding:
         default = "; the model states no NormHkVA, so it is the engine's default of 110% of kVA"
         return f"NormHkVA rates winding {winding} at {amps:.5g} A" + default * bool(is_default)

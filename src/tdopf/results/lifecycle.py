@@ -100,7 +100,7 @@ class Case:
             if not is_feasible(network, self.header.feeder_names, self.header.feeder_bus_numbers, pool, options):
                 raise
             cause = f"infeasible: the generator ramp limits are the cause: {limits}; "
-            raise InfeasibleError(cause + str(error).removeprefix("infeasible: ")) from error
+            raise InfeasibleError(cause + str(error).removeprefix("infeasible: "), error.violations) from error
 
     def get_bus_voltages(self, master: MasterResult) -> FloatArray:
         """Return the voltage magnitude of each feeder's transmission bus, at which the feeder is verified."""

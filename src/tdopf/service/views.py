@@ -53,4 +53,5 @@ def describe_case(case: CaseRecord) -> Case:
         objective=case.objective,
         master_iterations=case.master_iterations,
         revision=case.revision,
+        violation_count=case.violation_count,
     )

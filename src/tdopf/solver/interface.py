@@ -1,11 +1,13 @@
 """How the two-stage loop reaches the feeders, and how a solve ends."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum, StrEnum
 from typing import Protocol
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.solution import SolveStatistics, TransmissionSolution
+from tdopf.model.violations import ViolatedLimits
 
 
 class Operation(IntEnum):
@@ -37,8 +39,8 @@ class FeederPool(Protocol):
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         """Apply ``command`` with ``rows[k]`` to feeder ``k``; return one reply row per feeder, in feeder order."""
 
-    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
-        """Return ``FeederSolver.describe_violation()`` of each listed feeder at its present iterate."""
+    def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
+        """Return ``FeederSolver.describe_violations()`` of each listed feeder at its present iterate."""
 
 
 class Coupling(StrEnum):
@@ -89,6 +91,11 @@ class SolveError(Exception):
 
 class InfeasibleError(SolveError):
     """The limits cannot all hold. The message starts with "infeasible:"."""
+
+    def __init__(self, reason: str, violations: Mapping[str, ViolatedLimits] | None = None) -> None:
+        """``violations`` has the name of each feeder at fault, and the empty name for the transmission network."""
+        super().__init__(reason)
+        self.violations = violations or {}
 
 
 class ConvergenceError(SolveError):

@@ -105,12 +105,34 @@ class SolverOptions:
     saturation_margin: float = 0.2  # Of a DER's range: added to its distance from its bound.
 
     # Signs of infeasibility, which end the first run and start the diagnosis.
-    steady_iteration_count: int = 6  # A violation is steady if, over this many iterations,
-    steady_ratio: float = 0.85  # its smallest value is this fraction of its largest,
-    smallest_steady_violation: float = 1e-4  # it exceeds this,
+    steady_iteration_count: int = 4  # A violation is steady if, over this many iterations,
+    steady_ratio: float = 0.95  # its smallest value is this fraction of its largest,
+    smallest_steady_violation: float = 1e-5  # it exceeds this,
     steady_total_length: float = 1.5  # and the step lengths add up to this.
     scarcity_price: float = 100 * PRICE_SCALE  # Below this price, a steady imbalance is due to short steps.
     diverged_dual_scale: float = 100.0
+    stagnation_ratio: float = 0.5  # The largest primal residual stagnates if it does not fall by this factor
+    stagnation_limit: int = 20  # within this many iterations.
+
+    # The search for the least violation; see huber.py, master/feasibility.py and master/certificate.py.
+    feasibility_tolerance: float = 1e-6  # The release check's.
+    diagnosis_barrier_ratio: float = 0.1
+    diagnosis_final_barrier: float = 1e-10
+    diagnosis_iteration_limit: int = 80
+    initial_softness: tuple[float, float] = (1e-3, 1e-7)  # Inverse weights: the master's, then the feeders'.
+    softness_ratio: float = 0.1  # An inverse weight falls by at most this factor per iteration.
+    huber_threshold_per_root_barrier: float = 0.03
+    largest_balance_multiplier: float = PRICE_SCALE
+    largest_limit_multiplier: float = 3e7  # The sum over a feeder's violated limits, before limit_weight.
+    gross_violation: float = 0.01  # A feeder with a larger one has a proportionally smaller multiplier.
+    certified_voltage_range_pu: float = 0.1
+    certificate_margin: float = 2.0  # A case is infeasible if its penalty is this many times the gap and the error.
+    resolved_certificate_margin: float = 10.0  # The search then continues toward this margin,
+    refinement_limit: int = 14  # for this many iterations.
+    relieved_penalty_fraction: float = 0.3  # The bus voltage relieves a feeder if it could remove this much,
+    relieving_distance_pu: float = 0.2  # and to first order all of it within this distance.
+    opposing_gradient_fraction: float = 0.3  # Of a feeder's voltage gradient: a neighbour with this much conflicts.
+    listed_violation_fraction: float = 0.1  # Of the largest of its kind: a smaller one in transmission is an effect.
 
     # The master's cold start.
     cold_bound_margin: float = 0.1  # The fraction of a generator's range that is kept from each bound.

@@ -40,7 +40,7 @@ class Reply(IntEnum):
     # The rest describes the iterate itself.
     DRAW_P = 16
     DRAW_Q = 17
-    DER_COST = 18
+    DER_COST = 18  # With soft limits DERs cost nothing, and this is the penalty; see feeder/soft_limits.py.
     PRIMAL_RESIDUAL = 19
     DUAL_RESIDUAL = 20
     COMPLEMENTARITY = 21

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand
 
@@ -16,5 +17,5 @@ class SerialPool:
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         return np.array([solver.execute_command(command, row) for solver, row in zip(self.solvers, rows, strict=True)])
 
-    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
-        return [self.solvers[index].describe_violation() for index in feeder_indices]
+    def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
+        return [self.solvers[index].describe_violations() for index in feeder_indices]

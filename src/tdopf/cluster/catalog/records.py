@@ -72,6 +72,9 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     nodes_expired: bool = False
     result_expired: bool = False
     revision: int = 0  # From 1 for the corrections of a forecast.
+    # Set if the case failed as infeasible.
+    violations: BlobRef | None = None  # violations.parquet.
+    violation_count: int = 0
 
     @property
     def sequence_time(self) -> datetime:

@@ -92,11 +92,23 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | 
     return _write_cases(grid, [case])
 
 
-def fail_case(grid: GridRecord, case_id: str, reason: str, now: float) -> Change:
-    case = get_pending_case(grid, case_id)
-    return _write_cases(
-        grid, [replace(case, status=CaseStatus.FAILED, reason=reason[:_MAX_REASON_LENGTH], finished_at=now)]
+def fail_case(
+    grid: GridRecord,
+    case_id: str,
+    reason: str,
+    now: float,
+    violations: BlobRef | None = None,
+    violation_count: int = 0,
+) -> Change:
+    case = replace(
+        get_pending_case(grid, case_id),
+        status=CaseStatus.FAILED,
+        reason=reason[:_MAX_REASON_LENGTH],
+        finished_at=now,
+        violations=violations,
+        violation_count=violation_count,
     )
+    return _write_cases(grid, [case])
 
 
 def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) -> Change:

@@ -21,9 +21,10 @@ from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import run_until_first_completes
+from tdopf.formats.result.violations import count_violations, encode_violations
 from tdopf.model.errors import InputError
 from tdopf.results.warm_starts import COLD_START
-from tdopf.solver.interface import FeederStateLostError, SolveError
+from tdopf.solver.interface import FeederStateLostError, InfeasibleError, SolveError
 
 logger = logging.getLogger(__name__)
 
@@ -99,6 +100,7 @@ class _GridLeader:
 
     async def _finish_case(self, grid: GridRecord, case: CaseRecord) -> None:
         """Publish or fail ``case``. An exception leaves it pending."""
+        violations, violation_count = None, 0
         try:
             async with self._services.case_slots[is_priority_case(grid, case)]:
                 await self._create_runner(grid, case).publish_case()
@@ -107,13 +109,25 @@ class _GridLeader:
             return
         except (*_TRANSIENT_ERRORS, WorkersUnavailableError, LeadershipLostError, MetadataBehindError):
             raise
+        except InfeasibleError as error:
+            reason = str(error)
+            with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
+                table = await asyncio.to_thread(encode_violations, error.violations)
+                violations, violation_count = await self._services.blobs.put(table), count_violations(error.violations)
         except (SolveError, InputError, BlobNotFoundError) as error:
             reason = str(error)
         except Exception as error:
             logger.exception("unexpected error in a case", extra={"grid": grid.name, "case": case.case_id})
             reason = f"internal error: {type(error).__name__}: {error}"
         logger.warning("case failed", extra={"grid": grid.name, "case": case.case_id, "reason": reason})
-        fail_case = partial(transitions.fail_case, case_id=case.case_id, reason=reason, now=CLUSTER_CLOCK.get_time())
+        fail_case = partial(
+            transitions.fail_case,
+            case_id=case.case_id,
+            reason=reason,
+            now=CLUSTER_CLOCK.get_time(),
+            violations=violations,
+            violation_count=violation_count,
+        )
         with suppress(CaseEndedError):
             await self._catalog.store.update_grid(grid.name, fail_case, self._leadership)
 

@@ -12,6 +12,7 @@ from tdopf.cluster.transport.versions import qualify_with_build
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
+from tdopf.model.violations import ViolatedLimits
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand
 
@@ -51,7 +52,7 @@ class Exchange(Struct, frozen=True, tag=True):
 
 
 class DescribeViolations(Struct, frozen=True, tag=True):
-    """Return each feeder's description of its worst limit violation."""
+    """Return the limits that each feeder exceeds."""
 
 
 class Finalize(Struct, frozen=True, tag=True):
@@ -113,7 +114,7 @@ class WorkReply(Struct, frozen=True, array_like=True):
 
     tag: RoundTag
     rows: FloatArray
-    descriptions: tuple[str, ...] = ()
+    descriptions: tuple[ViolatedLimits, ...] = ()
     finalized: tuple[FinalizedFeeders, ...] = ()  # Consecutive groups of the requested feeders.
 
 

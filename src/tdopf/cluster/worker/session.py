@@ -33,6 +33,7 @@ from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray
+from tdopf.model.violations import ViolatedLimits
 from tdopf.results.lifecycle import LoadedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.warm_starts import WarmStart
@@ -99,8 +100,8 @@ class Session:
                     rows = await self._map_feeders(request, priority, execute)
                     return WorkReply(request.tag, np.array(rows))
                 case DescribeViolations():
-                    texts = await self._map_feeders(request, priority, _describe_violation)
-                    return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(texts))
+                    violations = await self._map_feeders(request, priority, _describe_violations)
+                    return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(violations))
                 case Finalize() as task:
                     uploads = await self._finalize_feeders(request, task, priority)
                 case _:
@@ -243,6 +244,6 @@ def _execute_exchange(round_number: int, command: FeederCommand, state: _FeederS
     return state.reply if is_repeated else state.execute_command(round_number, command, row)
 
 
-def _describe_violation(state: _FeederState, _row: FloatArray) -> str:
+def _describe_violations(state: _FeederState, _row: FloatArray) -> ViolatedLimits:
     state.log.synchronize_solver()
-    return state.feeder.solver.describe_violation()
+    return state.feeder.solver.describe_violations()

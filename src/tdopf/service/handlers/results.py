@@ -21,7 +21,7 @@ from tdopf.api.types import (
     format_latest_etag,
 )
 from tdopf.cluster.catalog.catalog import Latest
-from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.catalog.errors import ExpiredError, NotFoundError
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import (
@@ -31,6 +31,7 @@ from tdopf.formats.result.files import (
     SUMMARY_FILE,
     decode_table,
 )
+from tdopf.formats.result.violations import encode_violations
 from tdopf.local import export
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
@@ -40,6 +41,9 @@ from tdopf.service.state import Gateway
 from tdopf.service.views import convert_record, describe_case
 
 ROUTES = RouteTable("Results")
+
+_FeederFilter = Annotated[str, msgspec.Meta(description="Only this feeder; if empty, only transmission.")]
+_RowLimit = Annotated[int, msgspec.Meta(ge=0, le=10000, description="The largest count of rows to return.")]
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/latest", Access.READ, other_statuses=(304,), response_type=LatestSummary)
@@ -98,8 +102,8 @@ async def list_binding_limits(
     gateway: Gateway,
     grid: GridName,
     time: CaseName,
-    feeder: Annotated[str, msgspec.Meta(description="Only this feeder; if empty, only transmission.")] | None = None,
-    limit: Annotated[int, msgspec.Meta(ge=0, le=10000, description="The largest count of rows to return.")] = 1000,
+    feeder: _FeederFilter | None = None,
+    limit: _RowLimit = 1000,
 ) -> BindingLimits:
     """List the limits that bind in a result.
 
@@ -110,6 +114,43 @@ async def list_binding_limits(
         await gateway.inputs.find_feeder_index(case, feeder)
     data = await gateway.results.read_small_file(case, LIMITS_FILE)
     return await gateway.compute_view(_select_binding_limits, data, feeder, limit)
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/forecasts/{time}/violations", Access.READ, other_statuses=(410,))
+async def list_violations(
+    gateway: Gateway, grid: GridName, time: CaseName, feeder: _FeederFilter | None = None, limit: _RowLimit = 1000
+) -> BindingLimits:
+    """List the limits that an infeasible case exceeds, the largest cause first.
+
+    Any other case has none.
+    """
+    case = await gateway.find_case(grid, time)
+    if feeder:
+        await gateway.inputs.find_feeder_index(case, feeder)
+    return await gateway.compute_view(_select_binding_limits, await _read_violations(gateway, case), feeder, limit)
+
+
+@ROUTES.add(
+    "GET",
+    "/v1/grids/{grid}/forecasts/{time}/violations.parquet",
+    Access.READ,
+    other_statuses=(410,),
+    response_media_types=(PARQUET_MEDIA_TYPE,),
+)
+async def get_violations_table(
+    gateway: Gateway, request: web.Request, grid: GridName, time: CaseName
+) -> web.StreamResponse:
+    """Download every limit that an infeasible case exceeds."""
+    table = await _read_violations(gateway, await gateway.find_case(grid, time))
+    return await send_file(request, table, PARQUET_MEDIA_TYPE)
+
+
+async def _read_violations(gateway: Gateway, case: CaseRecord) -> bytes:
+    if case.result_expired:
+        raise ExpiredError(
+            f"the violations of case {case.case_id} of grid {case.grid!r} are past their retention period"
+        )
+    return await gateway.context.blobs.get(case.violations) if case.violations else encode_violations({})
 
 
 @ROUTES.add(

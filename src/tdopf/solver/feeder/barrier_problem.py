@@ -130,7 +130,7 @@ def _is_level_solved(subproblem: Subproblem, length: float, decrease: float) -> 
         and decrease <= options.largest_decrease
         and residuals.primal <= options.feeder_primal_tolerance * barrier
         and residuals.dual <= options.feeder_dual_tolerance * barrier
-        and residuals.violation <= options.feeder_violation_tolerance * barrier
+        and (subproblem.softness > 0 or residuals.violation <= options.feeder_violation_tolerance * barrier)
     )
 
 

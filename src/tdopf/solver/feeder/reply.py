@@ -3,6 +3,7 @@
 from tdopf.solver.feeder.devices import count_relaxed_devices
 from tdopf.solver.feeder.kernels.layout import BY_BARRIER, BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
 from tdopf.solver.feeder.power_range import estimate_power_ranges
+from tdopf.solver.feeder.soft_limits import compute_penalty
 from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.feeder.window import estimate_voltage_window
 from tdopf.solver.protocol import Reply, create_reply
@@ -40,7 +41,7 @@ def build_reply(subproblem: Subproblem, penalty: float) -> list[float]:
         anchor_q_by_barrier=q[BY_BARRIER],
         draw_p=p[-1],
         draw_q=q[-1],
-        der_cost=residuals.der_cost,
+        der_cost=compute_penalty(subproblem) if subproblem.softness else residuals.der_cost,
         primal_residual=residuals.primal,
         dual_residual=residuals.dual,
         complementarity=residuals.complementarity,

@@ -6,6 +6,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.feeder_outage import build_open_feeder
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
+from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
 from tdopf.solver.feeder.devices import find_held_devices, get_device_settings, hold_devices
 from tdopf.solver.feeder.kernels.layout import VOLTAGE
@@ -13,10 +14,11 @@ from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.prices import compute_feeder_prices
 from tdopf.solver.feeder.reply import build_reply, is_step_negligible
 from tdopf.solver.feeder.rounding import round_devices
+from tdopf.solver.feeder.soft_limits import update_softness
 from tdopf.solver.feeder.state import export_iterate, import_iterate
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.feeder.trust_region import take_trusted_step
-from tdopf.solver.feeder.violations import compute_admitting_limits, describe_worst_limit
+from tdopf.solver.feeder.violations import compute_admitting_limits, list_violated_limits
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.protocol import Action, AdvanceParameters, DevicePolicy, Reply, Request, StartParameters
@@ -100,9 +102,9 @@ class FeederSolver:
         """Return the nearest ``voltage_min_pu``, ``voltage_max_pu`` and ``ampacity_scale`` that admit the iterate."""
         return compute_admitting_limits(self._subproblem, self._conditions.voltage_margin_pu)
 
-    def describe_violation(self) -> str:
-        """Name the limit that the iterate exceeds most, and the amount."""
-        return describe_worst_limit(self._formulation, self._subproblem, self._conditions)
+    def describe_violations(self) -> ViolatedLimits:
+        """Return the limits that the iterate exceeds, or the nearest one if there is none."""
+        return list_violated_limits(self._formulation, self._subproblem, self._conditions)
 
     def _create_subproblem(self, price_scale: float) -> Subproblem:
         self._formulation.update_network(self._conditions)
@@ -152,6 +154,8 @@ class FeederSolver:
         power = complex(request[Request.BOUNDARY_P], request[Request.BOUNDARY_Q])
         boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power)
         subproblem.regularization_floor = max(subproblem.regularization_floor, parameters.final_weight)
+        if subproblem.softness:
+            update_softness(subproblem, barrier)
         take_trusted_step(subproblem, barrier, min(length, master_length), master_length)
         is_stationary, step_limit = parameters.final_weight > 0, int(parameters.feeder_step_limit)
         solve_barrier_problem(subproblem, boundary, overshoot, step_limit, is_stationary=is_stationary)

@@ -104,6 +104,10 @@ class Subproblem:
         newton.evaluate_limits(self.pack_arrays())
         return self._linearization.values
 
+    def get_limit_values(self) -> FloatArray:
+        """Return the inequalities' values at the last linearization."""
+        return self._linearization.values
+
     def _add_marked_limits(self) -> None:
         """Add the current limits that could bind. The others provably hold at the iterate."""
         iterate, is_added = self.iterate, self.work.is_monitored.copy()

@@ -1,17 +1,22 @@
-"""A feeder's most violated limit, in the operator's terms."""
+"""A feeder's violated limits, in the operator's terms."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
-from tdopf.model.circuit import GROUND
+from tdopf.model.arrays import FloatArray, IntegerArray, encode_names
+from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import FeederConditions
-from tdopf.model.ratings import describe_rating, get_rated_element
+from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps
+from tdopf.model.violations import ViolatedLimits
+from tdopf.solver.feeder.devices import find_held_devices
 from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
+from tdopf.solver.protocol import DevicePolicy
 
 _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2
 
@@ -37,25 +42,73 @@ def _compute_excess(problem: Problem, voltages: FloatArray, loadings: FloatArray
     return np.append(np.where(is_current, -np.inf, voltage_excess), np.where(is_current, loadings - 1, -np.inf))
 
 
-def describe_worst_limit(formulation: Formulation, subproblem: Subproblem, conditions: FeederConditions) -> str:
-    circuit, problem = formulation.circuit, subproblem.problem
+def list_violated_limits(
+    formulation: Formulation, subproblem: Subproblem, conditions: FeederConditions
+) -> ViolatedLimits:
+    """Return every violated limit of the kind with the larger penalty, or the nearest limit if there is none."""
     voltages, loadings = measure_limits(subproblem)
-    excess = _compute_excess(problem, voltages, loadings)
-    worst = int(excess.argmax())
-    if worst < len(voltages):
-        port = circuit.voltage_limits.port[formulation.compiled.voltage_order[worst]]
-        nodes = " to ".join(circuit.nodes.name[node].decode() for node in port if node != GROUND)
-        low, high = np.broadcast_to(problem.voltage_bounds, (2, len(voltages)))[:, worst]
-        margin, is_low = conditions.voltage_margin_pu, voltages[worst] < (low + high) / 2
-        limit = f"below voltage_min_pu {low - margin:g}" if is_low else f"above voltage_max_pu {high + margin:g}"
-        limit += f" {'plus' if is_low else 'minus'} voltage_margin_pu {margin:g}" if margin else ""
-        return f"node {nodes} is at {voltages[worst]:.6g} pu, {excess[worst]:.3g} pu {limit}"
-    counts = subproblem.network.clusters["limit_count"]
-    ratings = np.split(formulation.compiled.limit_rating, np.cumsum(counts))
-    rating = np.concatenate([ratings[cluster] for cluster in subproblem.iterate.monitored])[worst - len(voltages)]
-    description = describe_rating(circuit, rating, conditions.rating_scale)
-    limit = f"its rating x ampacity_scale {problem.ampacity_scale:g} ({description})"
-    return f"{get_rated_element(circuit, rating)} carries a current {100 * excess[worst]:.5g}% above {limit}"
+    excess = _compute_excess(subproblem.problem, voltages, loadings)
+    count = max(1, np.count_nonzero(excess > subproblem.options.feasibility_tolerance))
+    rows = np.argsort(-excess, kind="stable")[:count]
+    if rows[0] < len(voltages):
+        limits = _list_voltages(formulation, subproblem.problem, conditions, voltages, rows)
+    else:
+        limits = _list_currents(formulation, subproblem, conditions, loadings, rows - len(voltages))
+    is_held = find_held_devices(formulation.compiled.devices, conditions, DevicePolicy.OPTIMIZE)
+    return replace(limits, held_devices=tuple(name.decode() for name in get_device_names(formulation.circuit)[is_held]))
+
+
+def _list_voltages(
+    formulation: Formulation, problem: Problem, conditions: FeederConditions, voltages: FloatArray, rows: IntegerArray
+) -> ViolatedLimits:
+    circuit, value, margin = formulation.circuit, voltages[rows], conditions.voltage_margin_pu
+    ports = circuit.voltage_limits.port[formulation.compiled.voltage_order[rows]]
+    low, high = np.broadcast_to(problem.voltage_bounds, (2, len(voltages)))[:, rows]
+    is_low = value < (low + high) / 2
+    bound = np.where(is_low, low, high)
+    limit = f"below voltage_min_pu {low[0] - margin:g}" if is_low[0] else f"above voltage_max_pu {high[0] + margin:g}"
+    limit += f" {'plus' if is_low[0] else 'minus'} voltage_margin_pu {margin:g}" if margin else ""
+    excess = max(low[0] - value[0], value[0] - high[0], 0.0)
+    return ViolatedLimits(
+        f"node {_format_port(circuit, ports[0], ' to ')} is at {value[0]:.6g} pu, {excess:.3g} pu {limit}",
+        encode_names([f"node.{_format_port(circuit, port, '-')}" for port in ports]),
+        np.where(is_low, b"voltage_min", b"voltage_max"),
+        value,
+        bound,
+        np.full(len(rows), b"pu"),
+    )
+
+
+def _format_port(circuit: Circuit, port: IntegerArray, separator: str) -> str:
+    return separator.join(circuit.nodes.name[node].decode() for node in port if node != GROUND)
+
+
+def _list_currents(
+    formulation: Formulation,
+    subproblem: Subproblem,
+    conditions: FeederConditions,
+    loadings: FloatArray,
+    rows: IntegerArray,
+) -> ViolatedLimits:
+    """An element is listed once, with its most loaded conductor."""
+    circuit, scale = formulation.circuit, subproblem.problem.ampacity_scale
+    by_cluster = np.split(formulation.compiled.limit_rating, np.cumsum(subproblem.network.clusters["limit_count"]))
+    ratings = np.concatenate([by_cluster[cluster] for cluster in subproblem.iterate.monitored])[rows]
+    names = encode_names([get_rated_element(circuit, rating) for rating in ratings])
+    first = np.sort(np.unique(names, return_index=True)[1])
+    names, ratings, loading = names[first], ratings[first], loadings[rows[first]]
+    bound = scale * np.array([get_rating_amps(circuit, rating) for rating in ratings])
+    if conditions.rating_scale is not None:
+        bound *= conditions.rating_scale[ratings]
+    limit = f"its rating x ampacity_scale {scale:g} ({describe_rating(circuit, ratings[0], conditions.rating_scale)})"
+    return ViolatedLimits(
+        f"{names[0].decode()} carries a current {100 * (loading[0] - 1):.5g}% above {limit}",
+        names,
+        np.full(len(names), b"current_max"),
+        loading * bound,
+        bound,
+        np.full(len(names), b"A"),
+    )
 
 
 def compute_admitting_limits(subproblem: Subproblem, margin_pu: float) -> tuple[float, float, float]:

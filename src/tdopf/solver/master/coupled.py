@@ -130,6 +130,11 @@ class CoupledIterate:
             parameters = parameters._replace(action=Action.RETRY, length=options.backtracking_factor * self.length)
         self._check_finite()
 
+    def set_master_softness(self, softness: float) -> None:
+        """Reweight the penalty on the master's constraints."""
+        self._penalty = self._penalty._replace(master=softness)
+        self._evaluate()
+
     def compute_objective(self) -> float:
         """Return the cost of generators and DERs in $/h."""
         if self.minimizes_violation:

@@ -1,15 +1,78 @@
-"""Whether a case has any feasible point."""
+"""Whether a case has a feasible point: the two-stage method with no cost and a penalty on the violations.
 
+Every device that may move is relaxed to fractional settings. See journal/diagnosis.md.
+"""
+
+import math
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 
+from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.solver.huber import compute_softness
 from tdopf.solver.interface import ConvergenceError, FeederPool, FeederStateLostError
 from tdopf.solver.master.boundary import Attachment
-from tdopf.solver.master.coupled import CoupledIterate
-from tdopf.solver.master.diagnosis import minimize_violations
+from tdopf.solver.master.certificate import Certificate, build_certificate
+from tdopf.solver.master.coupled import CoupledIterate, ViolationPenalty
+from tdopf.solver.master.loop import Observer, report_iteration
 from tdopf.solver.options import SolverOptions
-from tdopf.solver.transmission.problem import MasterProblem
+from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission.problem import MasterProblem, compute_max_norm
+
+
+def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None) -> Certificate | None:
+    """Move ``iterate`` to a feasible point and return None, or to the least violation and return its certificate.
+
+    Raise ``ConvergenceError`` if it reaches neither.
+    """
+    # Without costs the powers are almost free, so their large steps are no reason to reject a step or keep a barrier.
+    options = replace(
+        iterate.options,
+        barrier_ratio=iterate.options.diagnosis_barrier_ratio,
+        rejection_limit=0,
+        product_tolerance=math.inf,
+        relative_mismatch_tolerance=math.inf,
+    )
+    penalty, refinement_count = ViolationPenalty(*options.initial_softness), 0
+    iterate.start(options.cold_barrier, None, violation_penalty=penalty)
+    softness = penalty.master
+    for _ in range(options.diagnosis_iteration_limit):
+        iterate.take_step(options.diagnosis_final_barrier, options)
+        report_iteration(iterate, observe)
+        certificate = build_certificate(iterate)
+        if _compute_largest_violation(iterate, certificate) <= options.feasibility_tolerance:
+            return None
+        is_valid = certificate.is_valid(options.certificate_margin)
+        refinement_count += is_valid or refinement_count > 0
+        if is_valid and (_is_resolved(iterate, certificate) or refinement_count > options.refinement_limit):
+            return certificate
+        imbalance = softness * compute_max_norm(iterate.master.y)
+        softness = compute_softness(softness, imbalance, options.largest_balance_multiplier, iterate.barrier, options)
+        iterate.set_master_softness(softness)
+    raise ConvergenceError(
+        f"did not converge: the least violation was not found in {options.diagnosis_iteration_limit} iterations"
+    )
+
+
+def _compute_voltage_mismatch(iterate: CoupledIterate) -> FloatArray:
+    return iterate.master.voltage[iterate.attachment.bus_index] - iterate.replies[:, Reply.ANCHOR_V]
+
+
+def _compute_largest_violation(iterate: CoupledIterate, certificate: Certificate) -> float:
+    residuals, mismatch = iterate.residuals, compute_max_norm(_compute_voltage_mismatch(iterate))
+    return max(certificate.master_violation, residuals.violation, residuals.primal, mismatch)
+
+
+def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
+    """Return whether the amounts are accurate, and no feeder's violation is small enough to be due to the barrier."""
+    options = iterate.options
+    is_violated = certificate.feeder_violations > options.feasibility_tolerance
+    return (
+        certificate.is_valid(options.resolved_certificate_margin)
+        and compute_max_norm(_compute_voltage_mismatch(iterate)[is_violated]) <= options.feasibility_tolerance
+        and bool((certificate.feeder_penalties[is_violated] > certificate.barrier_penalty).all())
+    )
 
 
 def is_feasible(
@@ -26,5 +89,5 @@ def is_feasible(
     with suppress(ConvergenceError):
         while True:
             with suppress(FeederStateLostError):
-                return not minimize_violations(iterate)
+                return minimize_violations(iterate) is None
     return False

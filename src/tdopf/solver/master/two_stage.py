@@ -3,19 +3,22 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
+import numpy as np
+
+from tdopf.model.arrays import BoolArray
 from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import (
     ConvergenceError,
     FeederPool,
     FeederStateLostError,
-    InfeasibleError,
     MasterResult,
 )
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.device_recovery import find_failing_feeders, revise_device_policies
-from tdopf.solver.master.diagnosis import describe_infeasibility, minimize_violations
+from tdopf.solver.master.diagnosis import explain_infeasibility
+from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.prices import add_prices
@@ -26,6 +29,8 @@ from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.report import build_solution
+
+_QUOTED_FEEDER_COUNT = 5  # More failing feeders than this suggest a cause elsewhere.
 
 
 def solve_two_stage(
@@ -66,9 +71,10 @@ def _try_strategies(
     observe: Observer | None,
 ) -> bool:
     """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
-    feeder_names = iterate.attachment.feeder_names
+    feeder_names, bus_index = iterate.attachment.feeder_names, iterate.attachment.bus_index
     runs = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
     policies, has_devices = [DevicePolicy.OPTIMIZE] * len(feeder_names), False
+    finding = ""
     # Moves can also fail in the transmission network, where no feeder is identified. So with devices two more runs
     # follow: one that holds them all, and one that frees those of the feeders that fail then.
     for index, (strategy, start) in enumerate(runs + [(strategies[0], None)] * 2):
@@ -85,11 +91,27 @@ def _try_strategies(
             return is_warm
         except ConvergenceError as error:
             failure = error
+        is_failing = find_failing_feeders(iterate.replies, bus_index, iterate.master.voltage, strategy)
         if has_devices:
-            bus_index, voltage = iterate.attachment.bus_index, iterate.master.voltage
-            is_failing = find_failing_feeders(iterate.replies, bus_index, voltage, strategy)
             policies = revise_device_policies(policies, is_failing)
-        with suppress(ConvergenceError):
-            if index == 0 and minimize_violations(iterate, observe):
-                raise InfeasibleError(describe_infeasibility(iterate, feeder_names))
-    raise failure
+        if index == 0:
+            finding = _diagnose_failure(iterate, is_failing, observe, has_devices=has_devices)
+    raise ConvergenceError(f"{failure}; {finding}") from failure
+
+
+def _diagnose_failure(
+    iterate: CoupledIterate, is_failing: BoolArray, observe: Observer | None, *, has_devices: bool
+) -> str:
+    """Raise the error of an infeasible case. For any other, return what the search for a feasible point found."""
+    try:
+        certificate = minimize_violations(iterate, observe)
+    except ConvergenceError:
+        finding = "neither a point within all limits nor evidence that there is none was found"
+    else:
+        if certificate:
+            raise explain_infeasibility(iterate, certificate)
+        finding = "the limits can hold" + " with fractional settings of taps and capacitors" * has_devices
+    names = [iterate.attachment.feeder_names[index] for index in np.flatnonzero(is_failing).tolist()]
+    if 0 < len(names) <= _QUOTED_FEEDER_COUNT:
+        finding += f"; the first run's largest residuals were at feeders {', '.join(names)}"
+    return finding

@@ -1,15 +1,20 @@
 """An iterate in the user's terms: the solution's fields and the violated constraints."""
 
+from typing import NamedTuple
+
 import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import FloatArray, encode_names
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.transmission.converters import compute_dc_line_power
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
+
+_QUOTED_COUNT = 2  # Of each kind of constraint.
 
 
 def build_solution(
@@ -30,47 +35,80 @@ def build_solution(
     )
 
 
-def describe_violations(point: MasterPoint, count: int = 5, tolerance: float = 1e-6) -> list[str]:
-    """Describe the ``count`` largest violations above ``tolerance`` (per unit or radians) of each kind of constraint.
+class _Violation(NamedTuple):
+    description: str
+    element: str
+    limit: str
+    value: float
+    bound: float
+    unit: str
+
+
+def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits:
+    """Return the violations above ``tolerance`` (per unit or radians) that are near the largest of their kind.
 
     Voltage and generator bounds are never soft, so their conflicts appear as violated balances.
     """
-    network, model = point.problem.network, point.problem.formulation
-    balance = (point.balance + point.softness.balance * point.iterate.y).ravel()
+    problem, model = point.problem, point.problem.formulation
+    balance = point.balance + point.softness.balance * point.iterate.y
     angle_excess = -point.inequality[model.angle_start : model.flow_start]
     flow_excess = (np.sqrt(1 - point.inequality[model.flow_start :]) - 1) / np.sqrt(model.flow_weight)
+    reasons, rows = [], []
+    if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
+        kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
+        reasons.append(f"the transmission network has an active power {kind} of {total_mw:.4g} MW in total")
+    for values, amounts, create_row in (
+        (balance.ravel(), abs(balance).ravel(), _create_balance_row),
+        (angle_excess, angle_excess, _create_angle_row),
+        (flow_excess, flow_excess, _create_flow_row),
+    ):
+        threshold = max(tolerance, problem.options.listed_violation_fraction * amounts.max(initial=0.0))
+        indices = np.argsort(-amounts, kind="stable")[: np.count_nonzero(amounts > threshold)]
+        group = [create_row(point, index, values[index]) for index in indices.tolist()]
+        reasons += [row.description for row in group[:_QUOTED_COUNT]]
+        rows += group
+    return ViolatedLimits(
+        "; ".join(reasons),
+        encode_names([row.element for row in rows]),
+        encode_names([row.limit for row in rows]),
+        np.array([row.value for row in rows]),
+        np.array([row.bound for row in rows]),
+        encode_names([row.unit for row in rows]),
+    )
 
-    def describe_balance(row: int) -> str:
-        kind, unit = (("active", "MW"), ("reactive", "Mvar"))[row % 2]
-        return (
-            f"bus.{network.buses.number[row // 2]}: {kind} power balance has a "
-            f"{'deficit' if balance[row] > 0 else 'surplus'} of {abs(balance[row]) * network.base_mva:.4g} {unit}"
-            f"{_describe_voltage_limit(point, row // 2)}"
-        )
 
-    def describe_angle(row: int) -> str:
-        branch, end = divmod(int(model.angle_terminal[row]), 2)
-        limit_deg = (network.branches.angle_max_deg, network.branches.angle_min_deg)[end][branch]
-        return (
-            f"{_describe_branch(network, branch)}: angle difference is {np.degrees(angle_excess[row]):.4g} degrees "
-            f"{('above the maximum', 'below the minimum')[end]} of {limit_deg:g} degrees"
-        )
+def _create_balance_row(point: MasterPoint, row: int, deficit_pu: float) -> _Violation:
+    network, (bus, column) = point.problem.network, divmod(row, 2)
+    kind, limit, unit = (("active", "p_balance", "MW"), ("reactive", "q_balance", "Mvar"))[column]
+    element, deficit = f"bus.{network.buses.number[bus]}", deficit_pu * network.base_mva
+    description = (
+        f"{element}: {kind} power balance has a {'deficit' if deficit > 0 else 'surplus'} of {abs(deficit):.4g} {unit}"
+    )
+    return _Violation(description + _describe_voltage_limit(point, bus), element, limit, deficit, 0.0, unit)
 
-    def describe_flow(row: int) -> str:
-        branch, end = divmod(int(model.flow_terminal[row]), 2)
-        return (
-            f"{_describe_branch(network, branch)}: flow at the {('from', 'to')[end]} end is "
-            f"{flow_excess[row] * network.base_mva:.4g} MVA above the rating of "
-            f"{network.branches.rating_mva[branch]:g} MVA"
-        )
 
-    groups = ((np.abs(balance), describe_balance), (angle_excess, describe_angle), (flow_excess, describe_flow))
-    return [
-        describe_row(row)
-        for amounts, describe_row in groups
-        for row in np.argsort(-amounts)[:count]
-        if amounts[row] > max(tolerance, amounts.max() / 10)
-    ]
+def _create_angle_row(point: MasterPoint, row: int, excess_rad: float) -> _Violation:
+    network, (branch, end) = point.problem.network, divmod(int(point.problem.formulation.angle_terminal[row]), 2)
+    bound, excess = (
+        (network.branches.angle_max_deg, network.branches.angle_min_deg)[end][branch],
+        np.degrees(excess_rad),
+    )
+    description = (
+        f"{_describe_branch(network, branch)}: angle difference is {excess:.4g} degrees "
+        f"{('above the maximum', 'below the minimum')[end]} of {bound:g} degrees"
+    )
+    limit, value = (("angle_difference_max", bound + excess), ("angle_difference_min", bound - excess))[end]
+    return _Violation(description, f"branch.{branch + 1}", limit, value, bound, "deg")
+
+
+def _create_flow_row(point: MasterPoint, row: int, excess_pu: float) -> _Violation:
+    network, (branch, end) = point.problem.network, divmod(int(point.problem.formulation.flow_terminal[row]), 2)
+    bound, excess = network.branches.rating_mva[branch], excess_pu * network.base_mva
+    description = (
+        f"{_describe_branch(network, branch)}: flow at the {('from', 'to')[end]} end is "
+        f"{excess:.4g} MVA above the rating of {bound:g} MVA"
+    )
+    return _Violation(description, f"branch.{branch + 1}", "apparent_power_max", bound + excess, bound, "MVA")
 
 
 def _describe_branch(network: TransmissionNetwork, branch: int) -> str:

@@ -14,6 +14,7 @@ from tdopf.cluster.coordinator.rounds.round import RoundRules
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders
 from tdopf.model.arrays import FloatArray
+from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
 logger = logging.getLogger(__name__)
@@ -52,7 +53,7 @@ class ClusterFeederPool:
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         return self.run_on_loop(self.exchange_async(command, rows))
 
-    def describe_violations(self, feeder_indices: list[int]) -> list[str]:
+    def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         return self.run_on_loop(self._describe_violations(feeder_indices))
 
     async def finalize_feeders(self, task: Finalize, bus_voltage_pu: FloatArray) -> list[FinalizedBatch]:
@@ -94,7 +95,7 @@ class ClusterFeederPool:
         self._state_replies, self._state_rows = accepted, replies.copy()
         return replies
 
-    async def _describe_violations(self, feeder_indices: list[int]) -> list[str]:
+    async def _describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         self.check_open()
         providers = self._find_providers()
         batches = group_feeders({index: providers[index] for index in feeder_indices})
@@ -105,7 +106,7 @@ class ClusterFeederPool:
         except FeederStateLostError as error:
             await self._restart_attempt(error)
             raise
-        descriptions: dict[int, str] = {}
+        descriptions: dict[int, ViolatedLimits] = {}
         for request, reply, _ in accepted:
             descriptions.update(zip(request.feeder_indices.tolist(), reply.descriptions, strict=True))
         return [descriptions[index] for index in feeder_indices]

@@ -22,11 +22,17 @@ _LARGEST_REGULARIZATION = 1e8
 
 
 @compile_subroutine
-def _find_limit_violation(arrays: PackedArrays) -> float:
-    _, problem, _, linearization, _ = unpack_arrays(arrays)
-    excess, values = 0.0, linearization.values[INEQUALITIES_PER_CONTROL * len(problem.controls) :]
+def _find_limit_violation(arrays: PackedArrays, softness: float) -> float:
+    """Return the largest violation beyond what ``softness`` allows."""
+    _, problem, iterate, linearization, _ = unpack_arrays(arrays)
+    first = INEQUALITIES_PER_CONTROL * len(problem.controls)
+    excess, values, dual = 0.0, linearization.values[first:], iterate.dual[first:]
+    if not softness:  # The usual case, which need not read the duals.
+        for index in range(len(values)):
+            excess = select_larger(excess, -values[index])
+        return excess
     for index in range(len(values)):
-        excess = select_larger(excess, -values[index])
+        excess = select_larger(excess, -values[index] - softness * dual[index])
     return excess
 
 
@@ -61,8 +67,10 @@ def linearize_system(
     evaluate_inequalities(arrays)
     # Neighbouring nodes have almost parallel limits. Undamped, those that a step has violated together would get
     # huge duals of opposite signs.
-    excess = _find_limit_violation(arrays)
+    excess = _find_limit_violation(arrays, softness)
     damping = (options.damping_per_barrier * barrier, options.damping_per_violation * excess)
+    if softness:
+        excess = _find_limit_violation(arrays, 0.0)
     violation, gap, lagrangian = condense_inequalities(arrays, barrier, softness, damping)
     jump_distance, kink_error = evaluate_loads(arrays, edge_width, lifts_jumps)
     count = 1

@@ -1,0 +1,69 @@
+"""Evidence of infeasibility: the multipliers of an iterate that has no cost, as a Farkas certificate.
+
+Weight every constraint by its multiplier, and add them up. That sum is at most zero at any feasible point. Here it is
+the penalty minus the gap, and to first order no move lowers it by more than the remaining residuals allow.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
+from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission.problem import compute_max_norm
+from tdopf.solver.units import PRICE_SCALE
+
+
+class Certificate(NamedTuple):
+    """A penalty is a sum of violations times multipliers. It has the unit of the gap and of the error."""
+
+    master_violation: float  # The largest, in per unit.
+    master_penalty: float
+    feeder_violations: FloatArray
+    feeder_penalties: FloatArray
+    gap: float  # The sum of slacks times multipliers.
+    barrier_penalty: float  # The part of the gap outside the violated feeders: the barrier can cause no larger penalty.
+    error: float  # What the residuals of stationarity and of the coupling could remove.
+
+    @property
+    def penalty(self) -> float:
+        return self.master_penalty + float(self.feeder_penalties.sum())
+
+    def is_valid(self, margin: float) -> bool:
+        return self.penalty > margin * (self.gap + self.error)
+
+
+def build_certificate(iterate: CoupledIterate) -> Certificate:
+    """``iterate`` must have been started with a violation penalty."""
+    point, master, replies, attachment = iterate.point, iterate.master, iterate.replies, iterate.attachment
+    base_mva, bus_index = iterate.problem.network.base_mva, attachment.bus_index
+    imbalance, excess = point.balance + point.softness.balance * master.y, np.maximum(-point.inequality, 0.0)
+
+    # An angle or a power moves by about 1 pu, and a voltage by less if a feeder's limit pins it.
+    stationarity = abs(point.stationarity)
+    by_voltage, curvature = stationarity[1 : master.y.size : 2], attachment.sum_by_bus(replies[:, Reply.CURVATURE])
+    distance = np.divide(2 * by_voltage, curvature, out=np.full(len(curvature), np.inf), where=curvature > 0)
+    by_voltage *= np.minimum(distance, iterate.options.certified_voltage_range_pu)
+
+    size, gradient = replies[:, Reply.SIZE], replies[:, Reply.GRADIENT_V]
+    marginal = replies[:, Reply.GRADIENT_P : Reply.GRADIENT_Q + 1]
+    # A feeder's residuals are relative to this cost.
+    cost = np.maximum(size * np.maximum(PRICE_SCALE, np.hypot(*marginal.T)), abs(gradient))
+    feeder_errors = (
+        cost * (replies[:, Reply.PRIMAL_RESIDUAL] + replies[:, Reply.DUAL_RESIDUAL])
+        + abs(master.y[bus_index] * (iterate.power - replies[:, Reply.DRAW_P : Reply.DRAW_Q + 1])).sum(axis=1)
+        + abs(gradient * (master.voltage[bus_index] - replies[:, Reply.ANCHOR_V]))
+        + size * abs(master.y[bus_index] + marginal).sum(axis=1)
+    )
+    master_gap = float(master.z @ np.maximum(point.inequality, 0.0))
+    feeder_gaps = cost * replies[:, Reply.COMPLEMENTARITY] / base_mva
+    return Certificate(
+        master_violation=max(compute_max_norm(imbalance), compute_max_norm(excess)),
+        master_penalty=float((master.y * imbalance).sum() + master.z @ excess),
+        feeder_violations=replies[:, Reply.VIOLATION],
+        feeder_penalties=replies[:, Reply.DER_COST] / base_mva,
+        gap=master_gap + float(feeder_gaps.sum()),
+        barrier_penalty=master_gap + float(feeder_gaps[replies[:, Reply.DER_COST] == 0].sum()),
+        error=float(stationarity.sum() + feeder_errors.sum() / base_mva),
+    )
