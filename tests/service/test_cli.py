@@ -36,8 +36,19 @@ def forecast_path(tmp_path):
     return path
 
 
-def test_verbose_solve_prints_a_line_for_each_iteration(grid_directory, tmp_path):
-    command = [sys.executable, "-m", "tdopf", "solve", grid_directory, "--output", tmp_path, "--verbose", "--json"]
+def test_verbose_solve_prints_a_line_for_each_iteration(tmp_path):
+    grid_directory = write_grid(tmp_path / "grid", "verbose")
+    command = [
+        sys.executable,
+        "-m",
+        "tdopf",
+        "solve",
+        grid_directory,
+        "--output",
+        tmp_path / "out",
+        "--verbose",
+        "--json",
+    ]
     outcome = subprocess.run(command, capture_output=True, text=True, check=True)
     summary = json.loads(outcome.stdout)
     rows = [line.split() for line in outcome.stderr.splitlines() if line[:4].strip().isdigit()]
