@@ -243,16 +243,26 @@ def test_every_binding_limit_is_listed_with_congestion_first(cluster, client, cr
     open_loaded_dashboard(page, cluster, crowded_grid, "radial")
     rows = page.locator("#limits tbody tr")
     expect(rows).to_have_count(len(expected))
-    expect(rows.first.locator("td")).to_contain_text(["branch.1", "flow max", "35 MVA"])
+    price = limits.set_index("element").shadow_price["branch.1"]
+    expect(rows.first.locator("td")).to_have_text(["branch.1", "flow max", "35 MVA", f"{price:,.2f}/MVA"])
     expect(page.locator("#congestion-count")).to_have_text("1")
     expect(page.locator("#latest-alerts")).to_contain_text(client.get_latest(crowded_grid).warnings[0])
+
+
+def test_most_loaded_branch_is_first_and_has_its_direction(cluster, http, objectives, page):
+    branch = http.get("/v1/grids/north/results/latest/branches").json()["branches"][0]
+    assert branch["p_from_mw"] > 0
+    open_loaded_dashboard(page, cluster, "north")
+    buses, loading = f"{branch['from_bus']} → {branch['to_bus']}", f"{branch['loading']:.1%}"
+    cells = page.locator("#branches tbody tr").first.locator("td")
+    expect(cells).to_have_text([str(branch["branch"]), buses, f"{branch['p_from_mw']:.1f}", loading])
 
 
 def test_wall_display_shows_every_panel_legibly(cluster, crowded_grid, page):
     page.set_viewport_size(WALL_DISPLAY)
     open_loaded_dashboard(page, cluster, crowded_grid, "w" * 100)
     assert page.evaluate("document.documentElement.scrollHeight") == WALL_DISPLAY["height"]
-    for element in page.locator("main .card, main dd, .health-rows, .plot svg, #latest-alerts .banner").all():
+    for element in page.locator(".card:visible, main dd, .health-rows, .plot svg, #latest-alerts .banner").all():
         expect(element).to_be_in_viewport(ratio=1)
     assert list_clipped_elements(page) == []
     assert get_min_font_size(page) >= 16
@@ -301,6 +311,12 @@ def test_failure_of_the_first_forecast_is_obvious(cluster, client, grid, page):
     expect(page.locator("#latest-state .bad")).to_have_text("failed")
     expect(page.locator("#latest-alerts .bad")).to_contain_text(failed.reason)
     expect(page.locator("#convergence-state .bad")).to_have_text("failed")
+    rows = page.locator("#violations tbody tr")
+    expect(rows).to_have_count(failed.violation_count)
+    expect(rows.first).to_contain_text(re.compile("^radial .*current max"))
+    publish_forecast(client, grid, 1)
+    expect(page.locator("#latest-state")).to_have_text("fresh")
+    expect(page.locator("#violations")).to_be_hidden()
 
 
 def test_voltage_profile_names_its_extremes_and_the_node_under_the_pointer(cluster, http, objectives, page):

@@ -78,7 +78,7 @@ function drawPlot(plot, series, options) {
     const extended = [[xAxis.ticks[0], item.points[0][1]], ...item.points, [xAxis.ticks.at(-1), item.points.at(-1)[1]]];
     return createPath(item.style === "dashed" ? { ...item, points: extended } : item, xAxis, yAxis);
   });
-  const description = `${series.map((item) => item.name).join(", ")} by ${options.xLabel}`;
+  const description = `${[...new Set(series.map((item) => item.name))].join(", ")} by ${options.xLabel}`;
   const attributes = { width, height, role: "img", "aria-label": description };
   const svg = createSvgElement("svg", attributes, ...createTicks(xAxis, yAxis, em, options), ...paths);
   plot.replaceChildren(svg, attachTooltip(svg, points, xAxis, yAxis, em));

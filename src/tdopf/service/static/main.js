@@ -6,7 +6,7 @@ import { renderVoltageProfile } from "./panels/feeder.js";
 import { renderConnection, renderGridSelection, renderModel } from "./panels/header.js";
 import { renderHealth } from "./panels/health.js";
 import { renderLatest } from "./panels/latest.js";
-import { renderBindingLimits } from "./panels/limits.js";
+import { renderBindingLimits, renderBranches, renderViolations } from "./panels/limits.js";
 import { QuerySet } from "./queries.js";
 import { getSelection, setSelection } from "./selection.js";
 import { readState } from "./state.js";
@@ -39,10 +39,14 @@ function renderPanels(state) {
     card.hidden = !isHealth && !grid;
     card.classList.toggle("outdated", isHealth ? Boolean(state.healthFailure) : state.gridFailures.length > 0);
   }
+  // A failed forecast's violations replace the flows of the result that it made stale.
+  getElement(state.failedCase?.violation_count ? "branches" : "violations").hidden = true;
   renderLatest(state);
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
   renderIfChanged(renderModel, state.model, grid?.model.number);
   renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder);
+  renderIfChanged(renderBranches, state.branches);
+  renderIfChanged(renderViolations, state.failedCase, state.violations);
   renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints);
   renderIfChanged(renderCases, state.cases);
   renderIfChanged(renderConvergence, state.progress, state.progressCase);

@@ -6,6 +6,8 @@ const IDLE_REFRESH_MS = 1000;
 const SOLVING_REFRESH_MS = 250;
 const HEALTH_REFRESH_MS = 3000;
 const MAX_ROW_COUNT = 10000;
+const BRANCH_COUNT = 50;
+const FAILED_STATUSES = ["failed", "missed_deadline"];
 
 /** Return the values for the panels, and the failures of the queries for the grid and for the cluster's health. */
 export function readState(getQuery, caseKind) {
@@ -23,6 +25,12 @@ export function readState(getQuery, caseKind) {
   return { health, healthFailure, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
 }
 
+/** Return the newest forecast that was solved to an outcome, if that outcome is a failure. */
+function findFailedCase(forecasts) {
+  const newest = forecasts?.find((item) => ["published", ...FAILED_STATUSES].includes(item.status));
+  return FAILED_STATUSES.includes(newest?.status) ? newest : null;
+}
+
 function readGrid(read, grid, caseKind) {
   // The model's creation time distinguishes a grid from a deleted one of the same name.
   const version = grid.model.created_at;
@@ -31,6 +39,11 @@ function readGrid(read, grid, caseKind) {
   const poll = (resource) => readResource([resource], { refreshMs });
   const [latest, forecasts, progress] = ["latest", "forecasts", "progress"].map(poll);
   const progressCases = progress && poll(progress.case_id.startsWith("study-") ? "studies" : "forecasts");
+  const failedCase = findFailedCase(forecasts);
+  const violations = !failedCase?.violation_count ? null : readResource(
+    ["forecasts", `${failedCase.forecast_time}-r${failedCase.revision}`, "violations"],
+    { parameters: { limit: MAX_ROW_COUNT } },
+  );
 
   const readResult = (segments, options) => latest && readResource(
     ["results", `${latest.forecast_time}-r${latest.revision}`, ...segments],
@@ -43,11 +56,12 @@ function readGrid(read, grid, caseKind) {
   const feeders = modelNumber && readResource(["feeders"], { parameters: { model: modelNumber } });
   const feeder = feeders && resolveSelection("feeder", feeders, feeders[0]);
   return {
-    latest, forecasts, progress, result, feeders, feeder,
+    latest, forecasts, progress, failedCase, violations, result, feeders, feeder,
     progressCase: progressCases?.find((item) => item.case_id === progress.case_id),
     cases: poll(caseKind),
     model: models?.find((item) => item.number === modelNumber),
     transmissionLimits: readLimits(""),
+    branches: readResult(["branches"], { parameters: { limit: BRANCH_COUNT } }),
     feederLimits: feeder && readLimits(feeder.name),
     profile: feeder && readResult(["feeders", feeder.name, "voltages"]),
     setpoints: feeder && readResult(["feeders", feeder.name]),

@@ -5,27 +5,19 @@ import { formatCaseId, formatDuration, formatIdentifier, formatNumber, joinNotes
 import { getGatewayTime } from "../queries.js";
 import { countCongestedBranches } from "./limits.js";
 
-const FAILED_STATUSES = ["failed", "missed_deadline"];
-
-/** Return the newest forecast that was solved to an outcome, if that outcome is a failure. */
-function findFailure(forecasts) {
-  const newest = forecasts?.find((item) => ["published", ...FAILED_STATUSES].includes(item.status));
-  return FAILED_STATUSES.includes(newest?.status) ? newest : null;
-}
-
-function describeState(latest, failure, isOutdated) {
+function describeState(latest, failedCase, isOutdated) {
   if (isOutdated) return ["unknown", "bad"];
-  if (latest) return latest.stale ? ["stale", failure ? "bad" : "warning"] : ["fresh", "good"];
+  if (latest) return latest.stale ? ["stale", failedCase ? "bad" : "warning"] : ["fresh", "good"];
   if (latest === undefined) return ["loading", "neutral"];
-  return failure ? [formatIdentifier(failure.status), "bad"] : ["none yet", "neutral"];
+  return failedCase ? [formatIdentifier(failedCase.status), "bad"] : ["none yet", "neutral"];
 }
 
-function listAlerts(latest, failure) {
-  if (latest === null && failure) {
-    return [[`No result: forecast ${formatCaseId(failure.case_id)}, ${formatIdentifier(failure.status)}: ${failure.reason}`, "bad"]];
+function listAlerts(latest, failedCase) {
+  if (latest === null && failedCase) {
+    return [[`No result: forecast ${formatCaseId(failedCase.case_id)}, ${formatIdentifier(failedCase.status)}: ${failedCase.reason}`, "bad"]];
   }
   return [
-    ...(latest?.stale ? [[`Stale: ${latest.stale_reason}`, failure ? "bad" : "warning"]] : []),
+    ...(latest?.stale ? [[`Stale: ${latest.stale_reason}`, failedCase ? "bad" : "warning"]] : []),
     ...(latest?.warnings ?? []).map((warning) => [`Warning: ${warning}`, "warning"]),
   ];
 }
@@ -63,10 +55,9 @@ function describeSolve(latest) {
 }
 
 export function renderLatest(state) {
-  const { latest, forecasts, gridFailures } = state;
-  const failure = findFailure(forecasts);
-  setContent("latest-state", createBadge(...describeState(latest, failure, gridFailures.length > 0)));
+  const { latest, failedCase, gridFailures } = state;
+  setContent("latest-state", createBadge(...describeState(latest, failedCase, gridFailures.length > 0)));
   setContent("latest-note", latest ? describeSolve(latest) : "");
   setContent("latest-figures", ...(latest ? createFigures(state) : []));
-  setContent("latest-alerts", ...listAlerts(latest, failure).map((alert) => createBanner(...alert)));
+  setContent("latest-alerts", ...listAlerts(latest, failedCase).map((alert) => createBanner(...alert)));
 }

@@ -1,7 +1,7 @@
-// The limits that bind in the latest result.
+// The limits that bind in the latest result, its most loaded branches, and the limits that a failed forecast exceeds.
 
 import { createElement, createTable, setPanel, setPlaceholder } from "../elements.js";
-import { formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
+import { formatCaseId, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
 
 const LIMIT_LABELS = { apparent_power_max: "flow max", angle_difference_min: "angle min", angle_difference_max: "angle max" };
 
@@ -13,27 +13,53 @@ const ELEMENT_COLUMN = {
 };
 const LIMIT_COLUMN = { header: "Limit", getCell: ({ limit }) => LIMIT_LABELS[limit] ?? formatIdentifier(limit) };
 const BOUND_COLUMN = { header: "Bound", getCell: (row) => formatQuantity(row.bound, row.unit), isNumeric: true };
+const VALUE_COLUMN = { header: "Value", getCell: (row) => formatQuantity(row.value, row.unit), isNumeric: true };
+const PRICE_COLUMN = {
+  header: "Price ($/h)",
+  getCell: ({ shadow_price, unit }) => (shadow_price === null ? "–" : `${formatNumber(shadow_price, 2)}/${unit}`),
+  isNumeric: true,
+};
+
+const BRANCH_COLUMNS = [
+  { header: "Branch", getCell: (row) => row.branch },
+  { header: "Buses", getCell: (row) => (row.p_from_mw >= 0 ? [row.from_bus, row.to_bus] : [row.to_bus, row.from_bus]).join(" → ") },
+  { header: "MW", getCell: (row) => formatNumber(Math.max(row.p_from_mw, row.p_to_mw), 1), isNumeric: true },
+  { header: "Loading", getCell: (row) => (row.loading === null ? "" : `${formatNumber(100 * row.loading, 1)}%`), isNumeric: true },
+];
 
 const isCongestion = (row) => /^(apparent_power|angle_difference|current)_/.test(row.limit);
 
-/** Order limits as congestion, then voltages, then the rest. */
-const rankLimit = (row) => (isCongestion(row) ? 0 : row.limit.startsWith("voltage") ? 1 : 2);
+const rankLimit = (row) => (isCongestion(row) ? Number(row.feeder !== null) : row.limit.startsWith("voltage") ? 2 : 3);
+
+/** Order limits as transmission congestion, feeder congestion, voltages and the rest, and each of these by falling shadow price. */
+const compareLimits = (a, b) => rankLimit(a) - rankLimit(b) || (b.shadow_price ?? 0) - (a.shadow_price ?? 0);
 
 export function countCongestedBranches(reply) {
   return reply ? new Set(reply.limits.filter(isCongestion).map((row) => row.element)).size : undefined;
 }
 
 /** Return a count of rows such as "12", or "the first 10,000 of 12,345" if the reply is truncated. */
-function formatRowCount(rows, totalCount) {
-  return `${rows.length < totalCount ? `the first ${formatNumber(rows.length)} of ` : ""}${formatNumber(totalCount)}`;
+function formatRowCount({ limits, total_count }) {
+  return `${limits.length < total_count ? `the first ${formatNumber(limits.length)} of ` : ""}${formatNumber(total_count)}`;
 }
 
 export function renderBindingLimits(transmissionLimits, feederLimits, feeder) {
   if (!transmissionLimits) return setPlaceholder("limits", [transmissionLimits], "No result yet.");
-  const rows = [...transmissionLimits.limits, ...(feederLimits?.limits ?? [])].sort((a, b) => rankLimit(a) - rankLimit(b));
+  const rows = [...transmissionLimits.limits, ...(feederLimits?.limits ?? [])].sort(compareLimits);
   if (!rows.length) return setPlaceholder("limits", [feederLimits], "No limit binds in transmission or in this feeder.");
-  const describeReply = (reply, network) => reply && `${formatRowCount(reply.limits, reply.total_count)} in ${network}`;
+  const describeReply = (reply, network) => reply && `${formatRowCount(reply)} in ${network}`;
   const note = joinNotes(describeReply(transmissionLimits, "transmission"), describeReply(feederLimits, feeder?.name));
   const getColor = (row) => isCongestion(row) && "warning";
-  setPanel("limits", note, createTable([ELEMENT_COLUMN, LIMIT_COLUMN, BOUND_COLUMN], rows, { getColor }));
+  setPanel("limits", note, createTable([ELEMENT_COLUMN, LIMIT_COLUMN, BOUND_COLUMN, PRICE_COLUMN], rows, { getColor }));
+}
+
+export function renderBranches(reply) {
+  if (!reply?.branches.length) return setPlaceholder("branches", [reply], "No branch flows.");
+  setPanel("branches", `Losses ${formatNumber(reply.loss_mw, 1)} MW`, createTable(BRANCH_COLUMNS, reply.branches));
+}
+
+export function renderViolations(failedCase, reply) {
+  if (!reply) return setPlaceholder("violations", [reply], "The list has expired.");
+  const table = createTable([ELEMENT_COLUMN, LIMIT_COLUMN, VALUE_COLUMN, BOUND_COLUMN], reply.limits, { getColor: () => "bad" });
+  setPanel("violations", `${formatRowCount(reply)} in ${formatCaseId(failedCase.case_id)}`, table);
 }
