@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.result.decoding import decode_summary
-from tdopf.formats.result.files import LIMITS_FILE, SUMMARY_FILE, decode_table
+from tdopf.formats.result.decoding import decode_named_table, decode_summary
+from tdopf.formats.result.files import LIMITS_FILE, SUMMARY_FILE
 from tdopf.formats.tables.arrow_arrays import convert_to_arrow, convert_to_numpy
 
 # By table: its key columns, and the smallest change of each compared column that counts. Smaller ones are within the
@@ -31,7 +31,7 @@ def compare_results(base: Mapping[str, bytes], other: Mapping[str, bytes], row_l
     columns, unmatched_counts = [], {}
     for name, (keys, thresholds) in _TABLES.items():
         if (file_name := f"{name}.parquet") in base and file_name in other:
-            before, after = decode_table(base[file_name]), decode_table(other[file_name])
+            before, after = (decode_named_table(files, file_name, keys) for files in (base, other))
             row_count = len(before) + len(after)
             if not before.select(keys).equals(after.select(keys)):
                 before_rows, after_rows = _match_rows(before, after, keys)
@@ -43,7 +43,7 @@ def compare_results(base: Mapping[str, bytes], other: Mapping[str, bytes], row_l
                 for column, threshold in thresholds.items()
                 if column in before.column_names and column in after.column_names
             ]
-    before, after = decode_table(base[LIMITS_FILE]), decode_table(other[LIMITS_FILE])
+    before, after = (decode_named_table(files, LIMITS_FILE, _LIMIT_KEYS) for files in (base, other))
     before_rows, after_rows = _match_rows(before, after, _LIMIT_KEYS)
     return {
         "base_objective": summaries[0]["objective"],

@@ -1,6 +1,6 @@
 """Decoding of result files into arrays."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -39,6 +39,14 @@ def _open_file(files: Mapping[str, bytes], file_name: str) -> Iterator[bytes]:
 
 def convert_columns(table: pa.Table, schema: Schema) -> Columns:
     return {name: convert_to_numpy(table[name], column_type) for name, column_type in schema.items()}
+
+
+def decode_named_table(files: Mapping[str, bytes], file_name: str, required_columns: Sequence[str]) -> pa.Table:
+    with _open_file(files, file_name) as data:
+        table = decode_table(data)
+        if missing := [name for name in required_columns if name not in table.column_names]:
+            raise ValueError(f"it has no column {missing[0]}")
+        return table
 
 
 def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
