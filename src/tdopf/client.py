@@ -104,9 +104,12 @@ class Client:
         interval_seconds: float | UnsetType = UNSET,
         result_retention_seconds: float | UnsetType | None = UNSET,
         nodes_retention_seconds: float | UnsetType | None = UNSET,
+        screens_contingencies: bool | UnsetType = UNSET,
     ) -> types.GridInfo:
         """Change the given settings of ``grid``. A retention period of None keeps files for ever."""
-        update = types.PolicyUpdate(is_priority, interval_seconds, result_retention_seconds, nodes_retention_seconds)
+        update = types.PolicyUpdate(
+            is_priority, interval_seconds, result_retention_seconds, nodes_retention_seconds, screens_contingencies
+        )
         return self._gateways.request_json(
             "PATCH",
             format_path("grids", grid, "policy"),

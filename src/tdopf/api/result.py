@@ -10,6 +10,7 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
+from tdopf.api.contingencies import Contingencies, ContingencyTableName
 from tdopf.api.errors import InvalidRequestError
 from tdopf.api.explanation import BranchFlows, BusPrices, Comparison
 from tdopf.api.gateways import GatewayPool, format_path, quote_segment
@@ -104,6 +105,19 @@ class Result:
             for path, data in zip(paths, executor.map(self.read_file, [path.name for path in paths]), strict=True):
                 path.write_bytes(data)
         return paths
+
+    def get_contingencies(self, *, limit: int | None = None, wait: float = 0.0) -> Contingencies:
+        """Return the N-1 screening, after waiting up to ``wait`` seconds for a pending one."""
+        path, query = self._format_path("contingencies"), {"limit": limit, "wait": wait}
+        return self._gateways.request_json("GET", path, Contingencies, query=query, wait_seconds=wait)
+
+    def read_contingency_file(self, name: ContingencyTableName) -> bytes:
+        return self._gateways.get_bytes(self._format_path("contingencies", f"{name}.parquet"))
+
+    def read_contingency_table(self, name: ContingencyTableName) -> "pandas.DataFrame":
+        import pandas
+
+        return pandas.read_parquet(io.BytesIO(self.read_contingency_file(name)))
 
     def export_matpower(self) -> str:
         """Return the solved transmission case, with the feeders' draws added to the bus loads."""

@@ -58,6 +58,7 @@ class GridPolicy(Struct, frozen=True):
     interval_seconds: float = 300.0
     result_retention_seconds: float | None = None
     nodes_retention_seconds: float | None = None
+    screens_contingencies: bool = False
 
 
 class GridInfo(Struct, frozen=True):
@@ -80,6 +81,7 @@ class PolicyUpdate(Struct, frozen=True, forbid_unknown_fields=True):
     interval_seconds: PositiveSeconds | UnsetType = UNSET
     result_retention_seconds: PositiveSeconds | UnsetType | None = UNSET
     nodes_retention_seconds: PositiveSeconds | UnsetType | None = UNSET
+    screens_contingencies: bool | UnsetType = UNSET
 
 
 class TokenUpdate(Struct, frozen=True, forbid_unknown_fields=True):

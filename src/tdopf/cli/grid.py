@@ -171,9 +171,15 @@ def list_versions(client: "Client", grid: str, as_json: bool) -> None:
     type=Duration(allow_forever=True),
     help="How long to keep node voltages, such as 7d, or forever.",
 )
+@click.option(
+    "--contingencies/--no-contingencies",
+    "screens_contingencies",
+    default=None,
+    help="Whether each published forecast gets an N-1 screening.",
+)
 @pass_client
 def update_policy(client: "Client", grid: str, as_json: bool, **options: Any) -> None:
-    """Show or change the priority, interval and retention of GRID."""
+    """Show or change the priority, interval, retention and screening of GRID."""
     changes: dict[str, Any] = {
         name: None if value == math.inf else value for name, value in options.items() if value is not None
     }
@@ -226,5 +232,6 @@ def _print_grid(grid: "GridInfo", imported_feeder_count: int | None = None) -> N
             "Interval": format_duration(policy.interval_seconds),
             "Retention": format_duration(policy.result_retention_seconds),
             "Nodes retention": format_duration(policy.nodes_retention_seconds or policy.result_retention_seconds),
+            "N-1 screening": "yes" if policy.screens_contingencies else "no",
         }
     )

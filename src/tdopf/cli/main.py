@@ -40,6 +40,7 @@ COMMAND_SECTIONS = {
         "branches": ("explanations:show_branch_flows", "List the most loaded branches."),
         "prices": ("explanations:show_bus_prices", "List bus prices by energy, loss and congestion."),
         "compare": ("explanations:compare_cases", "Compare the results of two cases."),
+        "contingencies": ("contingencies:show_contingencies", "Show the N-1 screening of a result."),
         "export": ("export:command", "Export a result as CSV, or for MATPOWER or OpenDSS."),
         "study": ("cases:submit_study", "Solve a forecast that never becomes the latest result."),
         "replay": ("cases:replay_case", "Solve a stored case again, as a study."),
@@ -60,7 +61,7 @@ class LazyGroup(click.Group):
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         for title, section in COMMAND_SECTIONS.items():
             with formatter.section(title):
-                formatter.write_dl([(f"{name:<8}", description) for name, (_, description) in section.items()])
+                formatter.write_dl([(f"{name:<13}", description) for name, (_, description) in section.items()])
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

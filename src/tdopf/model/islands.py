@@ -25,7 +25,7 @@ def resolve_islands(
     """
     buses, generators, branches = network.buses, network.generators, network.branches
     bus_count = len(buses.number)
-    island = _label_islands(network)
+    island = label_islands(network)
     generator_bus = generators.bus_index[generators.in_service]
     energised = np.isin(island, island[generator_bus])
 
@@ -47,7 +47,7 @@ def resolve_islands(
     is_reference = np.zeros(bus_count, bool)
     lines = network.dc_lines
     if lines is not None:
-        island = _label_islands(replace(network, dc_lines=None))
+        island = label_islands(replace(network, dc_lines=None))
         lines = replace(lines, in_service=lines.in_service & energised[lines.from_index])
     is_reference[preference[np.unique(island[preference], return_index=True)[1]]] = True
     return replace(
@@ -69,7 +69,7 @@ def find_unloaded_islands(network: TransmissionNetwork, feeder_bus_numbers: Sequ
     can_consume = (buses.load_mw != 0) | (buses.load_mvar != 0) | (buses.shunt_mw != 0)
     can_consume |= np.isin(buses.number, feeder_bus_numbers)
     can_consume[generators.bus_index[generators.in_service & (generators.p_min_mw < 0)]] = True
-    island = _label_islands(network)
+    island = label_islands(network)
     return np.where(np.isin(island, island[can_consume]), -1, island)
 
 
@@ -105,7 +105,7 @@ def format_bus_numbers(numbers: IntegerArray) -> str:
     return ", ".join(map(str, numbers[:_LISTED_BUS_COUNT])) + remainder
 
 
-def _label_islands(network: TransmissionNetwork) -> IntegerArray:
+def label_islands(network: TransmissionNetwork) -> IntegerArray:
     """Label the sets of buses that branches and DC lines in service connect."""
     links, bus_count = [item for item in (network.branches, network.dc_lines) if item], len(network.buses.number)
     ends = tuple(np.hstack([np.stack([item.from_index, item.to_index])[:, item.in_service] for item in links]))

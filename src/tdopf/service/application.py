@@ -11,7 +11,7 @@ from aiohttp import web
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
-from tdopf.service.handlers import cases, explanations, feeders, grids, monitoring, results, tokens
+from tdopf.service.handlers import cases, contingencies, explanations, feeders, grids, monitoring, results, tokens
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 # The router tries the routes in turn, so the most frequent requests come first. But the path of a result file
 # would also match those of the explanations.
 ROUTES = (
+    *contingencies.ROUTES,
     *explanations.ROUTES,
     *results.ROUTES,
     *feeders.ROUTES,

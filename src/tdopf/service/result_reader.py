@@ -10,6 +10,8 @@ from async_lru import alru_cache
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.formats.codec import decode_value
+from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.formats.result.files import split_table_by_feeder
 from tdopf.service.limits import Quota
 
@@ -27,6 +29,10 @@ class ResultReader:
         self.read_small_file = alru_cache(maxsize=12)(catalog.read_result_file)  # Of a few megabytes.
         # For the tables from which every feeder's controller selects its own rows.
         self.read_feeder_tables = alru_cache(maxsize=8)(self._split_feeder_tables)
+        self.read_contingencies = alru_cache(maxsize=4)(self._decode_contingencies)
+
+    async def _decode_contingencies(self, case: CaseRecord) -> ContingencyReport:
+        return decode_value(await self._catalog.read_contingency_report(case), ContingencyReport)
 
     async def _split_feeder_tables(self, case: CaseRecord) -> dict[str, dict[str, pa.Table]]:
         """Return the rows by table name and by feeder."""

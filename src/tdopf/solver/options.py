@@ -222,3 +222,30 @@ class SolverOptions:
 
 
 DEFAULT_OPTIONS = SolverOptions()
+
+
+@dataclass(frozen=True, slots=True)
+class ContingencyOptions:
+    """N-1 screening. See journal/contingencies.md."""
+
+    # The power flow.
+    mismatch_tolerance_pu: float = 1e-6
+    divergence_mismatch_pu: float = 1e6
+    iteration_limit: int = 60
+    chord_contraction: float = 0.25  # A step that leaves more of the mismatch is followed by a Newton step.
+    max_voltage_step_pu: float = 0.2
+
+    # Reactive limits. An optimum leaves many generators at a limit, and any outage moves them slightly.
+    switching_mismatch_pu: float = 0.1  # Buses change their mode only below this mismatch.
+    reactive_tolerance_pu: float = 1e-3
+    setpoint_tolerance_pu: float = 1e-4
+    max_return_count: int = 2  # After this many returns to voltage control, a bus stays at its limit.
+
+    # The smallest violations that are reported, since an optimum also sits on its flow and voltage limits.
+    reported_overload: float = 0.01  # Relative to the rating.
+    reported_voltage_excess_pu: float = 0.01
+    reported_shortage_mw: float = 1.0
+    max_listed_violations: int = 25  # Per outage.
+
+
+DEFAULT_CONTINGENCY_OPTIONS = ContingencyOptions()

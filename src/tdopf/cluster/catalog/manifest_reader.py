@@ -46,6 +46,10 @@ class ManifestReader:
         parts = [views[blob_index][offset : offset + length] for blob_index, offset, length in stored.extents]
         return await asyncio.to_thread(b"".join, parts)
 
+    async def read_contingency_report(self, case: CaseRecord) -> bytes:
+        assert case.contingencies is not None
+        return await self._blobs.get(case.contingencies)
+
     async def read_node_part(self, case: CaseRecord, feeder_index: int) -> bytes:
         """Return the Parquet file of one feeder's node voltages."""
         return await self._read_extent(await self._find_file(case, NODES_FILE), feeder_index)

@@ -72,6 +72,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     nodes_expired: bool = False
     result_expired: bool = False
     revision: int = 0  # From 1 for the corrections of a forecast.
+    contingencies: BlobRef | None = None  # A ContingencyReport; set after publication, while the case is the latest.
     # Set if the case failed as infeasible.
     violations: BlobRef | None = None  # violations.parquet.
     violation_count: int = 0
@@ -94,6 +95,7 @@ class GridPolicy(Struct, frozen=True):
     interval_seconds: float = 300.0
     result_retention_seconds: float | None = None  # None keeps results for ever.
     nodes_retention_seconds: float | None = None
+    screens_contingencies: bool = False  # Off because it takes 15 ms of CPU per outage; see journal/contingencies.md.
 
 
 class GridRecord(Struct, frozen=True, omit_defaults=True):

@@ -18,7 +18,8 @@ ReadBlob = Callable[[BlobRef], Awaitable[bytes]]
 async def iterate_case_blobs(case: CaseRecord, read_blob: ReadBlob) -> AsyncIterator[BlobRef]:
     """Yield the unexpired blobs of ``case``, without those of its model."""
     if not case.result_expired:
-        for ref in filter(None, (case.forecast, case.initial_state, case.result, case.tables, case.violations)):
+        refs = (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
+        for ref in filter(None, refs):
             yield ref
     if case.result and not case.nodes_expired:
         for ref in json.decode(await read_blob(case.result), type=ResultManifest).files[NODES_FILE].blobs:

@@ -92,6 +92,19 @@ def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | 
     return _write_cases(grid, [case])
 
 
+def select_case_to_screen(grid: GridRecord) -> CaseRecord | None:
+    is_due = grid.policy.screens_contingencies and grid.latest and not grid.latest.case.contingencies
+    return grid.latest.case if grid.latest and is_due else None
+
+
+def attach_contingencies(grid: GridRecord, case_id: str, report: BlobRef) -> Change:
+    """Give the latest case its first ``report``. Any other case is left alone, since it may be archived or expired."""
+    if grid.latest is None or grid.latest.case.case_id != case_id or grid.latest.case.contingencies:
+        return Change(grid)
+    case = replace(grid.latest.case, contingencies=report)
+    return Change(replace(grid, latest=replace(grid.latest, case=case)), (case,))
+
+
 def fail_case(
     grid: GridRecord,
     case_id: str,

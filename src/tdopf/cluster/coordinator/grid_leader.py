@@ -16,6 +16,7 @@ from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
+from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -49,6 +50,7 @@ async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInpu
             tasks.create_task(replicator.replicate_forever())
             tasks.create_task(leader.report_health())
             tasks.create_task(leader.run_cases())
+            tasks.create_task(ScreeningRunner(services, leadership, inputs).screen_results())
 
 
 class _GridLeader:

@@ -1,5 +1,7 @@
 """What the grids led by one coordinator process share."""
 
+import asyncio
+
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.coordinator.background_control import BackgroundControl
 from tdopf.cluster.coordinator.cases.slots import create_case_slots
@@ -9,6 +11,8 @@ from tdopf.cluster.coordinator.settings import CoordinatorSettings
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.transport.tasks import BackgroundTasks
+
+_CONCURRENT_SCREENINGS = 2
 
 
 class Services:
@@ -21,6 +25,7 @@ class Services:
         self.catalog = Catalog(context.etcd, context.blobs)
         self.parsers = ParserPool()
         self.case_slots = create_case_slots()
+        self.screening_slots = asyncio.Semaphore(_CONCURRENT_SCREENINGS)
         self.membership = Membership(context)
         self.background_control = BackgroundControl(context)
         self.audit_log = AuditLog(context.data_directory)

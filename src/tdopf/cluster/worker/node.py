@@ -19,6 +19,7 @@ from tdopf.cluster.protocol.replication import (
     Inventory,
     WarmStartRequest,
 )
+from tdopf.cluster.protocol.screening import SCREEN_OUTAGES
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, GET_ROUND_CPU_SECONDS, FencedError
 from tdopf.cluster.runtime.context import NodeContext
@@ -28,10 +29,12 @@ from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
+from tdopf.cluster.worker.screening import ScreeningHandler
 from tdopf.cluster.worker.session import Session
 from tdopf.cpu import count_cores
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.results.warm_starts import WarmStart
+from tdopf.solver.contingency.screening import load_screening_kernels
 from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10
@@ -71,6 +74,7 @@ class Worker:
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
             GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
+            SCREEN_OUTAGES: ScreeningHandler(self._blobs, self._scheduler, self._gate).screen_outages,
             END_ATTEMPT: lambda tag: self._enter_session(tag).close(),
         }
 
@@ -125,6 +129,7 @@ class Worker:
 def preload() -> None:
     load_kernels()
     load_result_kernels()
+    load_screening_kernels()
 
 
 def _lower_cpu_priority(context: NodeContext) -> None:

@@ -100,7 +100,7 @@ async def list_feeders(
 
 @ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN)
 async def update_policy(gateway: Gateway, grid: GridName, body: PolicyUpdate) -> GridInfo:
-    """Change a grid's priority, interval or retention periods."""
+    """Change a grid's priority, interval, retention periods or N-1 screening."""
     return describe_grid(await gateway.catalog.update_policy(grid, **msgspec.to_builtins(body)))
 
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.solver.linalg.compilation import compile_kernel, compile_subroutine
 from tdopf.solver.transmission.block_arrays import allocate_blocks, get_block, get_vector, set_block, set_vector
 from tdopf.solver.transmission.formulation import UnsignedArray
@@ -58,6 +58,16 @@ class BlockLDL:
         counts += [future.result() for future in futures if not future.cancelled()]
         counts.append(factor_rows(*self._separator))
         return None if SINGULAR in counts else sum(counts)
+
+    def refactor_matrix(self, is_changed: BoolArray) -> bool:
+        """Update the factors on this thread; return False if a pivot block is singular.
+
+        ``is_changed[vertex]`` marks each changed diagonal block, and both ends of each changed edge. It must be true
+        everywhere unless the previous factorization succeeded.
+        """
+        is_stale = _mark_stale_rows(self._pattern, is_changed)
+        runs = np.flatnonzero(np.diff(is_stale, prepend=False, append=False)).reshape(-1, 2)
+        return _factor_runs(self._pattern, self.diagonal, self.off_diagonal, self._factor, runs)
 
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
@@ -112,6 +122,27 @@ def _factor_rows(
         for block in row_blocks:
             set_block(upper, block, get_block(transform, row) @ get_block(upper, block))
     return negative_count
+
+
+@compile_kernel
+def _mark_stale_rows(pattern: FactorPattern, is_changed: BoolArray) -> BoolArray:
+    """Mark the rows of the changed vertices, and their ancestors in the elimination tree."""
+    is_stale = np.zeros(len(is_changed), np.bool_)
+    for row, vertex in enumerate(pattern.order):
+        is_stale[row] |= is_changed[vertex]
+        if is_stale[row] and pattern.row_start[row] < pattern.row_start[row + 1]:
+            is_stale[pattern.block_column[pattern.row_start[row]]] = True
+    return is_stale
+
+
+@compile_kernel
+def _factor_runs(
+    pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, runs: IntegerArray
+) -> bool:
+    for run in range(len(runs)):
+        if _factor_rows(pattern, diagonal, off_diagonal, factor, runs[run, 0], runs[run, 1]) == SINGULAR:
+            return False
+    return True
 
 
 @compile_kernel

@@ -1,0 +1,75 @@
+"""``tdopf contingencies``: the N-1 screening of a result."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, get_args
+
+import click
+
+from tdopf.cli.connection import pass_client
+from tdopf.cli.output import CommandError, print_json
+from tdopf.cli.parameters import OUTPUT_DIRECTORY, time_option
+from tdopf.cli.terminal import print_fields, print_table
+
+if TYPE_CHECKING:
+    from tdopf.api.contingencies import Contingencies, ContingencySummary
+    from tdopf.client import Client
+
+
+@click.command("contingencies")
+@click.argument("grid")
+@time_option
+@click.option("--limit", type=click.IntRange(0, 10000), default=20, help="The largest count of rows per list.")
+@click.option("--wait", type=click.FloatRange(0, 600), default=60, help="Seconds to wait for a pending screening.")
+@click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, help="Download both tables to this directory.")
+@pass_client
+def show_contingencies(
+    client: "Client", grid: str, time: str, limit: int, wait: float, output_directory: Path | None, as_json: bool
+) -> None:
+    """Show what the outage of one branch or generator would do to a result of GRID.
+
+    Exits with 1 if the result has no completed screening.
+    """
+    from tdopf.api.contingencies import ContingencyTableName
+
+    result = client.get_result(grid, time)
+    screening = result.get_contingencies(limit=limit, wait=wait)
+    if screening.summary is None:
+        raise CommandError(f"the screening of case {screening.case_id} is {screening.status}: {screening.reason}")
+    if output_directory:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for name in get_args(ContingencyTableName):
+            (output_directory / f"{name}.parquet").write_bytes(result.read_contingency_file(name))
+    if as_json:
+        print_json(screening)
+    else:
+        _print_screening(screening, screening.summary)
+
+
+def _print_screening(screening: "Contingencies", summary: "ContingencySummary") -> None:
+    print_fields(
+        {
+            "Case": screening.case_id,
+            "Outages": f"{summary.outage_count:,} in {summary.seconds:.1f} s",
+            "Violations": f"{summary.violation_count:,} after {summary.violating_count:,} outages",
+            "Islanding": f"{summary.islanding_count:,}",
+            "Not converged": f"{summary.unsolved_count:,}",
+        }
+    )
+    if screening.violations:
+        click.echo()
+        print_table(
+            ["Outage", "Element", "Limit", "Before", "After", "Bound", "Unit"],
+            [
+                [row.outage, row.element, row.limit, row.base_value, row.value, row.bound, row.unit]
+                for row in screening.violations
+            ],
+        )
+    if screening.outages:
+        click.echo()
+        print_table(
+            ["Outage", "Status", "Lost buses", "Lost load (MW)", "Lost generation (MW)"],
+            [
+                [row.outage, row.status, row.lost_bus_count, row.lost_load_mw, row.lost_generation_mw]
+                for row in screening.outages
+            ],
+        )

@@ -1,0 +1,71 @@
+"""The input and the findings of N-1 screening. docs/contingencies.md defines them."""
+
+from dataclasses import dataclass, replace
+from enum import StrEnum
+
+import numpy as np
+
+from tdopf.model.grid import GridHeader
+from tdopf.model.solution import TransmissionSolution
+from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+
+
+@dataclass(frozen=True, slots=True)
+class OperatingPoint:
+    network: TransmissionNetwork  # Its bus loads include the feeders' draws.
+    solution: TransmissionSolution
+
+
+@dataclass(frozen=True, slots=True)
+class Outage:
+    is_generator: bool
+    row: int
+
+    @property
+    def name(self) -> str:
+        return f"{'gen' if self.is_generator else 'branch'}.{self.row + 1}"
+
+
+class OutageStatus(StrEnum):
+    SOLVED = "solved"
+    ISLANDING = "islanding"  # Buses are lost, and the power flow of the others has converged.
+    NOT_CONVERGED = "not_converged"
+
+
+@dataclass(frozen=True, slots=True)
+class OutageViolation:
+    element: str
+    limit: str
+    value: float
+    bound: float
+    unit: str
+    base_value: float  # Before the outage.
+    severity: float  # The excess in multiples of the smallest one that is reported.
+
+
+@dataclass(frozen=True, slots=True)
+class OutageResult:
+    outage: str
+    status: OutageStatus
+    lost_bus_count: int
+    lost_load_mw: float
+    lost_generation_mw: float
+    violation_count: int
+    violations: tuple[OutageViolation, ...]  # The most severe of them.
+
+
+def create_operating_point(
+    header: GridHeader, network: TransmissionNetwork, solution: TransmissionSolution
+) -> OperatingPoint:
+    buses = network.buses
+    feeder_bus = find_bus_indices(buses, header.feeder_bus_numbers)
+    load_mw = buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(buses.number))
+    load_mvar = buses.load_mvar + np.bincount(feeder_bus, solution.boundary_q_mvar, len(buses.number))
+    buses = replace(buses, load_mw=load_mw, load_mvar=load_mvar)
+    return OperatingPoint(replace(network, buses=buses, secondary_costs=None), solution)
+
+
+def list_outages(network: TransmissionNetwork) -> list[Outage]:
+    """Return the outage of each branch in service, then of each generator in service."""
+    tables = ((False, network.branches.in_service), (True, network.generators.in_service))
+    return [Outage(is_generator, row) for is_generator, rows in tables for row in np.flatnonzero(rows).tolist()]

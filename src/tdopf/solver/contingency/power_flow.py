@@ -1,0 +1,126 @@
+"""An AC power flow with a distributed slack and reactive limits, for many small changes of one operating point.
+
+It takes chord steps with the Jacobian at the operating point's voltages, of whose factors only the rows that an outage
+or a reactive limit changes are computed again. Where those steps converge slowly, it takes Newton steps.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
+from tdopf.solver.contingency.jacobian import ANCHOR_STIFFNESS, compute_branch_flows, update_jacobian
+from tdopf.solver.options import ContingencyOptions
+from tdopf.solver.transmission.block_ldl import BlockLDL
+from tdopf.solver.transmission.equations import evaluate_balance
+from tdopf.solver.transmission.formulation import Formulation
+
+
+@dataclass(frozen=True, slots=True)
+class PowerFlowCase:
+    """Per bus and per unit. A bus holds its initial voltage while its generation is inside its reactive limits."""
+
+    model: Formulation  # Without generators: their scheduled active power is subtracted from its load.
+    is_energised: BoolArray  # One connected set of buses. The others keep their voltages.
+    anchor_bus: int  # Any of them.
+    participation: FloatArray  # Each bus's share of the slack; the sum is 1.
+    q_min: FloatArray
+    q_max: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class PowerFlowSolution:
+    voltage_pu: FloatArray
+    branch_flow_pu: FloatArray
+    slack_pu: float  # The generation beyond the scheduled one.
+
+
+class PowerFlowSolver:
+    """A solution depends only on its case, not on the cases solved before it."""
+
+    def __init__(self, model: Formulation, x: FloatArray, options: ContingencyOptions) -> None:
+        """``x`` holds the initial (angle, voltage) of each bus."""
+        self._initial_x, self._options = x, options
+        self._matrix = BlockLDL(len(model.load), model.terminal_bus.reshape(-1, 2))
+        self._matrix.diagonal[:] = self._matrix.off_diagonal[:] = 0
+        self._has_factors = False
+
+    def solve_case(self, case: PowerFlowCase) -> PowerFlowSolution | None:
+        """Return None if the iteration does not converge."""
+        options, x, setpoint = self._options, self._initial_x.copy(), self._initial_x[1::2]
+        mutual, balance = np.empty(len(case.model.terminal_bus), complex), np.empty(len(setpoint), complex)
+        controls = _VoltageControls(case, setpoint, options)
+        # Columns 0 and 1 ask for the left null vector of J: the effect of each row's mismatch on the slack.
+        right_side, sensitivity = np.zeros((len(setpoint), 4)), np.zeros((len(setpoint), 2))
+        right_side[case.anchor_bus, 0], sensitivity[:, 0] = ANCHOR_STIFFNESS, case.is_energised
+        slack, previous_error = 0.0, np.inf
+        linearization: tuple[FloatArray, ComplexArray] | None = None
+        for _ in range(options.iteration_limit):
+            evaluate_balance(case.model, x, mutual, balance)
+            p_error = (balance.real - slack * case.participation) * case.is_energised
+            q_error = controls.compute_errors(x[1::2], balance.imag)
+            error = max(np.abs(p_error).max(), np.abs(q_error).max())
+            if not error < options.divergence_mismatch_pu:
+                return None
+            has_switched = error < options.switching_mismatch_pu and controls.switch_modes(x[1::2], balance.imag)
+            if error < options.mismatch_tolerance_pu and not has_switched:
+                return PowerFlowSolution(x[1::2], compute_branch_flows(case.model, x, mutual), slack)
+            is_slow = error > options.chord_contraction * previous_error
+            if linearization is None or is_slow or has_switched:
+                if linearization is None or is_slow:
+                    linearization = (x.copy(), mutual.copy())
+                if not self._factor_jacobian(case, controls.holds_voltage, *linearization):
+                    return None
+            if has_switched:
+                q_error = controls.compute_errors(x[1::2], balance.imag)
+            previous_error = np.inf if has_switched else error
+
+            weighted_error = (sensitivity[:, 0] * p_error + sensitivity[:, 1] * q_error).sum()
+            slack_step = weighted_error / (sensitivity[:, 0] * case.participation).sum()
+            right_side[:, 2], right_side[:, 3] = slack_step * case.participation - p_error, -q_error
+            step = self._matrix.solve_system(right_side)
+            length = options.max_voltage_step_pu / max(np.abs(step[:, 1]).max(), options.max_voltage_step_pu)
+            x[0::2] += length * step[:, 0]
+            x[1::2] += length * step[:, 1]
+            slack, sensitivity = slack + length * slack_step, step[:, 2:]
+        return None
+
+    def _factor_jacobian(
+        self, case: PowerFlowCase, holds_voltage: BoolArray, x: FloatArray, mutual: ComplexArray
+    ) -> bool:
+        blocks = (self._matrix.diagonal, self._matrix.off_diagonal)
+        is_changed = update_jacobian(case.model, x, mutual, case.is_energised, holds_voltage, case.anchor_bus, *blocks)
+        self._has_factors = self._matrix.refactor_matrix(is_changed | (not self._has_factors))
+        return self._has_factors
+
+
+class _VoltageControls:
+    """Which buses hold their voltage, and the reactive generation of the others."""
+
+    def __init__(self, case: PowerFlowCase, setpoint: FloatArray, options: ContingencyOptions) -> None:
+        self._options, self._is_energised = options, case.is_energised
+        self.holds_voltage = case.is_energised & (case.q_max > case.q_min)
+        self._generation = np.where(self.holds_voltage, 0.0, case.q_min)
+        self._buses = buses = np.flatnonzero(self.holds_voltage)
+        self._setpoint, self._q_min, self._q_max = setpoint[buses], case.q_min[buses], case.q_max[buses]
+        self._side = np.zeros(len(buses), int)  # 1 at the upper limit, -1 at the lower one.
+        self._return_count = np.zeros(len(buses), int)
+
+    def compute_errors(self, voltage: FloatArray, demand: FloatArray) -> FloatArray:
+        errors, buses = (demand - self._generation) * self._is_energised, self._buses
+        errors[buses] = np.where(self._side == 0, voltage[buses] - self._setpoint, errors[buses])
+        return errors
+
+    def switch_modes(self, voltage: FloatArray, demand: FloatArray) -> bool:
+        """Fix each bus that is beyond a limit, and free each whose voltage has crossed its setpoint."""
+        options, buses = self._options, self._buses
+        limited = np.clip(demand[buses], self._q_min, self._q_max)
+        excess = demand[buses] - limited
+        is_exceeding = (self._side == 0) & (np.abs(excess) > options.reactive_tolerance_pu)
+        is_returning = self._side * (voltage[buses] - self._setpoint) > options.setpoint_tolerance_pu
+        is_returning &= self._return_count < options.max_return_count
+        self._side[is_exceeding], self._side[is_returning] = np.sign(excess[is_exceeding]), 0
+        self._generation[buses[is_exceeding]] = limited[is_exceeding]
+        self._return_count += is_returning
+        self.holds_voltage[buses] = self._side == 0
+        return bool(is_exceeding.any() or is_returning.any())

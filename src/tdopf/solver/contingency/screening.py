@@ -1,0 +1,133 @@
+"""Turns an outage into a power flow case, and its solution into violations."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
+from tdopf.model.islands import label_islands
+from tdopf.model.minimal import build_minimal_network
+from tdopf.solver.contingency.jacobian import compute_branch_flows
+from tdopf.solver.contingency.power_flow import PowerFlowCase, PowerFlowSolution, PowerFlowSolver
+from tdopf.solver.contingency.sources import list_sources
+from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS, ContingencyOptions
+from tdopf.solver.transmission.equations import evaluate_balance
+from tdopf.solver.transmission.formulation import build_formulation
+from tdopf.solver.transmission_only import solve_transmission
+
+
+class OutageScreener:
+    def __init__(self, point: OperatingPoint, options: ContingencyOptions = DEFAULT_CONTINGENCY_OPTIONS) -> None:
+        self._network, self._options = replace(point.network, dc_lines=None), options
+        self._sources = list_sources(point)
+        self._island = label_islands(self._network)
+        model = build_formulation(self._network)
+        self._model = model._replace(generator_bus=model.generator_bus[:0])
+        self._base_voltage_pu = point.solution.voltage_pu
+        x = np.column_stack([np.radians(point.solution.angle_deg), self._base_voltage_pu]).ravel()
+        mutual = np.empty(len(model.terminal_bus), complex)
+        evaluate_balance(self._model, x, mutual, np.empty_like(model.load))
+        self._base_flow_mva = compute_branch_flows(self._model, x, mutual) * self._network.base_mva
+        self._solver = PowerFlowSolver(self._model, x, options)
+
+    def screen_outage(self, outage: Outage) -> OutageResult:
+        sources = self._sources
+        is_energised, is_lost, is_running = self._find_surviving_part(outage)
+        is_stopped = sources.in_service & (is_energised | is_lost)[sources.bus] & ~is_running
+        lost_load_mw = float(self._network.buses.load_mw[is_lost].sum())
+        lost_generation_mw = float(sources.p_mw[is_stopped].sum())
+        status = OutageStatus.ISLANDING if is_lost.any() else OutageStatus.SOLVED
+        violation_count, violations = 0, list[OutageViolation]()
+        if is_energised.any():
+            reserve_mw = sources.reserve_mw[int(lost_generation_mw < lost_load_mw)] * is_running
+            solution = self._solver.solve_case(self._build_case(outage, is_energised, is_running, reserve_mw))
+            if solution is None:
+                status = OutageStatus.NOT_CONVERGED
+            else:
+                violation_count, violations = self._find_violations(solution, is_energised, is_running)
+        losses = (int(is_lost.sum()), lost_load_mw, lost_generation_mw)
+        return OutageResult(outage.name, status, *losses, violation_count, tuple(violations))
+
+    def _find_surviving_part(self, outage: Outage) -> tuple[BoolArray, BoolArray, BoolArray]:
+        """Return the buses of the outage's island that stay energised, those that are lost, and the running sources.
+
+        Of two parts, the larger one that has a source for the slack stays energised.
+        """
+        sources, branches = self._sources, self._network.branches
+        is_running, part = sources.in_service.copy(), self._island
+        if outage.is_generator:
+            is_running[outage.row], ends = False, [sources.bus[outage.row]]
+        else:
+            in_service, ends = branches.in_service.copy(), [branches.from_index, branches.to_index]
+            in_service[outage.row], ends = False, [buses[outage.row] for buses in ends]
+            part = label_islands(replace(self._network, branches=replace(branches, in_service=in_service)))
+        slack_buses = sources.bus[is_running & (sources.reserve_mw[0] > 0)]
+        candidates = [buses for buses in (part == part[bus] for bus in ends) if buses[slack_buses].any()]
+        is_energised = max(candidates, key=np.count_nonzero, default=np.zeros(len(part), bool))
+        is_lost = (self._island == self._island[ends[0]]) & ~is_energised
+        return is_energised, is_lost, is_running & is_energised[sources.bus]
+
+    def _build_case(
+        self, outage: Outage, is_energised: BoolArray, is_running: BoolArray, reserve_mw: FloatArray
+    ) -> PowerFlowCase:
+        sources, model = self._sources, self._model
+
+        def sum_by_bus(values: FloatArray) -> FloatArray:
+            return np.bincount(sources.bus[is_running], values[is_running], len(model.load)) / self._network.base_mva
+
+        model = model._replace(load=model.load - sum_by_bus(sources.p_mw))
+        if not outage.is_generator:
+            admittances = np.array([model.self_admittance, model.mutual_admittance])
+            admittances[:, 2 * outage.row : 2 * outage.row + 2] = 0
+            model = model._replace(self_admittance=admittances[0], mutual_admittance=admittances[1])
+        weight = sum_by_bus(reserve_mw)
+        limits = (sum_by_bus(sources.q_min_mvar), sum_by_bus(sources.q_max_mvar))
+        return PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
+
+    def _find_violations(
+        self, solution: PowerFlowSolution, is_energised: BoolArray, is_running: BoolArray
+    ) -> tuple[int, list[OutageViolation]]:
+        """Return the count of violations, and the most severe of them."""
+        options, buses, branches = self._options, self._network.buses, self._network.branches
+        total_count, violations = 0, []
+
+        def add_violations(
+            prefix: str, numbers: IntegerArray, limit: str, unit: str, severity: FloatArray, *columns: FloatArray
+        ) -> None:
+            nonlocal total_count
+            rows = np.flatnonzero(severity > 1)
+            total_count += len(rows)
+            for row in rows[np.argsort(-severity[rows], kind="stable")[: options.max_listed_violations]]:
+                value, bound, base_value, row_severity = (float(column[row]) for column in (*columns, severity))
+                element = f"{prefix}.{numbers[row]}"
+                violations.append(OutageViolation(element, limit, value, bound, unit, base_value, row_severity))
+
+        flow_mva = solution.branch_flow_pu * self._network.base_mva * is_energised[branches.from_index]
+        severity = (flow_mva / branches.rating_mva - 1) / options.reported_overload
+        columns = (flow_mva, branches.rating_mva, self._base_flow_mva)
+        add_violations("branch", np.arange(1, len(flow_mva) + 1), "apparent_power_max", "MVA", severity, *columns)
+        voltage = solution.voltage_pu
+        for limit, sign, bound in (("voltage_min", -1, buses.voltage_min_pu), ("voltage_max", 1, buses.voltage_max_pu)):
+            severity = np.where(is_energised, sign * (voltage - bound), 0) / options.reported_voltage_excess_pu
+            add_violations("bus", buses.number, limit, "pu", severity, voltage, bound, self._base_voltage_pu)
+        shortage = self._find_reserve_shortage(solution.slack_pu * self._network.base_mva, is_running)
+        violations = sorted([*violations, *shortage], key=lambda violation: -violation.severity)
+        return total_count + len(shortage), violations[: options.max_listed_violations]
+
+    def _find_reserve_shortage(self, slack_mw: float, is_running: BoolArray) -> list[OutageViolation]:
+        """Return a violation if the running sources together cannot change their output by ``slack_mw``."""
+        sources, (limit, sign) = self._sources, ("p_max", 1) if slack_mw > 0 else ("p_min", -1)
+        reserve_mw = float(sources.reserve_mw[int(sign < 0), is_running].sum())
+        severity = (abs(slack_mw) - reserve_mw) / self._options.reported_shortage_mw
+        if severity <= 1:
+            return []
+        base_mw = float(sources.p_mw[is_running].sum())
+        value, bound = base_mw + float(slack_mw), base_mw + sign * reserve_mw
+        return [OutageViolation("gen.*", limit, value, bound, "MW", base_mw, float(severity))]
+
+
+def load_screening_kernels() -> None:
+    """Compile or load the kernels, which would otherwise block a worker during its first screening."""
+    network = build_minimal_network()
+    OutageScreener(OperatingPoint(network, solve_transmission(network).solution)).screen_outage(Outage(False, 0))

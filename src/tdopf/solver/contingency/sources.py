@@ -1,0 +1,47 @@
+"""The generators and DC converters of an operating point, as the sources of a power flow."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.contingency import OperatingPoint
+
+# Generators that are all at a limit share the slack equally, and converters take it only where there is no generator.
+_GENERATOR_WEIGHT_MIN_MW = 1e-9
+_CONVERTER_WEIGHT_MW = 1e-30
+
+
+@dataclass(frozen=True, slots=True)
+class Sources:
+    """One row per generator, then one per end of a DC line."""
+
+    bus: IntegerArray
+    in_service: BoolArray
+    p_mw: FloatArray
+    q_min_mvar: FloatArray  # At p_mw.
+    q_max_mvar: FloatArray
+    reserve_mw: FloatArray  # [(upward, downward), source]; positive for a source that can take the slack.
+
+
+def list_sources(point: OperatingPoint) -> Sources:
+    network, generators = point.network, point.network.generators
+    p_mw, q_mvar = point.solution.generator_p_mw, point.solution.generator_q_mvar
+    q_min, q_max = generators.q_min_mvar.copy(), generators.q_max_mvar.copy()
+    if (curve := generators.capability_curve) is not None:
+        rows = np.flatnonzero(curve[:, 0] != curve[:, 1])
+        fraction = (p_mw[rows] - curve[rows, 0]) / (curve[rows, 1] - curve[rows, 0])
+        lower, upper = curve[rows, 2:4].T + fraction * (curve[rows, 4:6] - curve[rows, 2:4]).T
+        q_min[rows], q_max[rows] = np.maximum(q_min[rows], lower), np.minimum(q_max[rows], upper)
+    if generators.q_per_p is not None:
+        q_min, q_max = np.where(np.isnan(generators.q_per_p), [q_min, q_max], q_mvar)
+    reserve_mw = np.array([generators.p_max_mw - p_mw, p_mw - generators.p_min_mw])
+    reserve_mw = np.where(np.isinf(reserve_mw), np.abs(p_mw).sum(), reserve_mw).clip(_GENERATOR_WEIGHT_MIN_MW)
+    reserve_mw *= generators.p_max_mw > 0  # Excludes dispatchable loads and synchronous condensers.
+    columns = [(generators.bus_index, generators.in_service, p_mw, q_min, q_max, reserve_mw)]
+    if (lines := network.dc_lines) is not None and (power := point.solution.dc_line_power) is not None:
+        weight = np.full((2, len(power)), _CONVERTER_WEIGHT_MW)
+        for end, (bus, injection) in enumerate([(lines.from_index, -power[:, 0]), (lines.to_index, power[:, 1])]):
+            limits = (lines.q_min_mvar[:, end], lines.q_max_mvar[:, end])
+            columns.append((bus, lines.in_service, injection, *limits, weight))
+    return Sources(*map(np.hstack, zip(*columns, strict=True)))
