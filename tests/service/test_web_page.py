@@ -79,6 +79,7 @@ def crowded_grid(client, tmp_path_factory):
     (directory / "crowded.m").write_text(transmission)
     feeder_rows = [FEEDER_ROWS[0], FEEDER_ROWS[1] | {"feeder": "w" * 100}, FEEDER_ROWS[0] | {"feeder": "spare"}]
     client.add_grid(write_grid_directory(directory, directory / "crowded.m", feeder_rows, name=name))
+    client.update_policy(name, screens_contingencies=True)
     publish_forecast(client, name, 0, b"feeder,element,rating_mva,in_service\n,branch.1,35,\nspare,feeder,,false\n")
     assert run_forecast(client, name, 1, INFEASIBLE_FORECAST).status == "failed"
     return name
@@ -256,6 +257,22 @@ def test_most_loaded_branch_is_first_and_has_its_direction(cluster, http, object
     buses, loading = f"{branch['from_bus']} → {branch['to_bus']}", f"{branch['loading']:.1%}"
     cells = page.locator("#branches tbody tr").first.locator("td")
     expect(cells).to_have_text([str(branch["branch"]), buses, f"{branch['p_from_mw']:.1f}", loading])
+    expect(page.locator("#outage-count")).to_have_text("off")
+    expect(page.locator("#contingencies")).to_be_hidden()
+
+
+def test_screening_is_shown_once_it_completes(cluster, client, crowded_grid, page):
+    screening = client.get_result(crowded_grid).get_contingencies(wait=60)
+    pending = {"status": "pending", "reason": "the screening has not finished", "summary": None}
+    page.route(re.compile(r"/contingencies\?"), lambda route: route.fulfill(json=pending))
+    open_loaded_dashboard(page, cluster, crowded_grid)
+    expect(page.locator("#outage-count")).to_have_text("pending")
+    page.unroute_all()
+    summary, worst = screening.summary, screening.violations[0]
+    expect(page.locator("#outage-count")).to_have_text(str(summary.violating_count + summary.unsolved_count))
+    rows = page.locator("#contingencies tbody tr")
+    expect(rows).to_have_count(summary.violation_count)
+    expect(rows.first.locator("td")).to_have_text([worst.outage, worst.element, f"{worst.value:.1f}", "35 MVA"])
 
 
 def test_wall_display_shows_every_panel_legibly(cluster, crowded_grid, page):

@@ -2,6 +2,7 @@
 
 import { getElement, renderIfChanged, setContent } from "./elements.js";
 import { renderCases, renderConvergence, renderLatency } from "./panels/cases.js";
+import { renderContingencies } from "./panels/contingencies.js";
 import { renderVoltageProfile } from "./panels/feeder.js";
 import { renderConnection, renderGridSelection, renderModel } from "./panels/header.js";
 import { renderHealth } from "./panels/health.js";
@@ -41,10 +42,12 @@ function renderPanels(state) {
   }
   // A failed forecast's violations replace the flows of the result that it made stale.
   getElement(state.failedCase?.violation_count ? "branches" : "violations").hidden = true;
+  getElement("contingencies").hidden ||= state.screening === null;
   renderLatest(state);
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
   renderIfChanged(renderModel, state.model, grid?.model.number);
   renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder);
+  renderIfChanged(renderContingencies, state.screening);
   renderIfChanged(renderBranches, state.branches);
   renderIfChanged(renderViolations, state.failedCase, state.violations);
   renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints);

@@ -1,7 +1,7 @@
 // Polls the HTTP API. A reply is stored under the token and URL that requested it, so it can be shown under no other.
 
 const RETRY_MS = 1000;
-const ABSENT_REFRESH_MS = 3000;
+const PENDING_REFRESH_MS = 2000;
 const POLL_TIMEOUT_MS = 7000;  // Longer than the 5 s for which a gateway waits for etcd.
 const DOWNLOAD_TIMEOUT_MS = 30000;  // For a resource that is fetched once.
 
@@ -22,8 +22,8 @@ class Query {
   #controller = new AbortController();
   #timer = null;
 
-  constructor(url, token, refreshMs, onChange) {
-    Object.assign(this, { url, token, refreshMs, onChange });
+  constructor(url, token, schedule, onChange) {
+    Object.assign(this, { url, token, ...schedule, onChange });
     this.#refresh();
   }
 
@@ -43,10 +43,14 @@ class Query {
     this.#timer = null;
     const error = await this.#fetchData().catch(() => ({}));
     if (this.#controller.signal.aborted) return;
-    const delay = error ? RETRY_MS : this.refreshMs ?? (this.data === null ? ABSENT_REFRESH_MS : null);
+    const delay = error ? RETRY_MS : this.#getRefreshDelay();
     if (delay !== null) this.#timer = setTimeout(() => this.#refresh(), delay);
     this.failure = error && { ...error, since: this.#updatedAt };
     this.onChange();
+  }
+
+  #getRefreshDelay() {
+    return this.refreshMs ?? (this.data === null || this.isPending?.(this.data) ? PENDING_REFRESH_MS : null);
   }
 
   /** Update `data` and return null, or return the gateway's error. Throw if no reply of the API arrives. */
@@ -81,16 +85,16 @@ export class QuerySet {
   /**
    * Return `read(getQuery)`, and cancel and forget every query that `read` did not ask for.
    *
-   * `getQuery(segments, {parameters, version, refreshMs})` starts the query if it is new. Without `refreshMs`, a resource
-   * is fetched once for each `version`.
+   * `getQuery(segments, {parameters, version, refreshMs, isPending})` starts the query if it is new. Without `refreshMs`,
+   * a resource is fetched once for each `version`, and again only while it is absent or `isPending(data)`.
    */
   select(token, read) {
     const previous = this.#queries;
     this.#queries = new Map();
-    const result = read((segments, { parameters = {}, version = null, refreshMs = null } = {}) => {
+    const result = read((segments, { parameters = {}, version = null, refreshMs = null, isPending } = {}) => {
       const url = `v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
       const key = JSON.stringify([token, url, version]);
-      const query = this.#queries.get(key) ?? previous.get(key) ?? new Query(url, token, refreshMs, this.#onChange);
+      const query = this.#queries.get(key) ?? previous.get(key) ?? new Query(url, token, { refreshMs, isPending }, this.#onChange);
       this.#queries.set(key, Object.assign(query, { refreshMs }));
       return query;
     });

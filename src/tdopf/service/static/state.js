@@ -7,6 +7,7 @@ const SOLVING_REFRESH_MS = 250;
 const HEALTH_REFRESH_MS = 3000;
 const MAX_ROW_COUNT = 10000;
 const BRANCH_COUNT = 50;
+const CONTINGENCY_ROW_COUNT = 1000;
 const FAILED_STATUSES = ["failed", "missed_deadline"];
 
 /** Return the values for the panels, and the failures of the queries for the grid and for the cluster's health. */
@@ -62,6 +63,9 @@ function readGrid(read, grid, caseKind) {
     model: models?.find((item) => item.number === modelNumber),
     transmissionLimits: readLimits(""),
     branches: readResult(["branches"], { parameters: { limit: BRANCH_COUNT } }),
+    screening: !grid.policy.screens_contingencies ? null : readResult(["contingencies"], {
+      parameters: { limit: CONTINGENCY_ROW_COUNT }, isPending: ({ status }) => status === "pending",
+    }),
     feederLimits: feeder && readLimits(feeder.name),
     profile: feeder && readResult(["feeders", feeder.name, "voltages"]),
     setpoints: feeder && readResult(["feeders", feeder.name]),

@@ -3,6 +3,7 @@
 import { createBadge, createBanner, createElement, setContent } from "../elements.js";
 import { formatCaseId, formatDuration, formatIdentifier, formatNumber, joinNotes } from "../format.js";
 import { getGatewayTime } from "../queries.js";
+import { describeScreening } from "./contingencies.js";
 import { countCongestedBranches } from "./limits.js";
 
 function describeState(latest, failedCase, isOutdated) {
@@ -33,10 +34,12 @@ function createFigure(id, label, value, unit = "", color = "") {
 
 const createCountFigure = (id, label, count, color) => createFigure(id, label, formatNumber(count), "", count ? color : "");
 
-function createFigures({ latest, result, transmissionLimits }) {
+function createFigures({ latest, result, transmissionLimits, screening }) {
+  const { value, color } = describeScreening(screening);
   return [
     createFigure("age", "Age", result && formatAge(result.case), "", latest.stale ? "bad" : ""),
     createCountFigure("congestion-count", "Congested branches", countCongestedBranches(transmissionLimits), "warning"),
+    createFigure("outage-count", "Insecure outages", value, "", color || ""),
     createCountFigure("held-count", "Held devices", latest.held_device_count, "warning"),
     createFigure("forecast-time", "Forecast time", formatCaseId(latest.forecast_time), "UTC"),
     createFigure("objective", "Objective", formatNumber(latest.objective, 2), "$/h"),

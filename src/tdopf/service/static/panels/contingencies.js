@@ -1,0 +1,43 @@
+// The N-1 screening of the latest result.
+
+import { createBanner, createTable, setPanel, setPlaceholder } from "../elements.js";
+import { formatCount, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
+
+const MAX_NAME_COUNT = 5;
+const COLUMNS = [
+  { header: "Outage", getCell: (row) => row.outage },
+  { header: "Element", getCell: (row) => row.element },
+  { header: "Value", getCell: (row) => formatNumber(row.value, row.unit === "pu" ? 3 : 1), isNumeric: true },
+  { header: "Bound", getCell: (row) => formatQuantity(row.bound, row.unit), isNumeric: true },
+];
+
+/** Return the count of outages that violate a limit or have no power flow, with its color. Islanding is not counted. */
+export function describeScreening(screening) {
+  if (!screening) return { value: screening === null ? "off" : undefined };
+  if (!screening.summary) return { value: formatIdentifier(screening.status), color: screening.status === "failed" && "bad" };
+  const count = screening.summary.violating_count + screening.summary.unsolved_count;
+  return { value: formatNumber(count), color: count && "warning" };
+}
+
+function describeUnsolvedOutages(count, outages) {
+  const names = outages.filter((row) => row.status === "not_converged").slice(0, MAX_NAME_COUNT).map((row) => row.outage);
+  return `No power flow after ${formatCount(count, "outage")}${count > names.length ? ", such as" : ":"} ${names.join(", ")}`;
+}
+
+export function renderContingencies(screening) {
+  if (!screening?.summary) return setPlaceholder("contingencies", [screening], `No report: ${screening?.reason}`);
+  const { summary, violations, outages } = screening;
+  const note = joinNotes(
+    formatCount(summary.outage_count, "outage"),
+    summary.islanding_count && `${formatNumber(summary.islanding_count)} islanding`,
+    violations.length < summary.violation_count
+      ? `the worst ${formatNumber(violations.length)} of ${formatNumber(summary.violation_count)} violations`
+      : formatCount(summary.violation_count, "violation"),
+  );
+  setPanel(
+    "contingencies",
+    note,
+    summary.unsolved_count ? createBanner(describeUnsolvedOutages(summary.unsolved_count, outages), "bad") : "",
+    violations.length ? createTable(COLUMNS, violations, { getColor: () => "warning" }) : "",
+  );
+}
