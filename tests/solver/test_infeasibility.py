@@ -222,6 +222,22 @@ def test_violations_are_those_of_the_defect(defective_grid):
     assert all(len(limits.value) for limits in violations.values())
 
 
+def test_costs_that_extreme_prices_scale_down_give_the_same_result(grid):
+    results = []
+    for ratio in (1e9, 0.0):
+        with LocalSolver(grid, 1, options=SolverOptions(extreme_price_ratio=ratio)) as solver:
+            solver.solve_forecast(None)
+            files = solver.solve_forecast(None)
+            scale = np.frombuffer(solver.warm_start)[1]
+        results.append(
+            (json.loads(files["summary.json"]), decode_table(files["buses.parquet"])["price_per_mwh"], scale)
+        )
+    (expected, expected_prices, expected_scale), (summary, prices, scale) = results
+    assert scale == pytest.approx(expected_scale / 10)
+    assert summary["objective"] == pytest.approx(expected["objective"], rel=1e-6)
+    assert prices.to_pylist() == pytest.approx(expected_prices.to_pylist(), rel=1e-4)
+
+
 def test_check_uses_the_forecast(grid):
     forecast = create_limits_forecast(grid, {"radial": {"ampacity_scale": 0.05}})
     assert check_grid(grid, 1) == []

@@ -19,6 +19,8 @@ class SolverOptions:
     # Cheaper dispatches count as this price, or as the dearest offer if that is less, but never less than the smallest.
     typical_price_per_mwh: float = 30.0
     smallest_price_per_mwh: float = 1.0
+    extreme_price_ratio: float = 4.0  # If the last run's root mean square price was this many reference prices,
+    extreme_cost_divisor: float = 10.0  # the costs are divided by this.
 
     # Termination.
     primal_tolerance: float = 1e-7  # Per unit; a tenth of the release check's tolerance.
@@ -116,6 +118,7 @@ class SolverOptions:
 
     # The search for the least violation; see huber.py, master/feasibility.py and master/certificate.py.
     feasibility_tolerance: float = 1e-6  # The release check's.
+    near_feasible_pu: float = 3e-3  # Below this primal residual, the final proximal term applies.
     diagnosis_barrier_ratio: float = 0.1
     diagnosis_final_barrier: float = 1e-10
     diagnosis_iteration_limit: int = 80

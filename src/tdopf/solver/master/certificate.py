@@ -24,7 +24,7 @@ class Certificate(NamedTuple):
     feeder_penalties: FloatArray
     gap: float  # The sum of slacks times multipliers.
     barrier_penalty: float  # The part of the gap outside the violated feeders: the barrier can cause no larger penalty.
-    error: float  # What the residuals of stationarity and of the coupling could remove.
+    error: float  # What the residuals of stationarity, of the balances and of the coupling could remove.
 
     @property
     def penalty(self) -> float:
@@ -65,5 +65,5 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
         feeder_penalties=replies[:, Reply.DER_COST] / base_mva,
         gap=master_gap + float(feeder_gaps.sum()),
         barrier_penalty=master_gap + float(feeder_gaps[replies[:, Reply.DER_COST] == 0].sum()),
-        error=float(stationarity.sum() + feeder_errors.sum() / base_mva),
+        error=float(stationarity.sum() + abs(master.y * point.balance).sum() + feeder_errors.sum() / base_mva),
     )

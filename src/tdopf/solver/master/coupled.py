@@ -42,9 +42,14 @@ class CoupledIterate:
 
     def __init__(self, problem: MasterProblem, attachment: Attachment, pool: FeederPool) -> None:
         self.problem, self.attachment, self.pool = problem, attachment, pool
-        self.options, self.cost_scale = problem.options, problem.cost_scale
+        self.options, self._nominal_cost_scale = problem.options, problem.cost_scale
+        self.cost_divisor = 1.0  # Set it only before a start.
         self.iteration_count = 0
         self.round_count = 0
+
+    @property
+    def cost_scale(self) -> float:
+        return self._nominal_cost_scale / self.cost_divisor
 
     def start(
         self,

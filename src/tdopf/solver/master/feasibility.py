@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 
-from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.huber import compute_softness
 from tdopf.solver.interface import ConvergenceError, FeederPool, FeederStateLostError
@@ -16,6 +15,7 @@ from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.certificate import Certificate, build_certificate
 from tdopf.solver.master.coupled import CoupledIterate, ViolationPenalty
 from tdopf.solver.master.loop import Observer, report_iteration
+from tdopf.solver.master.termination import adapt_final_weight
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.problem import MasterProblem, compute_max_norm
@@ -36,17 +36,23 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
     )
     penalty, refinement_count = ViolationPenalty(*options.initial_softness), 0
     iterate.start(options.cold_barrier, None, violation_penalty=penalty)
-    softness = penalty.master
+    softness, final_weight = penalty.master, 0.0
     for _ in range(options.diagnosis_iteration_limit):
-        iterate.take_step(options.diagnosis_final_barrier, options)
+        iterate.take_step(options.diagnosis_final_barrier, options, final_weight)
         report_iteration(iterate, observe)
         certificate = build_certificate(iterate)
-        if _compute_largest_violation(iterate, certificate) <= options.feasibility_tolerance:
+        if max(certificate.master_violation, iterate.residuals.largest_primal) <= options.feasibility_tolerance:
             return None
         is_valid = certificate.is_valid(options.certificate_margin)
         refinement_count += is_valid or refinement_count > 0
         if is_valid and (_is_resolved(iterate, certificate) or refinement_count > options.refinement_limit):
             return certificate
+        # Near a feasible point, a proximal term stops the controls, so that the remaining steps only restore balance.
+        residuals = iterate.residuals
+        is_near = (
+            residuals.violation <= options.feasibility_tolerance < residuals.largest_primal < options.near_feasible_pu
+        )
+        final_weight = adapt_final_weight(final_weight, is_near, options)
         imbalance = softness * compute_max_norm(iterate.master.y)
         softness = compute_softness(softness, imbalance, options.largest_balance_multiplier, iterate.barrier, options)
         iterate.set_master_softness(softness)
@@ -55,22 +61,14 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
     )
 
 
-def _compute_voltage_mismatch(iterate: CoupledIterate) -> FloatArray:
-    return iterate.master.voltage[iterate.attachment.bus_index] - iterate.replies[:, Reply.ANCHOR_V]
-
-
-def _compute_largest_violation(iterate: CoupledIterate, certificate: Certificate) -> float:
-    residuals, mismatch = iterate.residuals, compute_max_norm(_compute_voltage_mismatch(iterate))
-    return max(certificate.master_violation, residuals.violation, residuals.primal, mismatch)
-
-
 def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
     """Return whether the amounts are accurate, and no feeder's violation is small enough to be due to the barrier."""
     options = iterate.options
+    mismatch = iterate.master.voltage[iterate.attachment.bus_index] - iterate.replies[:, Reply.ANCHOR_V]
     is_violated = certificate.feeder_violations > options.feasibility_tolerance
     return (
         certificate.is_valid(options.resolved_certificate_margin)
-        and compute_max_norm(_compute_voltage_mismatch(iterate)[is_violated]) <= options.feasibility_tolerance
+        and compute_max_norm(mismatch[is_violated]) <= options.feasibility_tolerance
         and bool((certificate.feeder_penalties[is_violated] > certificate.barrier_penalty).all())
     )
 

@@ -2,6 +2,9 @@
 
 from dataclasses import replace
 
+import numpy as np
+
+from tdopf.model.arrays import FloatArray
 from tdopf.solver.options import SolverOptions
 
 
@@ -34,3 +37,22 @@ def list_cold_strategies(options: SolverOptions) -> list[SolverOptions]:
     while len(strategies) < options.cold_run_limit:
         strategies.append(replace(tighten_options(strategies[-1]), overshoot=strategies[-1].overshoot / 2))
     return strategies
+
+
+def choose_cost_divisor(prices: FloatArray, options: SolverOptions) -> float:
+    """Return by how much to scale the costs down for the scaled [bus, (P, Q)] ``prices`` of an earlier run.
+
+    Near the edge of feasibility, congestion and not the offers sets the prices, far above the reference price.
+    """
+    is_extreme = np.square(prices).sum(axis=1).mean() > (options.extreme_price_ratio * options.reference_price) ** 2
+    return options.extreme_cost_divisor if is_extreme else 1.0
+
+
+def divide_dual_tolerances(options: SolverOptions, cost_divisor: float) -> SolverOptions:
+    """Return the options that keep the same tolerances in $/MWh when the costs are divided by ``cost_divisor``."""
+    return replace(
+        options,
+        dual_tolerance=options.dual_tolerance / cost_divisor,
+        worst_dual_tolerance=options.worst_dual_tolerance / cost_divisor,
+        master_dual_tolerance=options.master_dual_tolerance / cost_divisor,
+    )

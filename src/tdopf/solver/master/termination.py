@@ -57,7 +57,7 @@ def _is_stationary(snapshot: Snapshot, previous_objective: float, options: Solve
     )
 
 
-def _adapt_final_weight(weight: float, is_stationary: bool, options: SolverOptions) -> float:
+def adapt_final_weight(weight: float, is_stationary: bool, options: SolverOptions) -> float:
     """The weight falls gradually, because without it the next step can undo the balance that the last ones restored."""
     smallest, largest = options.final_weight_range
     if is_stationary:
@@ -75,7 +75,7 @@ def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOption
     if is_stationary and error <= 1:
         return Status.CONVERGED, progress
     is_stationary &= snapshot.residuals.worst_dual <= options.worst_dual_tolerance
-    final_weight = _adapt_final_weight(progress.final_weight, is_stationary, options) if is_final else 0.0
+    final_weight = adapt_final_weight(progress.final_weight, is_stationary, options) if is_final else 0.0
     progress = progress._replace(objective=snapshot.objective, final_weight=final_weight)
 
     # A lower cost counts as progress once it exceeds a fraction of what the barrier itself adds to the cost.

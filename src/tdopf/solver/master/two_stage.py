@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 
@@ -22,7 +23,7 @@ from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.master.prices import add_prices
-from tdopf.solver.master.recovery import list_cold_strategies
+from tdopf.solver.master.recovery import choose_cost_divisor, divide_dual_tolerances, list_cold_strategies
 from tdopf.solver.master.warm_start import decode_warm_start, encode_warm_start, start_warm
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.protocol import DevicePolicy
@@ -56,8 +57,8 @@ def solve_two_stage(
         master_iterations=iterate.iteration_count,
         gather_rounds=iterate.round_count,
         final_barrier=iterate.barrier,
-        kkt_residual=iterate.residuals.largest_dual,
-        max_kkt_residual=iterate.residuals.worst_dual,
+        kkt_residual=iterate.cost_divisor * iterate.residuals.largest_dual,
+        max_kkt_residual=iterate.cost_divisor * iterate.residuals.worst_dual,
         warm_started=is_warm,
     )
     solution = add_prices(build_solution(problem, iterate.master, *iterate.power.T.copy()), iterate)
@@ -72,6 +73,8 @@ def _try_strategies(
 ) -> bool:
     """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
     feeder_names, bus_index = iterate.attachment.feeder_names, iterate.attachment.bus_index
+    divisor = 1.0 if warm is None else choose_cost_divisor(warm.y, strategies[0])
+    warm = warm and replace(warm, y=warm.y / divisor, z=warm.z / divisor)
     runs = [(strategies[0], warm)] * (warm is not None) + [(strategy, None) for strategy in strategies]
     policies, has_devices = [DevicePolicy.OPTIMIZE] * len(feeder_names), False
     finding = ""
@@ -82,12 +85,14 @@ def _try_strategies(
             break
         if index == len(runs):
             policies = [DevicePolicy.HOLD] * len(feeder_names)
+        iterate.cost_divisor = divisor
         try:
             is_warm = start is not None and start_warm(iterate, start)
             if not is_warm:
                 iterate.start(strategy.cold_barrier, None, device_policies=policies)
             has_devices |= iterate.has_relaxed_devices()
-            follow_central_path(iterate, strategy, observe, None if index else InfeasibilityMonitor(strategy))
+            monitor = None if index else InfeasibilityMonitor(strategy)
+            follow_central_path(iterate, divide_dual_tolerances(strategy, divisor), observe, monitor)
             return is_warm
         except ConvergenceError as error:
             failure = error
@@ -95,6 +100,7 @@ def _try_strategies(
         if has_devices:
             policies = revise_device_policies(policies, is_failing)
         if index == 0:
+            divisor = choose_cost_divisor(divisor * iterate.master.y, strategy)
             finding = _diagnose_failure(iterate, is_failing, observe, has_devices=has_devices)
     raise ConvergenceError(f"{failure}; {finding}") from failure
 

@@ -50,9 +50,11 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     Voltage and generator bounds are never soft, so their conflicts appear as violated balances.
     """
     problem, model = point.problem, point.problem.formulation
-    balance = point.balance + point.softness.balance * point.iterate.y
-    angle_excess = -point.inequality[model.angle_start : model.flow_start]
-    flow_excess = (np.sqrt(1 - point.inequality[model.flow_start :]) - 1) / np.sqrt(model.flow_weight)
+    # The multipliers give the violations without the residuals that the next Newton step would remove.
+    balance = point.softness.balance * point.iterate.y
+    excess = np.minimum(-point.inequality, point.softness.limits * point.iterate.z)
+    angle_excess = excess[model.angle_start : model.flow_start]
+    flow_excess = (np.sqrt(1 + excess[model.flow_start :]) - 1) / np.sqrt(model.flow_weight)
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
