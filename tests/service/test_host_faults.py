@@ -12,7 +12,7 @@ from testbed.deployment import start_deployment
 from testbed.service import encode_forecast, format_interval, open_http, publish_forecast, wait_for_result, write_grid
 
 DAY = 86400.0
-GRID = "clocks"
+GRID = "hosts"
 SETTINGS = {"coordinator": {"garbage_collection_interval_seconds": 0.2, "garbage_grace_seconds": 3.0}}
 
 
