@@ -2,14 +2,21 @@
 
 import json
 
+import msgspec
 import pytest
 
+from tdopf.api.types import Case, GridPolicy
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.etcd.versions import EtcdVersion
 from testbed.cluster import wait_until
 from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
+
+
+def add_default_fields(stored, struct_type):
+    """Return the JSON object ``stored`` with the default of each field that ``struct_type`` has gained since."""
+    return json.loads(msgspec.json.encode(msgspec.convert(stored, struct_type))) | stored
 
 
 def count_warnings(client, text):
@@ -24,7 +31,8 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
     ):
         expected = json.loads((tmp_path / "expected.json").read_text())
         assert [case["status"] for case in expected["cases"]] == ["published", "failed", "published", "published"]
-        expected["cases"] = [{"revision": 0, "warnings": []} | case for case in expected["cases"]]  # Not in version 1.
+        expected["cases"] = [add_default_fields(case, Case) for case in expected["cases"]]
+        expected["policy"] = add_default_fields(expected["policy"], GridPolicy)
         assert read_contents(client) == expected
 
         first_case, latest_case = (client.get_case(GRID_NAME, format_interval(index)) for index in (0, 2))
