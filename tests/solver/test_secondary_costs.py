@@ -7,6 +7,7 @@ import pytest
 from tdopf.formats.forecast.initial_state import apply_initial_state
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.grid.model_blobs import compute_grid_digest
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
@@ -15,6 +16,7 @@ from tdopf.synthetic.generate import generate_grid
 from testbed.grids import write_grid_directory
 from testbed.oracle.monolithic import solve_monolithic_grid
 from testbed.secondary_costs import measure_largest_move, set_secondary_cost_scale
+from testbed.service import write_grid
 
 OFFERS = {"own": "", "zero": ",gen.*,,0\n", "equal": ",gen.*,,20\n"}
 
@@ -89,8 +91,21 @@ def test_release_check_recomputes_the_secondary_cost_from_the_initial_state(grid
 
     wrong_summary = json.dumps(summary | {"secondary_cost": 1.001 * summary["secondary_cost"]}).encode()
     without_state = {name: data for name, data in files.items() if name != "initial_state.parquet"}
-    for changed in (files | {"summary.json": wrong_summary}, without_state):
+    zero_summary = json.dumps(summary | {"secondary_cost": 0.0}).encode()
+    for changed in (files | {"summary.json": wrong_summary}, files | {"summary.json": zero_summary}, without_state):
         assert [each.limit for each in verify_result(grid, forecast, changed).violations] == ["secondary_cost"]
+
+
+def test_result_of_a_model_without_secondary_costs_passes_against_its_grid_directory(tmp_path):
+    stored_model = read_grid_directory(write_grid(tmp_path, "upgraded", secondary_cost_scale=0), process_count=1)
+    with LocalSolver(stored_model, process_count=1) as solver:
+        files = solver.solve_forecast(
+            create_forecast(stored_model, 0.9), model_digest=compute_grid_digest(stored_model)
+        )
+    grid = read_grid_directory(write_grid(tmp_path, "upgraded"), process_count=1)
+    report = verify_result(grid, create_forecast(grid, 0.9), files)
+    assert report.violations == ()
+    assert read_summary(files)["secondary_cost"] == 0 < report.secondary_cost
 
 
 @pytest.mark.parametrize("scale", [-1, float("nan"), float("inf"), "high"])

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -69,7 +70,7 @@ def verify_result(
         objective=summary["objective"],
         kkt_residual=summary["kkt_residual"],
         max_kkt_residual=summary.get("max_kkt_residual"),
-        secondary_cost=summary.get("secondary_cost"),
+        secondary_cost=_get_comparable_secondary_cost(summary, grid),
     )
 
     violations = [
@@ -81,6 +82,14 @@ def verify_result(
     if report.passed and not violations:  # Otherwise the recomputed limits are those of invalid tables.
         violations = verify_binding_limits(stated_limits, expected_limits)
     return replace(report, violations=(*report.violations, *violations))
+
+
+def _get_comparable_secondary_cost(summary: Mapping[str, Any], grid: Grid) -> float | None:
+    """A stored model of format version 1 has no secondary costs, whereas its grid directory has them by default."""
+    cost = summary.get("secondary_cost")
+    if cost == 0 and (model_digest := summary.get("model_digest")) and model_digest != compute_grid_digest(grid):
+        return None
+    return cost
 
 
 def verify_result_directory(
