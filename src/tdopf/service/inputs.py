@@ -31,7 +31,9 @@ class InputCache:
         return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source, is_priority=is_priority)
 
     async def load_forecast(self, case: CaseRecord) -> Forecast:
-        return (await self._inputs_by_grid[case.grid].load_forecast(case.model, case.forecast)).forecast
+        return (
+            await self._inputs_by_grid[case.grid].load_forecast(case.model, case.forecast, case.table_version)
+        ).forecast
 
     async def find_feeder_index(self, case: CaseRecord, feeder_name: str) -> int:
         if (index := (await self._load_feeder_indices(case.model)).get(feeder_name.lower())) is not None:

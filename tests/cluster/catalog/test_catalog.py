@@ -215,6 +215,16 @@ async def test_new_model_keeps_forecast_order_and_a_replay_keeps_its_inputs(grid
 
 
 @run_with_grid
+async def test_replay_keeps_the_table_version_of_its_case(grid):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("tdopf.cluster.catalog.catalog.TABLE_VERSION", 1)
+        old_case = await grid.submit_case(0)
+    await grid.publish_case(old_case)
+    replay = await grid.catalog.accept_replay(grid.name, old_case.case_id, received_at=time.time(), deadline_seconds=60)
+    assert (replay.table_version, (await grid.submit_case(5)).table_version) == (1, 2)
+
+
+@run_with_grid
 async def test_pages_list_every_case_once_newest_first(grid):
     expected = [(await grid.submit_case(minute)).case_id for minute in (0, 0.001, 1, 5, 600, 1e6)][::-1]
     first_page = await grid.catalog.list_cases(grid.name, limit=4)

@@ -20,7 +20,7 @@ def create_grid(node_count, is_priority=True, latest=None, pending=()):
 
 async def test_inputs_of_large_priority_grids_are_kept_current(monkeypatch):
     monkeypatch.setattr(readiness, "CaseInputs", lambda *_: mock.AsyncMock())
-    cases = [SimpleNamespace(kind=kind, model="model", forecast=kind.value) for kind in CaseKind]
+    cases = [SimpleNamespace(kind=kind, model="model", forecast=kind.value, table_version=1) for kind in CaseKind]
     first = {"large": create_grid(10**6), "small": create_grid(1000), "other": create_grid(10**6, is_priority=False)}
     second = first | {"large": create_grid(10**6, latest="publication", pending=cases)}
 
@@ -38,5 +38,5 @@ async def test_inputs_of_large_priority_grids_are_kept_current(monkeypatch):
     inputs = preloader.get_inputs("large")
     inputs.load_model.assert_awaited_with(second["large"].model)
     assert inputs.load_warm_state.await_args_list == [mock.call(None), mock.call("publication")]
-    inputs.load_forecast.assert_awaited_once_with("model", "forecast")
+    inputs.load_forecast.assert_awaited_once_with("model", "forecast", 1)
     assert not any(preloader.get_inputs(name).mock_calls for name in ("small", "other"))

@@ -273,3 +273,20 @@ def test_mutated_forecast_is_refused_or_gives_valid_conditions(data):
             assert np.isfinite([conditions.load_kw, conditions.load_kvar]).all()
             assert np.all(conditions.der_p_min_kw <= conditions.der_p_max_kw)
             assert conditions.voltage_min_pu < conditions.voltage_max_pu
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        b"element;p_mw\nbus.2;1.250",
+        b"element\tp_mw\nbus.2\t1.250",
+        b"element,p_mw,rating\nbus.2,1.25,AA",
+        b"element,p_mw,rating_mva,measured_p_mw\nbus.2,1.25,3,4",
+    ],
+)
+def test_stored_table_of_version_1_keeps_its_meaning(table):
+    index = build_grid()[1]
+    with pytest.raises(InputError):
+        parse_forecast(table, index)
+    stored, expected = parse_forecast(table, index, table_version=1), parse_lines("element,p_mw", "bus.2,1.25")
+    assert encode_value(stored.transmission) == encode_value(expected.transmission)

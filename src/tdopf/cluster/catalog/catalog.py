@@ -28,6 +28,7 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import wait_for_event
+from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.forecast_time import format_case_id
 
 logger = logging.getLogger(__name__)
@@ -169,9 +170,8 @@ class Catalog(ManifestReader):
     ) -> CaseRecord:
         identity = (grid, format_case_id(forecast_time, revision), CaseKind.FORECAST)
         timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
-        return await self._accept_case(
-            CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED, revision=revision)
-        )
+        case = CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED, revision=revision)
+        return await self._accept_case(replace(case, table_version=TABLE_VERSION))
 
     async def accept_study(
         self,
@@ -187,7 +187,9 @@ class Catalog(ManifestReader):
         identity = (grid, _create_study_id(request_id), CaseKind.STUDY)
         timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
         return await self._accept_case(
-            CaseRecord(*identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED)
+            CaseRecord(
+                *identity, forecast_time, forecast, model, *timing, CaseStatus.QUEUED, table_version=TABLE_VERSION
+            )
         )
 
     async def accept_replay(
@@ -203,7 +205,7 @@ class Catalog(ManifestReader):
         identity = (grid, _create_study_id(request_id), CaseKind.REPLAY)
         content = (original.forecast_time, original.forecast, original.model)
         timing = (received_at, CLUSTER_CLOCK.get_time(), deadline_seconds)
-        case = CaseRecord(*identity, *content, *timing, CaseStatus.QUEUED)
+        case = CaseRecord(*identity, *content, *timing, CaseStatus.QUEUED, table_version=original.table_version)
         return await self._accept_case(replace(case, initial_state=original.initial_state, replay_of=original.case_id))
 
     async def withdraw_case(self, grid: str, case_id: str) -> CaseRecord:

@@ -72,6 +72,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     nodes_expired: bool = False
     result_expired: bool = False
     revision: int = 0  # From 1 for the corrections of a forecast.
+    table_version: int = 1  # The rules that accepted ``forecast``; see formats/forecast/versions.py.
     contingencies: BlobRef | None = None  # A ContingencyReport; set after publication, while the case is the latest.
     # Set if the case failed as infeasible.
     violations: BlobRef | None = None  # violations.parquet.

@@ -22,6 +22,7 @@ from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
 from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.forecast.reader import load_forecast_kernels
+from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.errors import InputError
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.warmup import load_kernels
@@ -72,7 +73,7 @@ class _Coordinator:
         grids = self._services.catalog.watched_grids
         if grid in grids and grid in self.led_grids:
             with suppress(InputError, StorageError):
-                await self.led_grids[grid].load_forecast(grids[grid].model, forecast)
+                await self.led_grids[grid].load_forecast(grids[grid].model, forecast, TABLE_VERSION)
 
 
 def preload() -> None:

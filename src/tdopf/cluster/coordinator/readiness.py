@@ -64,6 +64,6 @@ class InputPreloader:
 
 async def _load_inputs(inputs: CaseInputs, grid: GridRecord) -> None:
     cases = [case for case in grid.pending if is_priority_case(grid, case)]
-    forecasts = [inputs.load_forecast(case.model, case.forecast) for case in cases]
+    forecasts = [inputs.load_forecast(case.model, case.forecast, case.table_version) for case in cases]
     with suppress(InputError, StorageError):  # The leader meets the same error, and reports it.
         await asyncio.gather(inputs.load_model(grid.model), inputs.load_warm_state(grid.latest), *forecasts)

@@ -85,10 +85,18 @@ class InputLoader:
             {format_feeder_key(feeder): feeder.node_count for feeder in manifest.feeders},
         )
 
-    async def _read_forecast(self, version: ModelVersion, ref: BlobRef) -> LoadedForecast:
+    async def _read_forecast(self, version: ModelVersion, ref: BlobRef, table_version: int) -> LoadedForecast:
         model, table = await asyncio.gather(self.load_model(version), self._blobs.get(ref))
         is_priority = self._has_priority(model.header.name)
-        job = ParseJob(table, "forecast", model.index, version.manifest.digest, is_priority, returns_forecast=True)
+        job = ParseJob(
+            table,
+            "forecast",
+            model.index,
+            version.manifest.digest,
+            is_priority,
+            returns_forecast=True,
+            table_version=table_version,
+        )
         reply, digest = await asyncio.gather(
             self._parsers.parse_table(job), asyncio.to_thread(compute_forecast_digest, table)
         )

@@ -17,6 +17,7 @@ from tdopf.cluster.inputs.parser_process import (
     send_frame,
 )
 from tdopf.formats.codec import decode_value, encode_value
+from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.element_index import GridIndex
 from tdopf.model.errors import InputError
 
@@ -35,6 +36,7 @@ class ParseJob:
     index_key: str  # Equal keys stand for equal indexes.
     is_priority: bool
     returns_forecast: bool
+    table_version: int = TABLE_VERSION
 
 
 class _Parser:
@@ -51,7 +53,9 @@ class _Parser:
         self._index_keys = [*(key for key in self._index_keys if key != job.index_key), job.index_key]
         evicted_key = self._index_keys.pop(0) if len(self._index_keys) > _INDEXES_PER_PARSER else None
         niceness = 0 if job.is_priority else _BACKGROUND_NICENESS
-        request = ParseRequest(job.index_key, has_index, evicted_key, job.source, job.returns_forecast, niceness)
+        request = ParseRequest(
+            job.index_key, has_index, evicted_key, job.source, job.table_version, job.returns_forecast, niceness
+        )
         send_frame(self.connection, encode_value(request))
         if has_index:
             send_frame(self.connection, encode_value(job.index))

@@ -41,6 +41,7 @@ class ParseRequest(Struct, frozen=True):
     has_index: bool
     evicted_key: str | None  # An index that the parser no longer needs to keep.
     source: str
+    table_version: int
     returns_forecast: bool
     niceness: int
 
@@ -140,7 +141,7 @@ def _answer_request(connection: socket.socket, request: ParseRequest, index: Gri
     signal.alarm(PARSE_TIMEOUT_SECONDS)
     try:
         with limit_memory_growth(memory_limit):
-            forecast = parse_forecast(table, index, request.source)
+            forecast = parse_forecast(table, index, request.source, request.table_version)
         unchecked = {
             feeder: each for feeder, each in enumerate(forecast.feeders) if each.limit_rows and has_named_rows(each)
         }

@@ -26,8 +26,9 @@ from tdopf.formats.forecast.rules import (
     check_restored_elements,
     find_representative_rows,
 )
+from tdopf.formats.forecast.versions import TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.formats.tables.reader import Column, parse_table, read_file
+from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.feeder_limits import LimitRow
@@ -47,11 +48,15 @@ from tdopf.model.transmission import TransmissionNetwork
 
 _THREAD_COUNT = 8
 _LISTED_NAME_COUNT = 8
-_COLUMNS = (
-    Column("feeder"),
-    Column("element", required=True),
-    *(Column(name, column.kind) for name, column in VALUE_COLUMNS.items()),
-)
+_NAME_COLUMNS = (Column("feeder"), Column("element", required=True))
+_VALUE_COLUMNS_BY_VERSION = {
+    # Version 1 read the point of 1.250 as a decimal mark in every column, as later versions do for a ratio.
+    1: [
+        Column(name, ColumnKind.BOOLEAN if VALUE_COLUMNS[name].kind is ColumnKind.BOOLEAN else ColumnKind.RATIO)
+        for name in VERSION_1_VALUE_COLUMNS
+    ],
+    TABLE_VERSION: [Column(name, column.kind) for name, column in VALUE_COLUMNS.items()],
+}
 # The first and last section of a feeder's targets that each column of FeederOverrides lists.
 _FEEDER_SECTIONS = {
     **dict.fromkeys(("scale", "p_mw"), (LOAD_SECTION, DER_SECTION)),
@@ -78,14 +83,16 @@ def compute_forecast_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
-def parse_forecast(data: bytes, index: GridIndex, source: str = "forecast") -> Forecast:
+def parse_forecast(
+    data: bytes, index: GridIndex, source: str = "forecast", table_version: int = TABLE_VERSION
+) -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem.
 
     The caller must still pass each feeder that ``has_named_rows`` to ``check_limit_rows``.
     """
     header = index.header
     pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
-    table = parse_table(data, source, _COLUMNS)
+    table = parse_table(data, source, [*_NAME_COLUMNS, *_VALUE_COLUMNS_BY_VERSION[table_version]])
     values, limit_rows = _resolve_values(table.data, index, source)
     network, feeders = _override_network(values, index, source), _split_by_feeder(values, limit_rows, index)
     network, warnings = add_generator_costs(network, header.settings.secondary_cost_scale), list(table.warnings)
@@ -112,7 +119,7 @@ def _resolve_values(
 ) -> tuple[dict[str, FloatArray], dict[int, tuple[LimitRow, ...]]]:
     """Return each column's value per target of ``index``, and the limit rows by feeder index."""
     problems = ProblemList(source)
-    names = [name for name in VALUE_COLUMNS if table[name].null_count < len(table)]
+    names = [name for name in VALUE_COLUMNS if name in table.column_names and table[name].null_count < len(table)]
     with ThreadPoolExecutor(1) as executor:
         resolution = executor.submit(resolve_rows, table, index)
         cells, rows = _convert_cells(table.select(names)), resolution.result()

@@ -75,7 +75,7 @@ class CaseRunner:
             await pause_for_priority_cases(self._services.catalog, case)
         model, loaded, warm_state, initial_state = await asyncio.gather(
             self._inputs.load_model(case.model),
-            self._inputs.load_forecast(case.model, case.forecast),
+            self._inputs.load_forecast(case.model, case.forecast, case.table_version),
             self._inputs.load_warm_state(self._grid.latest),
             self._mark_solving(),
         )

@@ -89,7 +89,7 @@ class ScreeningRunner:
 
     async def _load_operating_point(self, case: CaseRecord) -> OperatingPoint:
         header = (await self._inputs.load_model(case.model)).header
-        forecast = (await self._inputs.load_forecast(case.model, case.forecast)).forecast
+        forecast = (await self._inputs.load_forecast(case.model, case.forecast, case.table_version)).forecast
         names = [f"{name}.parquet" for name in get_transmission_schemas(header.transmission.dc_lines is not None)]
         files = {name: await self._catalog.read_result_file(case, name) for name in names}
         solution = await asyncio.to_thread(decode_transmission_solution, header, files)

@@ -1,0 +1,9 @@
+"""The version of the rules by which a forecast table is read. A stored case keeps the version that accepted it."""
+
+TABLE_VERSION = 2
+
+# Version 1 ignored every other column.
+VERSION_1_VALUE_COLUMNS = (
+    *("scale", "p_mw", "q_mvar", "in_service", "cost_per_mwh", "cost_per_mw2h", "stored_kwh"),
+    *("setting", "hold", "voltage_min_pu", "voltage_max_pu", "ampacity_scale"),
+)
