@@ -1,0 +1,69 @@
+"""When a leader screens a result, and what it stores after an error, with an in-memory catalog."""
+
+import asyncio
+from datetime import UTC, datetime
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord, Publication
+from tdopf.cluster.catalog.transitions import attach_contingencies
+from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
+from tdopf.formats.codec import decode_value
+from tdopf.formats.result.contingencies import ContingencyReport
+from testbed.cluster import wait_until_async
+
+CASE = CaseRecord("a", "1", CaseKind.FORECAST, datetime.now(UTC), None, None, 0, 0, 90, CaseStatus.PUBLISHED)
+GRID = GridRecord("a", None, GridPolicy(screens_contingencies=True), latest=Publication(CASE, 1, None))
+
+
+class FakeCatalog:
+    """Also the blob store, whose references are the bytes themselves, and the loader, which always fails."""
+
+    def __init__(self, **grids):
+        self.watched_grids, self.store, self.load_count = grids, self, 0
+
+    def get_change_count(self, grid):
+        return 0
+
+    async def wait_for_change(self, grid, since, timeout_seconds):
+        await asyncio.sleep(0.001)
+
+    async def watch_grids(self):
+        while True:
+            await asyncio.sleep(0.001)
+            yield self.watched_grids
+
+    async def update_grid(self, name, transition, leadership):
+        self.watched_grids[name] = transition(self.watched_grids[name]).grid
+
+    async def put(self, data):
+        return data
+
+    async def load_model(self, version):
+        self.load_count += 1
+        raise ValueError("bad model")
+
+
+def test_screening_waits_for_priority_forecasts_and_records_an_error_once():
+    async def run_scenario():
+        catalog = FakeCatalog(a=GRID, b=GridRecord("b", None, GridPolicy(), pending=(CASE,)))
+        services = SimpleNamespace(catalog=catalog, blobs=catalog, screening_slots=asyncio.Semaphore())
+        task = asyncio.create_task(ScreeningRunner(services, Leadership("a", 1, 1), catalog).screen_results())
+        await asyncio.sleep(0.1)
+        assert catalog.load_count == 0
+        del catalog.watched_grids["b"]
+        report = await wait_until_async(lambda: catalog.watched_grids["a"].latest.case.contingencies)
+        await asyncio.sleep(0.1)
+        assert decode_value(report, ContingencyReport) == ContingencyReport(reason="ValueError: bad model")
+        assert catalog.load_count == 1 and not task.done()
+
+    asyncio.run(run_scenario())
+
+
+def test_report_is_attached_once_and_only_to_the_latest_case():
+    change = attach_contingencies(GRID, "1", "report")
+    assert change.cases == (change.grid.latest.case,) == (replace(CASE, contingencies="report"),)
+    assert attach_contingencies(change.grid, "1", "other").grid == change.grid
+    assert attach_contingencies(GRID, "0", "report").grid == GRID
