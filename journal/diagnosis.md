@@ -1,43 +1,94 @@
 # Explaining infeasible cases
 
-An infeasible case must fail within twice a cold solve's time and name its cause. After the first attempt fails, the same
-two-stage method runs with no cost and with quadratic penalties for balances and limits. The grids below have one defect
-of `testbed/infeasible_grids.py` each: small ones have 6-8 feeders and the medium one 200. The machine was shared,
-so iteration counts are more reliable than times.
+An infeasible case must fail within twice a cold solve's time and name every cause, and a feasible one must never be called
+infeasible. After the first run fails, the same two-stage method runs with no cost and a penalty on balances and limits. The
+machine was shared and loaded, so iteration counts are more reliable than times.
 
-## What was wrong at first
+## The first design: least squares, and a violation that settles (until 46b33c5)
 
-| Symptom | Cause | Change |
+The penalty was quadratic with fixed weights. The verdict was that the largest violation changed by under 3% while the barrier
+fell tenfold, at an almost stationary point. It named 55 of 55 small grids with one gross defect. Its faults:
+
+| Symptom | Cause |
+|---|---|
+| A feasible real case was called infeasible | A settled violation is no evidence. The transmission network's barrier terms outweigh one feeder's penalty, so a violation can stay level for decades of the barrier. On a feasible grid it went from 1.39e-4 to 1.33e-4 while the barrier fell ninefold, and to 6e-7 later |
+| A limit 1e-4 to 3e-4 beyond reach took 132 or more iterations, or got no verdict | The elastic coupling hides such a violation in the voltage mismatch, which no sign watched. The search then needed barriers of 1e-9 and gradients of 0.3, far from the range that the steps are tuned for |
+| Of 20 overloaded feeders, 3 were named and 6 counted | One weight for all feeders, softened for the worst, and a cut at a tenth of the largest violation |
+| A gross overload needed a restart with softer limits | A quadratic penalty's multipliers grow with the violation |
+
+An earlier attempt to soften by the *initial* violation failed: a feasible grid of 2,400 feeders starts with violations above 1.
+
+## A Huber penalty and a Farkas certificate (46b33c5)
+
+Without costs, only the product of the barrier and the inverse weight matters. So each feeder, and the master, now resets its
+inverse weight every iteration to its violation over a fixed multiplier. That is iteratively reweighted least squares for a Huber
+penalty. It needs no new kernel and no restart, and the multipliers stay in one range for violations from 1e-5 to 100.
+
+The verdict is `penalty > 2 (gap + error)`, where the penalty is the sum of violations times multipliers, and the error bounds what
+the residuals could remove. It needs no history. Iterations of the search alone, with F for a feasible point:
+
+| Variant | 1e-4 beyond | 3e-4 beyond | Just feasible | Real feeder 0.004 short | Real day, 04:00 |
+|---|---|---|---|---|---|
+| Multiplier sum 1e6, the ordinary step rules | 22 | 17 | F 16 | 35 | 37 |
+| Sum 1e7 | 15 | 12 | F 13 | 30 | 27 |
+| 1e6, barrier ratio 0.1 | 15 | 10 | F 14 | 39 | 27 |
+| 1e6, no step rejection | 19 | 19 | F 14 | 24 | 28 |
+| 1e6, a threshold of 0.03 √barrier, not 1e-4 | 22 | 17 | F 16 | 36 | 24 |
+| 1e6, first barrier 1, not 10 | 21 | 18 | F 13 | 45 | 41 |
+| Chosen: 3e7 and the next three, no barrier floors; includes refining the list of causes | 17 | 13 | F 11 | 29 | 33 |
+
+- With a smaller feeder multiplier, the real day's surplus was blamed on healthy feeders that it pushed below their minimum. With
+  3e7 it is named as a surplus near bus 1728.
+- Bounding each limit's multiplier, and not their sum, gave a feeder with 1,000 violated nodes 1,000 times the force. It dragged
+  its neighbours, and its residuals hid 10 of 20 causes. With the sum, 12 of 12 draws of 20 feeders were listed exactly.
+- With the ordinary floors the barrier stayed high after a gross violation, and 4 of 20 overloads could be told from the barrier's effect.
+- Listing the true imbalance reported a Newton residual of 11 Mvar as a cause. Inverse weight times multiplier does not.
+- Near a feasible point the costless controls drift, and residuals stayed at 1e-5. The final proximal term cut 33-36 iterations to 20-27.
+
+The search relaxes every device that may move, so rounding and holding cannot cause a verdict. A device that the solver cannot
+represent is the exception, and its feeder gets `did not converge`. The certificate is local: it concerns the linearized limits.
+
+## Stopping the first run
+
+A false alarm costs a search and a cold run, never a wrong verdict. Rules were compared on recorded first runs, 30 of which converged:
+
+| Sign | False alarms | Fires 1e-4 to 5e-4 beyond reach |
 |---|---|---|
-| A generator shortage was reported as "voltage windows exclude each other" | Least squares spreads a conflict over every constraint that can relieve it | Report the master or the feeders only if its penalty is a tenth of the other's. Windows are exclusive only if both feeders' quadratic models say that a voltage change cures them |
-| An `ampacity_scale` of 0.01 ended as "did not converge" after 135 iterations | The penalty is quartic in current, with gradients of 1e7 | Restart with softer limits if a gross violation lasts |
-| A feasible case was called infeasible when steps were short | "Unchanged while the barrier falls tenfold" also holds without progress | Also require stationarity within 1% of the penalty's own gradient |
-| A 25 MW load on an isolated bus "converged", and two PGLib optima were 1.2e-4 and 1.5e-4 too low | The balances' softness stayed on at the final barrier | The balances are exact well before it |
-| `grid check` passed a grid whose diagnosis had not converged, and never tried the limits that it printed | One pass | Widen the dominant kind of limit, and repeat until a solve is feasible |
+| A violation within 15% over 6 iterations, above 1e-4 (the old rule) | 0 | 1 of 3, at 23 |
+| Violation plus voltage mismatch, within 15% over 5 | 1 | At 17-22 |
+| The same over 4 | 3 | At 16-21 |
+| Either measure within 5% over 4, above 1e-5 (chosen) | 0 | At 16-21 |
+| The largest primal residual not halved in 10, 14 or 20 (chosen) iterations | 3, 1, 0 | At 26-31 with 20 |
+| A voltage gradient above 3e4 per MVA | 11 | At 17-25 |
 
-Failed: softening by the *initial* violation. It solved gross overloads in 5 iterations, but a feasible grid of 2,400 small
-feeders starts with violations above 1, and its violation was still 2e-2 after 24 iterations (4e-4 without softening).
-Limiting the master's step by the feeders' lengths gained nothing on the medium grid (16 iterations became 23 in one case).
-A level tolerance of 30 halves the feeders' steps in the worst small cases but needed 24 iterations where 1,000 needed 18
-on the 2,400-feeder grid; the choice is 300.
+A mean multiplier above 100 times the price scale catches transmission defects at iterations 5-12. On the real day the signs fired
+in none of 47 intervals from 02:30, 05:30 and 17:30. They can end a run that would converge near 03:00.
 
-## Stopping the first attempt
+## Extreme prices (487c5f4)
 
-The stall rule alone let the first attempt run for 10-120 iterations. On 28 defective grids:
+The real day with 200 feeders seemed infeasible from 03:15 to 04:35. The search finds feasible points in much of that time. The root
+mean square of the scaled prices is 190-820 there, against 23-44 elsewhere, and the trust regions are sized for the latter. A cold
+run of 03:30 did not end in 200 iterations. With costs divided by 10 it took 44, and by 100 it took 156. So costs and dual tolerances
+are divided by 10 after a run with such prices. 03:15 fell from 76 iterations to 24, 03:20 from 581 to 30, and 03:25 from a failure
+after 2,226 to 495. 03:05 rose from 28 to 90.
 
-| Sign | Fired on | At iteration | Largest on 66 feasible grids |
-|---|---|---|---|
-| One feeder's violation is steady for 6 iterations | 27 | 6-12 for feeder defects, 7-56 for the others | never |
-| The mean multiplier exceeds 100 times the price scale | 20 | 5-23, once 93 | 1 |
-| The largest price exceeds 5e5 | 7 | 12-16 | 120, but 1e5 in PGLib |
-| A feeder's voltage gradient exceeds 1e6 | 13 | 2-18 | 2.8e5 |
-
-`early_stop.py` uses the first two, and a steady imbalance at scarcity prices. It fired on none of the 198 PGLib cases. A
-false alarm costs one diagnosis and a slower attempt, never a wrong verdict.
+| `benchmarks.real_day --local --feeders 200 --hours 3-4.75` | Outcome |
+|---|---|
+| 03:00-03:30, 04:20-04:40 | Published, in 21-98 iterations and once 495 |
+| 03:35-04:05 | Infeasible, in 2.9-5.5 s against 7.8 s for the cold solve of 03:00: a surplus of 0.2-3.8 MW near bus 1728, until 03:50 due to ramps |
+| 04:10, 04:15 | **Not converged** after 1,444 and 1,815 iterations. Feasible with fractional taps; whether whole ones exist is unknown |
 
 ## Result
 
-All 55 small defective grids are reported infeasible, in 11-39 iterations against 12-16 for a cold solve, and in at most 1.9 times its
-time. The medium grid took 18-69 against 21. Its voltage defect is the worst: the violation oscillates, so the early stop
-can miss it. One of 35 cases with a reduced `ampacity_scale` (a fivefold overload) cycles and ends as "did not converge". On the
-feasible 2,400-feeder grid the diagnosis reaches no verdict in 45 iterations, and the ladder continues.
+`benchmarks.infeasible --buses 300 --feeders 60 --seed 202 --processes 3` at 487c5f4, with three alternating runs. Every scenario named
+every cause and no bystander. The cold solve takes 13-14 iterations, and its time includes the release check.
+
+| Scenario | Iterations | Times a cold solve: median (range) |
+|---|---|---|
+| Five gross defects | 11-28 | 0.90-1.15 (0.70-1.48) |
+| 20 feeders | 20 | 1.24 (1.22-1.62) |
+| A meshed feeder, against no current limits | 13 | **2.12** (1.39-2.27) |
+| 1e-4 beyond the threshold, three feeders | 28, 58, 97 | 1.17, 1.89, **3.71** (1.14-4.51) |
+
+The meshed feeder's iterations are dearer with hundreds of monitored current limits. The slow threshold case was not analysed.
+Full scale was not run.
