@@ -50,7 +50,7 @@ represent is the exception, and its feeder gets `did not converge`. The certific
 
 ## Stopping the first run
 
-A false alarm costs a search and a cold run, never a wrong verdict. Rules were compared on recorded first runs, 30 of which converged:
+A false alarm costs a search and a cold run, never a wrong verdict. Rules were compared on recorded first runs, 31 of which converged:
 
 | Sign | False alarms | Fires 1e-4 to 5e-4 beyond reach |
 |---|---|---|
@@ -59,7 +59,7 @@ A false alarm costs a search and a cold run, never a wrong verdict. Rules were c
 | The same over 4 | 3 | At 16-21 |
 | Either measure within 5% over 4, above 1e-5 (chosen) | 0 | At 16-21 |
 | The largest primal residual not halved in 10, 14 or 20 (chosen) iterations | 3, 1, 0 | At 26-31 with 20 |
-| A voltage gradient above 3e4 per MVA | 11 | At 17-25 |
+| A voltage gradient above 3e4 per MVA | 12 | At 17-25 |
 
 A mean multiplier above 100 times the price scale catches transmission defects at iterations 5-12. On the real day the signs fired
 in none of 47 intervals from 02:30, 05:30 and 17:30. They can end a run that would converge near 03:00.
