@@ -195,12 +195,12 @@ class Client:
     def list_violations(
         self, grid: str, case_id: CaseId, *, feeder: str | None = None, limit: int | None = None
     ) -> types.BindingLimits:
-        """Return the first ``limit`` limits that an infeasible case exceeds, filtered as binding limits are."""
+        """Return the first ``limit`` limits that an infeasible or degraded case exceeds, filtered as binding limits."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "violations")
         return self._gateways.request_json("GET", path, types.BindingLimits, query={"feeder": feeder, "limit": limit})
 
     def read_violations(self, grid: str, case_id: CaseId) -> bytes:
-        """Return the Parquet table of every limit that an infeasible case exceeds."""
+        """Return the Parquet table of every limit that an infeasible or degraded case exceeds."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "violations.parquet")
         return self._gateways.get_bytes(path)
 

@@ -20,7 +20,17 @@ if TYPE_CHECKING:
     import pandas
 
 TableName = Literal[
-    "buses", "generators", "boundaries", "dc_lines", "ders", "devices", "nodes", "limits", "branches", "prices"
+    "buses",
+    "generators",
+    "boundaries",
+    "dc_lines",
+    "ders",
+    "devices",
+    "nodes",
+    "limits",
+    "violations",
+    "branches",
+    "prices",
 ]
 
 _CONCURRENT_DOWNLOADS = 4

@@ -180,6 +180,9 @@ class Summary(Struct, frozen=True):
     secondary_cost: Annotated[float, Meta(description="$/h; not part of objective.")] = 0.0
     max_kkt_residual: Annotated[float | None, Meta(description="kkt_residual is a mean; this is the largest.")] = None
     held_device_count: Annotated[int, Meta(description="Devices that the solver held instead of optimizing.")] = 0
+    degraded: Annotated[bool, Meta(description="Normal limits are exceeded; violations.parquet lists them.")] = False
+    violation_count: int = 0
+    emergency_feeder_count: Annotated[int, Meta(description="Feeders that also exceed an emergency limit.")] = 0
     warnings: tuple[str, ...] = ()
 
 
@@ -291,6 +294,8 @@ class BindingLimit(Struct, frozen=True):
     feeder_shadow_price: Annotated[
         float | None, Meta(description="The same, of all the feeder's limits of this kind together.")
     ] = None
+    emergency_bound: Annotated[float | None, Meta(description="Only in the violations of a degraded result.")] = None
+    exceeds_emergency: bool = False
 
 
 class BindingLimits(Struct, frozen=True):

@@ -97,7 +97,7 @@ def export_initial_state(client: "Client", grid: str, time: str, output_path: Pa
 @_output_file_option
 @pass_client
 def export_violations(client: "Client", grid: str, time: str, output_path: Path, as_json: bool) -> None:
-    """Write the Parquet table of every limit that an infeasible case exceeds."""
+    """Write the Parquet table of every limit that an infeasible or degraded case exceeds."""
     _write_file(output_path, client.read_violations(grid, time))
     _report_files([output_path], as_json)
 

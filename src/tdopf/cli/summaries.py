@@ -9,10 +9,20 @@ if TYPE_CHECKING:
     from tdopf.api.types import Case, Summary
 
 
+def _describe_degradation(summary: "Summary") -> str | None:
+    if not summary.degraded:
+        return None
+    return (
+        f"exceeded normal limits: {summary.violation_count:,}; feeders beyond their emergency limits: "
+        f"{summary.emergency_feeder_count:,}; see violations.parquet"
+    )
+
+
 def print_summary(summary: "Summary", **other_fields: object) -> None:
     fields = {
         "Grid": summary.grid,
         "Forecast time": summary.forecast_time and format_time(summary.forecast_time),
+        "Degraded": _describe_degradation(summary),
         "Objective": f"{summary.objective:,.2f} $/h",
         "Secondary cost": f"{summary.secondary_cost:,.2f} $/h",
         "Held devices": summary.held_device_count or None,

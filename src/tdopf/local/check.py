@@ -1,7 +1,7 @@
 """The search for feeders that no bus voltage makes feasible."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -9,7 +9,7 @@ from tdopf.local.solve import LocalSolver
 from tdopf.model.feeder_limits import get_voltage_limits
 from tdopf.model.forecast import FeederOverrides, Forecast, create_empty_forecast
 from tdopf.model.grid import Feeder, Grid
-from tdopf.model.transmission import Branches, Generators, TransmissionNetwork
+from tdopf.model.transmission import isolate_buses
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.coupled import CoupledIterate
@@ -17,7 +17,6 @@ from tdopf.solver.master.diagnosis import find_causes
 from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.transmission.problem import MasterProblem
 
-_UNLIMITED_MVA = 1e4
 _LIMIT_NAMES = ("voltage_min_pu", "voltage_max_pu", "ampacity_scale")
 _PASS_LIMIT = 20
 
@@ -32,20 +31,6 @@ class FeederFinding:
     voltage_max_pu: float
     ampacity_scale: float  # Zero means unlimited.
     replaces_voltage_levels: bool = False  # The voltage limits must also replace the feeder's limits by level.
-
-
-def _isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
-    """Return the buses with their voltage limits, each an island with an ample generator."""
-    buses, count = network.buses, len(network.buses.number)
-    limit, index, empty = np.full(count, _UNLIMITED_MVA), np.arange(count, dtype=np.int32), np.empty(0)
-    return TransmissionNetwork(
-        network.base_mva,
-        replace(buses, is_reference=buses.in_service, load_mw=np.zeros(count), load_mvar=np.zeros(count)),
-        Generators(
-            index, buses.in_service, -limit, limit, -limit, limit, np.zeros((count, 3)), index[:0], empty, empty
-        ),
-        Branches(*(getattr(network.branches, field.name)[:0] for field in fields(Branches))),
-    )
 
 
 def _create_finding(feeder: Feeder, reason: str, overrides: FeederOverrides) -> FeederFinding:
@@ -92,7 +77,7 @@ def check_grid(grid: Grid, process_count: int | None = None, forecast: Forecast 
     if not grid.feeders:
         return []
     header, forecast = grid.header, forecast or create_empty_forecast(grid.header)
-    network, overrides = _isolate_buses(forecast.transmission), list(forecast.feeders)
+    network, overrides = isolate_buses(forecast.transmission), list(forecast.feeders)
     attachment = Attachment(network, header.feeder_names, header.feeder_bus_numbers)
     findings: dict[int, FeederFinding] = {}
     with LocalSolver(grid, process_count) as pool:

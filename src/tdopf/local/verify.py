@@ -17,6 +17,7 @@ from tdopf.formats.result.decoding import (
     decode_transmission_tables,
 )
 from tdopf.formats.result.encoding import compute_result_digest, compute_tables_digest
+from tdopf.formats.result.excesses import decode_excesses
 from tdopf.formats.result.files import INITIAL_STATE_FILE, LIMITS_FILE, read_result_directory
 from tdopf.local.forked_map import map_in_forks
 from tdopf.model.element_index import index_grid
@@ -24,6 +25,7 @@ from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecas
 from tdopf.model.grid import Grid
 from tdopf.model.result import FEEDER_SCHEMAS, LIMITS_SCHEMA, Columns
 from tdopf.verification.binding_limits import verify_binding_limits
+from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import VerificationReport, verify_grid
@@ -46,13 +48,17 @@ def verify_result(
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
     tables_by_feeder = decode_feeder_tables(files, header.feeder_names)
     stated_limits = decode_rows_by_feeder(files, LIMITS_FILE, LIMITS_SCHEMA)
+    stated_excesses, emergency_limits = decode_excesses(files), header.settings.emergency_limits
 
     def verify_feeder_tables(index: int) -> _FeederOutcome:
         feeder, overrides = grid.feeders[index], forecast.feeders[index]
         tables = tables_by_feeder[feeder.name]
         conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
-        check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva)
+        recorder = None
+        if emergency_limits and (rows := stated_excesses.get(feeder.name)):
+            recorder = ExcessRecorder(emergency_limits, any(row.exceeds_emergency for row in rows))
+        check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva, recorder=recorder)
         return check, limits, compute_tables_digest(tables, FEEDER_SCHEMAS)
 
     outcomes = map_in_forks(verify_feeder_tables, len(grid.feeders), process_count, _FEEDERS_PER_TASK)
@@ -81,6 +87,7 @@ def verify_result(
         violations.append(Violation(None, "summary", "digest", None, detail=detail))
     if report.passed and not violations:  # Otherwise the recomputed limits are those of invalid tables.
         violations = verify_binding_limits(stated_limits, expected_limits)
+        violations += verify_excesses(summary, stated_excesses, {check.feeder: check.excesses for check in checks})
     return replace(report, violations=(*report.violations, *violations))
 
 

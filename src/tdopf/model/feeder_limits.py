@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray, NameArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.circuit import Circuit
 from tdopf.model.grid import FeederConditions
+from tdopf.model.ratings import list_rating_names
 
 _KV_TOLERANCE = 1e-3  # Relative. It makes a base of 7.2 kV to ground 12.47 kV.
 
@@ -94,7 +95,7 @@ class _RowTargets:
 
     def __init__(self, circuit: Circuit) -> None:
         lines, elements = circuit.lines, circuit.elements
-        self.rating_names: NameArray = np.concatenate([lines.name, elements.name[elements.rated.element_index]])
+        self.rating_names = list_rating_names(circuit)
         self.is_rated = np.append(np.isfinite(lines.current_max_pu), np.ones(len(elements.rated.max_amps), np.bool_))
         self._port_names = circuit.nodes.name[circuit.voltage_limits.port[:, 0]]
 

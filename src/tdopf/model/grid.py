@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from tdopf.model.arrays import FloatArray
 from tdopf.model.circuit import Circuit
 from tdopf.model.control_costs import ControlCosts
+from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.transmission import TransmissionNetwork
 
 
@@ -56,6 +57,7 @@ class GridSettings:
     # Per generator row, in MW per interval, infinite if unlimited. None disables ramp limits.
     generator_ramp_mw: FloatArray | None = None
     secondary_cost_scale: float = 0.0  # A model of format version 1 has none. The default of grid.toml is 1.
+    emergency_limits: EmergencyLimits | None = None  # If set, a case is degraded instead of infeasible.
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,10 +2,17 @@
 
 from dataclasses import replace
 
-from tdopf.model.arrays import FloatArray
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, NameArray
 from tdopf.model.circuit import Circuit
 
 # A rating index counts the lines, then the rated currents of the admittance elements.
+
+
+def list_rating_names(circuit: Circuit) -> NameArray:
+    """Return the element of each rating index."""
+    return np.concatenate([circuit.lines.name, circuit.elements.name[circuit.elements.rated.element_index]])
 
 
 def get_rated_element(circuit: Circuit, rating_index: int) -> str:

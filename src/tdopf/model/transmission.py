@@ -4,12 +4,14 @@ An absent limit is an infinity. A forecast yields a modified copy of the network
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.control_costs import ControlCosts
+
+_UNLIMITED_MVA = 1e4
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,3 +111,17 @@ def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:
     """Return the row of each of ``bus_numbers``, which must all exist."""
     order = np.argsort(buses.number)
     return order[np.searchsorted(buses.number, bus_numbers, sorter=order)]
+
+
+def isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
+    """Return the buses with their voltage limits, each an island with an ample generator."""
+    buses, count = network.buses, len(network.buses.number)
+    limit, index, empty = np.full(count, _UNLIMITED_MVA), np.arange(count, dtype=np.int32), np.empty(0)
+    return TransmissionNetwork(
+        network.base_mva,
+        replace(buses, is_reference=buses.in_service, load_mw=np.zeros(count), load_mvar=np.zeros(count)),
+        Generators(
+            index, buses.in_service, -limit, limit, -limit, limit, np.zeros((count, 3)), index[:0], empty, empty
+        ),
+        Branches(*(getattr(network.branches, field.name)[:0] for field in fields(Branches))),
+    )

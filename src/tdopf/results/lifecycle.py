@@ -11,6 +11,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime
+from functools import partial
 
 from tdopf.formats.forecast.initial_state import (
     apply_initial_state,
@@ -29,9 +30,11 @@ from tdopf.model.transmission import find_bus_indices
 from tdopf.results.pipeline import AssembledResult, FeederFinalizer, FeederResult, assemble_result
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederPool, InfeasibleError, IterationReport, MasterResult
+from tdopf.solver.master.degraded import solve_with_emergency_limits
 from tdopf.solver.master.feasibility import is_feasible
 from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
+from tdopf.verification.emergency_limits import ExcessRecorder
 
 # The files of the last published result that ``derive_initial_state`` reads.
 INITIAL_STATE_SOURCES = ("generators.parquet", "ders.parquet", "devices.parquet")
@@ -46,16 +49,19 @@ class LoadedFeeder:
         self._feeder = feeder
         self._finalizer = FeederFinalizer(feeder)
         self._conditions = feeder.conditions
+        self._settings = GridSettings()
 
     def begin_case(self, overrides: FeederOverrides, settings: GridSettings, warm_start: FloatArray | None) -> None:
-        self._conditions = apply_overrides(self._feeder, overrides, settings)
+        self._conditions, self._settings = apply_overrides(self._feeder, overrides, settings), settings
         self.solver.begin_case(self._conditions, warm_start)
 
     def finalize_case(self, bus_voltage_pu: float, base_mva: float) -> tuple[FeederResult, bytes]:
         """Encode and verify the solver's present iterate; return its result and its node part."""
         circuit, conditions = self._feeder.circuit, self._conditions
         solution = self.solver.get_solution() if conditions.in_service else create_outage_solution(circuit, conditions)
-        return self._finalizer.finalize_solution(conditions, solution, bus_voltage_pu, base_mva)
+        limits, relaxation = self._settings.emergency_limits, self.solver.relaxation
+        recorder = ExcessRecorder(limits, relaxation.may_exceed_emergency) if limits and relaxation else None
+        return self._finalizer.finalize_solution(conditions, solution, bus_voltage_pu, base_mva, recorder)
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,8 +88,10 @@ class Case:
         options: SolverOptions = DEFAULT_OPTIONS,
     ) -> MasterResult:
         """Return the optimum, or raise ``SolveError``. Every feeder of ``pool`` must have begun this case."""
+        limits = self.header.settings.emergency_limits
+        solve_case = partial(solve_with_emergency_limits, limits) if limits else solve_two_stage
         try:
-            return solve_two_stage(
+            return solve_case(
                 self.forecast.transmission,
                 self.header.feeder_names,
                 self.header.feeder_bus_numbers,
@@ -93,13 +101,13 @@ class Case:
                 observe_iteration=observe_iteration,
             )
         except InfeasibleError as error:
-            limits, generators = describe_ramp_limits(self.forecast), self.forecast.generators_without_ramps
-            if limits is None or generators is None:
+            ramps, generators = describe_ramp_limits(self.forecast), self.forecast.generators_without_ramps
+            if ramps is None or generators is None:
                 raise
             network = replace(self.forecast.transmission, generators=generators)
             if not is_feasible(network, self.header.feeder_names, self.header.feeder_bus_numbers, pool, options):
                 raise
-            cause = f"infeasible: the generator ramp limits are the cause: {limits}; "
+            cause = f"infeasible: the generator ramp limits are the cause: {ramps}; "
             raise InfeasibleError(cause + str(error).removeprefix("infeasible: "), error.violations) from error
 
     def get_bus_voltages(self, master: MasterResult) -> FloatArray:

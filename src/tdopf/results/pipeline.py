@@ -19,12 +19,14 @@ from tdopf.formats.result.encoding import (
     encode_feeder_rows,
     pack_columns,
 )
+from tdopf.formats.result.excesses import encode_excesses
 from tdopf.formats.result.files import (
     FORMAT_VERSION,
     INITIAL_STATE_FILE,
     LIMITS_FILE,
     NODES_FILE,
     SUMMARY_FILE,
+    VIOLATIONS_FILE,
     decode_table,
 )
 from tdopf.formats.result.nodes import (
@@ -51,6 +53,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.results.shadow_prices import price_feeder_limits, price_transmission_limits
 from tdopf.results.warnings import list_result_warnings
 from tdopf.solver.interface import SolveError
+from tdopf.verification.emergency_limits import ExcessRecorder, summarize_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import sum_secondary_costs, verify_grid
@@ -111,14 +114,21 @@ class FeederFinalizer:
         return analyze_jacobian(self._feeder.circuit)
 
     def finalize_solution(
-        self, conditions: FeederConditions, solution: FeederSolution, bus_voltage_pu: float, base_mva: float
+        self,
+        conditions: FeederConditions,
+        solution: FeederSolution,
+        bus_voltage_pu: float,
+        base_mva: float,
+        recorder: ExcessRecorder | None = None,
     ) -> tuple[FeederResult, bytes]:
         """Encode ``solution`` and verify it at the master's ``bus_voltage_pu``; return its result and node part."""
         feeder, is_held = self._feeder, solution.device_is_held
         tables = build_feeder_tables(feeder.circuit, solution)
         node_part, node_layout = encode_node_part(feeder.name, tables["nodes"], self._name_columns)
         tables["nodes"] = convert_columns(decode_table(node_part), FEEDER_SCHEMAS["nodes"])
-        check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, base_mva, self._jacobian_pattern)
+        check, limits = verify_feeder(
+            feeder, conditions, tables, bus_voltage_pu, base_mva, self._jacobian_pattern, recorder
+        )
         prices = solution.prices
         der_price = np.full(len(solution.der_p_kw), complex(np.nan, np.nan)) if prices is None else prices.der_price
         tables["ders"] |= {"price_per_mwh": der_price.real, "price_per_mvarh": der_price.imag}
@@ -188,6 +198,8 @@ def assemble_result(
     files["ders.parquet"] = ders_file.result()
     if initial_state is not None:
         files[INITIAL_STATE_FILE] = initial_state
+    if excesses := {check.feeder: check.excesses for check in checks if check.excesses}:
+        files[VIOLATIONS_FILE] = encode_excesses(excesses)
 
     summary: dict[str, Any] = {
         "format_version": FORMAT_VERSION,
@@ -197,6 +209,7 @@ def assemble_result(
         "objective": objective,
         "secondary_cost": control_cost + operation_cost,
         "held_device_count": int(is_held.sum()),
+        **summarize_excesses(excesses),
         "master_iterations": int(statistics.master_iterations),
         "gather_rounds": int(statistics.gather_rounds),
         "warm_started": bool(statistics.warm_started),

@@ -106,6 +106,13 @@ class SolverOptions:
     smallest_restoring_gain: float = 0.3  # A violated limit that depends less on the bus voltage moves no window.
     saturation_margin: float = 0.2  # Of a DER's range: added to its distance from its bound.
 
+    # The search for the limits of a degraded case; see master/degraded.py.
+    least_violation_margin_scales: tuple[float, ...] = (1.0, 4.0)  # Multiply model/relaxation.py's margins, in one run
+    economic_margin_scales: tuple[float, ...] = (1.0, 4.0, 16.0)  # each: at any bus voltages, then at the optimal ones.
+    strict_balance_factor: float = 1e3  # Multiplies largest_balance_multiplier.
+    relaxation_search_limit: int = 30
+    emergency_fractions: tuple[float, ...] = (1 / 16, 1 / 4)  # See LimitRelaxation.emergency_fraction; then 1.
+
     # Signs of infeasibility, which end the first run and start the diagnosis.
     steady_iteration_count: int = 4  # A violation is steady if, over this many iterations,
     steady_ratio: float = 0.95  # its smallest value is this fraction of its largest,

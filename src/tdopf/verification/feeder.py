@@ -7,11 +7,13 @@ import numpy as np
 from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.model.circuit import GROUND, Circuit, compute_base_ratios
 from tdopf.model.conditions import get_device_names
+from tdopf.model.emergency_limits import ExceededLimit
 from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.ratings import describe_rating, scale_ratings
 from tdopf.model.result import Columns, Tables, build_feeder_solution
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.emergency_limits import ExcessRecorder
 from tdopf.verification.findings import (
     RELATIVE_TOLERANCE,
     SETTING_TOLERANCE,
@@ -48,6 +50,7 @@ class FeederCheck:
     feeder: str
     violations: tuple[Violation, ...]
     totals: FeederTotals | None  # None if violations in the rows prevent evaluating the equations.
+    excesses: tuple[ExceededLimit, ...] = ()  # Over the normal limits, where the policy admits that.
 
 
 @np.errstate(all="ignore")
@@ -58,10 +61,12 @@ def verify_feeder(
     bus_voltage_pu: float,
     base_mva: float,
     pattern: SparsePattern | None = None,
+    recorder: ExcessRecorder | None = None,
 ) -> tuple[FeederCheck, Columns]:
     """Check the feeder's published ``tables``; return the outcome and the binding limits.
 
-    ``pattern`` is ``analyze_jacobian(feeder.circuit)``, if the caller has kept it.
+    ``pattern`` is ``analyze_jacobian(feeder.circuit)``, if the caller has kept it. With ``recorder``, the feeder may
+    exceed its normal limits.
     """
     circuit, findings = feeder.circuit, Findings(feeder.name)
     expected = {
@@ -80,8 +85,8 @@ def verify_feeder(
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
-        _check_voltage_limits(findings, circuit, conditions, solution.voltage_pu)
-        _check_currents(findings, circuit, conditions, flow)
+        _check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
+        _check_currents(findings, circuit, conditions, flow, recorder)
         _check_ders(findings, circuit, conditions, solution)
         low, high = flow.draw_range_mva
         der_mw = solution.der_p_kw / 1e3
@@ -95,7 +100,8 @@ def verify_feeder(
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),
             max_limit_violation_pu=findings.max_limit_violation_pu,
         )
-    return FeederCheck(feeder.name, tuple(findings.violations), totals), findings.get_binding_limits()
+    excesses = tuple(recorder.rows) if recorder else ()
+    return FeederCheck(feeder.name, tuple(findings.violations), totals, excesses), findings.get_binding_limits()
 
 
 def _check_outage(
@@ -150,18 +156,24 @@ def _check_equations(findings: Findings, circuit: Circuit, flow: PowerFlow, base
 
 
 def _check_voltage_limits(
-    findings: Findings, circuit: Circuit, conditions: FeederConditions, voltage_pu: ComplexArray
+    findings: Findings,
+    circuit: Circuit,
+    conditions: FeederConditions,
+    voltage_pu: ComplexArray,
+    recorder: ExcessRecorder | None,
 ) -> None:
     limits = circuit.voltage_limits
     magnitude = np.abs(compute_port_voltages(limits.port, voltage_pu))
     magnitude[limits.is_line_to_line] /= np.sqrt(3)
     lower, upper = compute_voltage_bounds(conditions)
-    findings.check_bounds(
-        Elements(circuit.nodes.name, "node.", limits.port), "voltage", magnitude, (lower, upper), "pu"
-    )
+    ports = Elements(circuit.nodes.name, "node.", limits.port)
+    bounds = recorder.record_voltages(ports, magnitude, lower, upper) if recorder else (lower, upper)
+    findings.check_bounds(ports, "voltage", magnitude, bounds, "pu")
 
 
-def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederConditions, flow: PowerFlow) -> None:
+def _check_currents(
+    findings: Findings, circuit: Circuit, conditions: FeederConditions, flow: PowerFlow, recorder: ExcessRecorder | None
+) -> None:
     """Check the conductor ends that are near their limit; an element is reported once, by its most loaded end."""
     derated = circuit if conditions.rating_scale is None else scale_ratings(circuit, conditions.rating_scale)
     lines, rated = derated.lines, derated.elements.rated
@@ -183,11 +195,13 @@ def _check_currents(findings: Findings, circuit: Circuit, conditions: FeederCond
     rating_index = np.append(line, line_count + np.arange(len(rated.max_amps)))[terminal]
     line_max_amps = line_max * 1e3 / circuit.nodes.base_kv[np.append(lines.from_node, lines.to_node)]
     limit_a = np.append(line_max_amps, rated.max_amps)[terminal] * conditions.ampacity_scale
+    elements = Elements(np.concatenate((lines.name, circuit.elements.name)), key_index=owner)
+    current_a = loading[terminal] * limit_a
     findings.check_bounds(
-        Elements(np.concatenate((lines.name, circuit.elements.name)), key_index=owner),
+        elements,
         "current",
-        loading[terminal] * limit_a,
-        (None, limit_a),
+        current_a,
+        (None, recorder.record_currents(elements, current_a, limit_a) if recorder else limit_a),
         "A",
         base=limit_a,
         tolerance=RELATIVE_TOLERANCE,

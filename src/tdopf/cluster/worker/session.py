@@ -151,6 +151,8 @@ class Session:
             warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
             try:
                 model.begin_case(setup.overrides, history.settings, warm_start)
+                if setup.relaxation:
+                    model.solver.relax_limits(setup.relaxation)
             except Exception as error:
                 raise wrap_feeder_error(model.name, error) from error
             self._feeders[index] = _FeederState(setup, model, CommandLog(model.solver), _NO_ROWS)

@@ -25,6 +25,12 @@ class ItdConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     models: list[str]
 
 
+class EmergencyLimitsConfiguration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    voltage_min_pu: Annotated[float, msgspec.Meta(gt=0, le=1)]
+    voltage_max_pu: Annotated[float, msgspec.Meta(ge=1, le=10)]
+    rating_scale: Annotated[float, msgspec.Meta(ge=1, le=10)]
+
+
 class GridConfiguration(msgspec.Struct, frozen=True):
     name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
     transmission: str
@@ -46,6 +52,7 @@ class GridConfiguration(msgspec.Struct, frozen=True):
     max_tap_moves: _MoveCount | None = None
     max_capacitor_moves: _MoveCount | None = None
     secondary_cost_scale: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 1.0
+    emergency_limits: EmergencyLimitsConfiguration | None = None
 
 
 def parse_grid_configuration(data: bytes, source: str) -> GridConfiguration:

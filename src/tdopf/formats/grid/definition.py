@@ -21,6 +21,7 @@ from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.powsybl import reader as powsybl
 from tdopf.formats.powsybl.types import ConvertedCase, ElementName
 from tdopf.formats.tables.reader import Column, Table, parse_table
+from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
@@ -265,6 +266,10 @@ class _DefinitionReader:
     def _read_settings(self, network: TransmissionNetwork | None) -> GridSettings:
         keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves", "secondary_cost_scale")
         values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
+        if limits := self._configuration.emergency_limits:
+            values["emergency_limits"] = EmergencyLimits(
+                limits.voltage_min_pu, limits.voltage_max_pu, limits.rating_scale
+            )
         with self._collect_problems():
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)

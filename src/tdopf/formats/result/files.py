@@ -18,6 +18,7 @@ NODES_FILE = "nodes.parquet"
 LIMITS_FILE = "limits.parquet"
 INITIAL_STATE_FILE = "initial_state.parquet"  # Present only if the case depended on the previous result.
 DC_LINES_FILE = "dc_lines.parquet"  # Present only if the grid has DC lines.
+VIOLATIONS_FILE = "violations.parquet"  # Present only if the result is degraded.
 RESULT_FILES = (
     SUMMARY_FILE,
     "buses.parquet",
@@ -28,7 +29,7 @@ RESULT_FILES = (
     LIMITS_FILE,
     NODES_FILE,
 )
-_OPTIONAL_FILES = (INITIAL_STATE_FILE, DC_LINES_FILE)
+_OPTIONAL_FILES = (INITIAL_STATE_FILE, DC_LINES_FILE, VIOLATIONS_FILE)
 # A cluster computes these on request, and does not store them.
 DERIVED_FILES = BRANCHES_FILE, PRICES_FILE = "branches.parquet", "prices.parquet"
 _PENDING_SUMMARY_FILE = f"{SUMMARY_FILE}.tmp"

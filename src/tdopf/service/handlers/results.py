@@ -29,6 +29,7 @@ from tdopf.formats.result.files import (
     LIMITS_FILE,
     NODES_FILE,
     SUMMARY_FILE,
+    VIOLATIONS_FILE,
     decode_table,
 )
 from tdopf.formats.result.violations import encode_violations
@@ -120,7 +121,7 @@ async def list_binding_limits(
 async def list_violations(
     gateway: Gateway, grid: GridName, time: CaseName, feeder: _FeederFilter | None = None, limit: _RowLimit = 1000
 ) -> BindingLimits:
-    """List the limits that an infeasible case exceeds, the largest cause first.
+    """List the limits that an infeasible or degraded case exceeds, the largest cause first.
 
     Any other case has none.
     """
@@ -140,7 +141,7 @@ async def list_violations(
 async def get_violations_table(
     gateway: Gateway, request: web.Request, grid: GridName, time: CaseName
 ) -> web.StreamResponse:
-    """Download every limit that an infeasible case exceeds."""
+    """Download every limit that an infeasible or degraded case exceeds."""
     table = await _read_violations(gateway, await gateway.find_case(grid, time))
     return await send_file(request, table, PARQUET_MEDIA_TYPE)
 
@@ -150,6 +151,8 @@ async def _read_violations(gateway: Gateway, case: CaseRecord) -> bytes:
         raise ExpiredError(
             f"the violations of case {case.case_id} of grid {case.grid!r} are past their retention period"
         )
+    if case.result and case.violation_count:
+        return await gateway.results.read_small_file(case, VIOLATIONS_FILE)
     return await gateway.context.blobs.get(case.violations) if case.violations else encode_violations({})
 
 

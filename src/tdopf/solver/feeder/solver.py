@@ -5,6 +5,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.model.feeder_outage import build_open_feeder
 from tdopf.model.grid import Feeder, FeederConditions
+from tdopf.model.relaxation import LimitRelaxation, apply_relaxation
 from tdopf.model.solution import FeederSolution
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
@@ -41,6 +42,14 @@ class FeederSolver:
         if not conditions.in_service:
             feeder = build_open_feeder()
             self._formulation, self._conditions = Formulation(feeder, self._formulation.options), feeder.conditions
+        self._normal_conditions = self._conditions
+        self.relaxation: LimitRelaxation | None = None
+
+    def relax_limits(self, relaxation: LimitRelaxation | None) -> None:
+        """Replace the case's relaxation, from the next START on."""
+        self.relaxation, self._conditions = relaxation, self._normal_conditions
+        if relaxation:
+            self._conditions = apply_relaxation(self._formulation.circuit, self._conditions, relaxation)
 
     def end_case(self) -> None:
         """Free the iterate."""

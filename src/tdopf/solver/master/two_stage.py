@@ -43,15 +43,19 @@ def solve_two_stage(
     warm_start: bytes | None = None,
     options: SolverOptions = DEFAULT_OPTIONS,
     observe_iteration: Observer | None = None,
+    tries_once: bool = False,
 ) -> MasterResult:
-    """Return the optimum, or raise ``InfeasibleError`` or ``ConvergenceError``."""
+    """Return the optimum, or raise ``InfeasibleError`` or ``ConvergenceError``.
+
+    With ``tries_once``, a first run that fails raises ``ConvergenceError`` without a diagnosis.
+    """
     problem = MasterProblem(network, options)
     warm = decode_warm_start(problem, warm_start) if warm_start else None
     iterate = CoupledIterate(problem, Attachment(network, feeder_names, feeder_bus_numbers), pool)
     strategies, is_warm = list_cold_strategies(options), None
     while is_warm is None:
         with suppress(FeederStateLostError):
-            is_warm = _try_strategies(iterate, warm, strategies, observe_iteration)
+            is_warm = _try_strategies(iterate, warm, strategies, observe_iteration, tries_once=tries_once)
     statistics = SolveStatistics(
         objective=iterate.compute_objective(),
         master_iterations=iterate.iteration_count,
@@ -70,6 +74,8 @@ def _try_strategies(
     warm: MasterIterate | None,
     strategies: Sequence[SolverOptions],
     observe: Observer | None,
+    *,
+    tries_once: bool,
 ) -> bool:
     """Leave ``iterate`` at the optimum, and return whether the warm start led there."""
     feeder_names, bus_index = iterate.attachment.feeder_names, iterate.attachment.bus_index
@@ -95,6 +101,8 @@ def _try_strategies(
             follow_central_path(iterate, divide_dual_tolerances(strategy, divisor), observe, monitor)
             return is_warm
         except ConvergenceError as error:
+            if tries_once:
+                raise
             failure = error
         is_failing = find_failing_feeders(iterate.replies, bus_index, iterate.master.voltage, strategy)
         if has_devices:

@@ -197,7 +197,7 @@ class CaseRunner:
         return phases, {
             "epoch": final.tag.epoch,
             "attempt": final.tag.attempt,
-            "restarts": len(pool.attempts) - 1,
+            "restarts": pool.restart_count,
             "cold_feeders": final.cold_feeder_count,
             "hedged_requests": sum(audit.hedged_request_count for audit in audits),
             "discarded_replies": sum(audit.discarded_counts.total() for audit in audits),
@@ -215,6 +215,7 @@ class CaseRunner:
                 tables=manifest.files[SUMMARY_FILE].blobs[0],
                 objective=manifest.summary["objective"],
                 master_iterations=manifest.summary["master_iterations"],
+                violation_count=manifest.summary["violation_count"],
             )
             return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state) if warm_state else None)
 

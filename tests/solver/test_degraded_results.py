@@ -1,0 +1,199 @@
+"""Cases whose feeders cannot meet their normal limits, in a grid that declares emergency limits."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.encoding import encode_table
+from tdopf.formats.result.files import VIOLATIONS_FILE, decode_table
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.model import relaxation
+from tdopf.model.element_index import index_grid
+from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.model.errors import InputError
+from tdopf.results.pipeline import VerificationError
+from tdopf.solver.interface import InfeasibleError
+from testbed.discrete_controls import enable_discrete_controls
+from testbed.grids import FEEDER_FIXTURES, write_grid_directory
+from testbed.infeasible_grids import create_limits_forecast, find_largest_voltage_minimum, write_infeasible_grid
+
+LIMITS = EmergencyLimits(voltage_min_pu=0.9, voltage_max_pu=1.1, rating_scale=1.25)
+STIFF_TRANSMISSION = """mpc.version = '2';
+mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 230 1 1 1; 2 1 10 2 0 0 1 1 0 230 1 1.1 0.9];
+mpc.gen = [1 0 0 500 -500 1 100 1 500 0];
+mpc.branch = [1 2 0.001 0.01 0 0 0 0 0 0 1 -360 360];
+mpc.gencost = [2 0 0 2 30 0];
+"""
+
+
+def set_limits(grid, limits=LIMITS):
+    return replace(grid, header=replace(grid.header, settings=replace(grid.header.settings, emergency_limits=limits)))
+
+
+def read_summary(files):
+    return json.loads(files["summary.json"])
+
+
+def read_rows(files, name=VIOLATIONS_FILE):
+    return decode_table(files[name]).to_pylist()
+
+
+def solve_and_verify(grid, forecast):
+    files = solve_grid(grid, forecast, process_count=1)
+    assert verify_result(grid, forecast, files).violations == ()
+    return files
+
+
+def create_stiff_grid(directory, feeder, **settings):
+    """Return a grid whose one feeder has a bus voltage of about 1 pu, whatever the solver does."""
+    (directory / "stiff.m").write_text(STIFF_TRANSMISSION)
+    row = {
+        "feeder": feeder,
+        "bus": 2,
+        "model": FEEDER_FIXTURES[feeder],
+        "source_ratio": settings.pop("source_ratio", 1),
+    }
+    return set_limits(read_grid_directory(write_grid_directory(directory, "stiff.m", [row], **settings)))
+
+
+@pytest.fixture(scope="module")
+def overloaded_case(grid):
+    """One line of the feeder "radial" is derated so far that it exceeds its emergency limit."""
+    forecast = parse_forecast(b"feeder,element,rating_scale\nradial,line.head_a,0.1\n", index_grid(grid))
+    return set_limits(grid), forecast, solve_and_verify(set_limits(grid), forecast)
+
+
+def test_feasible_case_has_the_ordinary_result(grid):
+    ordinary, files = solve_grid(grid, None, process_count=1), solve_and_verify(set_limits(grid), None)
+    summaries = [json.loads(each.pop("summary.json")) | {"solve_seconds": 0} for each in (ordinary, files)]
+    assert files == ordinary
+    assert summaries[0] == summaries[1]
+    assert summaries[0]["degraded"] is False
+
+
+@pytest.mark.parametrize("shortfall_pu", [0.0005, 0.004])
+def test_excess_is_the_least_that_a_bisection_finds(grid, shortfall_pu):
+    with LocalSolver(grid, process_count=1) as solver:
+        reachable_pu = find_largest_voltage_minimum(solver, grid, "passive", 2e-5)
+    forecast = create_limits_forecast(grid, {"passive": {"voltage_min_pu": reachable_pu + shortfall_pu}})
+    with pytest.raises(InfeasibleError):
+        solve_grid(grid, forecast, process_count=1)
+    files = solve_and_verify(set_limits(grid), forecast)
+    summary, rows = read_summary(files), read_rows(files)
+    assert (summary["degraded"], summary["violation_count"], summary["emergency_feeder_count"]) == (True, len(rows), 0)
+    assert rows[0]["feeder"] == "passive"
+    assert max(abs(row["value"] - row["bound"]) for row in rows) <= shortfall_pu + 1.2 * relaxation.VOLTAGE_MARGIN_PU
+
+
+def test_feeder_beyond_its_emergency_limit_is_held_at_its_least_violation(grid, overloaded_case):
+    _, forecast, files = overloaded_case
+    with pytest.raises(InfeasibleError) as failure:
+        solve_grid(grid, forecast, process_count=1)
+    (row,) = read_rows(files)
+    assert (row["feeder"], row["element"], row["exceeds_emergency"]) == ("radial", "line.head_a", True)
+    assert row["emergency_bound"] == pytest.approx(1.25 * row["bound"])
+    assert row["value"] == pytest.approx(failure.value.violations["radial"].value[0], rel=0.02)
+    assert read_summary(files)["emergency_feeder_count"] == 1
+
+
+def test_emergency_limit_holds_at_the_expense_of_a_normal_one(tmp_path):
+    grid = create_stiff_grid(tmp_path, "radial", voltage_min_pu=1.04, voltage_max_pu=1.041)
+    transmission = grid.header.transmission
+    buses = replace(transmission.buses, voltage_min_pu=np.full(2, 0.9), voltage_max_pu=np.full(2, 1.1))
+    grid = replace(grid, header=replace(grid.header, transmission=replace(transmission, buses=buses)))
+    highest_pu = max(row["value"] for row in read_rows(solve_and_verify(grid, None)))
+    emergency_pu = highest_pu - 0.003
+    assert emergency_pu > 1.041
+    files = solve_and_verify(set_limits(grid, replace(LIMITS, voltage_max_pu=emergency_pu)), None)
+    assert read_summary(files)["emergency_feeder_count"] == 0
+    assert max(row["value"] for row in read_rows(files)) <= emergency_pu + 1e-6
+
+
+def test_taps_move_toward_feasibility_until_the_result_is_ordinary(tmp_path):
+    (tmp_path / "levels.csv").write_text("feeder,min_kv,voltage_min_pu\n*,60,0.9\n")
+    grid = create_stiff_grid(tmp_path, "regulators", source_ratio=0.93, voltage_levels="levels.csv")
+    grid, largest_excesses = enable_discrete_controls(grid, max_tap_moves=1), []
+    with LocalSolver(grid, process_count=1) as solver:
+        for _ in range(8):
+            files = solver.solve_forecast(None)
+            assert verify_result(grid, None, files).passed
+            assert read_summary(files)["held_device_count"] == 0
+            rows = read_rows(files) if VIOLATIONS_FILE in files else []
+            largest_excesses.append(max((abs(row["value"] - row["bound"]) for row in rows), default=0.0))
+    degraded_count = np.count_nonzero(largest_excesses)
+    assert 2 <= degraded_count < 8
+    assert (np.diff(largest_excesses[: degraded_count + 1]) < -0.002).all()
+
+
+def test_excess_that_no_tap_removes_does_not_stop_the_taps_from_removing_others(tmp_path):
+    grid = enable_discrete_controls(create_stiff_grid(tmp_path, "regulators", source_ratio=0.92), max_tap_moves=1)
+    with LocalSolver(grid, process_count=1) as solver:
+        results = [read_rows(solver.solve_forecast(None)) for _ in range(6)]
+    first, last = (
+        min((row["value"] for row in rows if "source" not in row["element"]), default=1) for rows in results[::5]
+    )
+    assert first < 0.92 and last > 0.945
+
+
+def test_limits_that_admit_only_fractional_taps_are_exceeded(tmp_path):
+    grid = enable_discrete_controls(create_stiff_grid(tmp_path, "regulators", voltage_min_pu=0.9, voltage_max_pu=1.1))
+    table = b"feeder,element,voltage_min_pu,voltage_max_pu\nregulators,bus.r,0.9999,1.0001\n"
+    files = solve_and_verify(grid, parse_forecast(table, index_grid(grid)))
+    assert all(row["element"].startswith("node.r.") and abs(row["value"] - 1) < 0.004 for row in read_rows(files))
+
+
+@pytest.mark.parametrize("defect", ["feeder_voltage", "feeder_current", "exclusive_windows"])
+def test_only_the_feeders_at_fault_exceed_a_limit(tmp_path, defect):
+    names = write_infeasible_grid(tmp_path, defect)
+    rows = read_rows(solve_and_verify(set_limits(read_grid_directory(tmp_path, process_count=1)), None))
+    assert set() < {row["feeder"] for row in rows} <= set(names)
+
+
+@pytest.mark.parametrize("defect", ["branch_rating", "generator_capacity"])
+def test_transmission_limits_are_never_exceeded(tmp_path, defect):
+    write_infeasible_grid(tmp_path, defect)
+    with pytest.raises(InfeasibleError, match="deficit"):
+        solve_grid(set_limits(read_grid_directory(tmp_path, process_count=1)), None, process_count=1)
+
+
+def test_release_check_enforces_the_emergency_limits(overloaded_case, monkeypatch):
+    grid, forecast, _ = overloaded_case
+    monkeypatch.setattr(relaxation.LimitRelaxation, "is_within_emergency_limits", lambda _: True)
+    monkeypatch.setattr(relaxation.LimitRelaxation, "compute_rating_scale", lambda *_: 10.0)
+    with pytest.raises(VerificationError, match=r"line\.head_a: current_max"):
+        solve_grid(grid, forecast, process_count=1)
+
+
+def test_verification_refuses_an_excess_that_is_not_stated_exactly(overloaded_case):
+    grid, forecast, files = overloaded_case
+    table = decode_table(files[VIOLATIONS_FILE])
+
+    def replace_column(name, value):
+        return files | {
+            VIOLATIONS_FILE: encode_table(table.set_column(table.column_names.index(name), name, [[value]]))
+        }
+
+    def list_limits(changed_files, changed_grid=grid):
+        return [violation.limit for violation in verify_result(changed_grid, forecast, changed_files).violations]
+
+    assert list_limits(files, set_limits(grid, None)) == ["current_max"]
+    assert list_limits({name: data for name, data in files.items() if name != VIOLATIONS_FILE}) == ["current_max"]
+    assert list_limits(replace_column("exceeds_emergency", False)) == ["current_max"]
+    assert list_limits(replace_column("value", 1.0)) == ["violation_value"]
+    assert list_limits(replace_column("element", "line.a_b")) == ["missing_row"]
+    summary = json.dumps(read_summary(files) | {"degraded": False}).encode()
+    assert list_limits(files | {"summary.json": summary}) == ["degraded"]
+    with pytest.raises(InputError, match="format_version 1"):
+        list_limits(files | {VIOLATIONS_FILE: encode_table(table.replace_schema_metadata({"format_version": "2"}))})
+
+
+def test_invalid_emergency_limits_are_refused_by_name(tmp_path):
+    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 0.8}
+    with pytest.raises(InputError, match=r"emergency_limits.*>= 1.*rating_scale"):
+        read_grid_directory(write_grid_directory(tmp_path, emergency_limits=limits))
