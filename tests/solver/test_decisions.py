@@ -120,3 +120,14 @@ def test_later_runs_take_shorter_steps_to_the_same_tolerances():
         assert options.voltage_radius_pu < first.voltage_radius_pu
         for name in ("primal_tolerance", "dual_tolerance", "worst_dual_tolerance", "relative_gap"):
             assert getattr(options, name) == getattr(first, name)
+
+
+def test_rounding_waits_until_the_feeders_draw_the_masters_power():
+    snapshot = create_snapshot(relative_mismatch=1e-2)._replace(has_relaxed_devices=True)
+    assert list_statuses([snapshot]) == [Status.PROGRESSING]
+
+
+@pytest.mark.parametrize(("primal", "dual", "expected"), [(1e-2, 0.0, True), (1e-6, 0.0, False), (1e-2, 1e-3, False)])
+def test_stationary_point_far_from_balance_gets_a_proximal_term_at_any_barrier(primal, dual, expected):
+    _, progress = assess_iterate(create_snapshot(1e-5, primal=primal, dual=dual), Progress(), OPTIONS)
+    assert (progress.final_weight > 0) == expected

@@ -47,7 +47,8 @@ class SolverOptions:
     final_barrier_range: Range = (1e-9, 3e-6)  # within the range that double precision supports.
     final_barrier_factor: float = 1.5  # A barrier within this factor of the final one counts as final.
     rounding_barrier: float = 1e-4  # Discrete devices are rounded at this barrier,
-    rounded_barrier: float = 3e-3  # and the solve continues from this one.
+    rounding_mismatch: float = 1e-4  # once the feeders' total power mismatch is this fraction of their total size,
+    rounded_barrier: float = 3e-4  # and the solve continues from this one.
 
     # The master's Newton direction.
     overshoot: float = 1.0  # How far a step may cross a limit, from 0 (a classical interior-point step) to 1.
@@ -94,6 +95,7 @@ class SolverOptions:
 
     # The proximal term that grows once the point is stationary, so that the remaining steps only restore balance.
     final_weight_range: Range = (0.1, 1e4)
+    flat_primal_tolerance: float = 100.0  # Above the final barrier, it starts at this primal residual per barrier.
     final_weight_growth: float = 10.0
     final_weight_decay: float = 3.0
     master_final_weight_factor: float = 3.0  # The master's weight over the feeders'.

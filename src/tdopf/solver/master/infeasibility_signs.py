@@ -15,13 +15,13 @@ class InfeasibilityMonitor:
         self._options = options
         self._violations: deque[FloatArray] = deque(maxlen=options.steady_iteration_count)
         self._lengths: deque[float] = deque(maxlen=options.steady_iteration_count - 1)
-        self._smallest_error, self._stagnation_count = np.inf, 0
+        self._smallest_error, self._smallest_objective, self._stagnation_count = np.inf, np.inf, 0
 
     def suggests_infeasibility(self, iterate: CoupledIterate) -> bool:
         """Record ``iterate``, and return whether a violation is steady, none falls, or the multipliers diverge."""
         if not iterate.length:  # A start or a recentring, which moves the iterate away from its limits.
             self._violations.clear()
-            self._smallest_error = np.inf
+            self._smallest_error = self._smallest_objective = np.inf
         is_steady, is_stagnant = self._record_violations(iterate), self._record_error(iterate)
         return is_steady or is_stagnant or iterate.point.dual_scale > self._options.diverged_dual_scale
 
@@ -40,7 +40,11 @@ class InfeasibilityMonitor:
 
     def _record_error(self, iterate: CoupledIterate) -> bool:
         error, options = iterate.residuals.largest_primal, self._options
-        self._stagnation_count += 1
-        if error < max(options.stagnation_ratio * self._smallest_error, options.smallest_steady_violation):
+        # Long steps along the curved constraints of a nonconvex problem keep the error large, but lower the cost.
+        objective = iterate.estimate_balanced_objective()
+        self._stagnation_count += objective >= self._smallest_objective
+        self._smallest_objective = min(objective, self._smallest_objective)
+        if error < options.stagnation_ratio * self._smallest_error:
             self._smallest_error, self._stagnation_count = error, 0
-        return self._stagnation_count >= options.stagnation_limit
+        was_feasible = self._smallest_error < options.smallest_steady_violation
+        return self._stagnation_count >= options.stagnation_limit and not was_feasible

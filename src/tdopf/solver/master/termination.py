@@ -67,15 +67,22 @@ def adapt_final_weight(weight: float, is_stationary: bool, options: SolverOption
 
 def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOptions) -> tuple[Status, Progress]:
     """Return what the loop does next, and the updated record of its progress."""
-    if snapshot.has_relaxed_devices and snapshot.barrier <= options.rounding_barrier:
+    is_matched = snapshot.residuals.relative_mismatch <= options.rounding_mismatch
+    if snapshot.has_relaxed_devices and snapshot.barrier <= options.rounding_barrier and is_matched:
         return Status.READY_TO_ROUND, Progress(restoration_count=progress.restoration_count)
     error = compute_error(snapshot.residuals, options)
     is_final = is_barrier_final(snapshot.barrier, snapshot.final_barrier, options)
-    is_stationary = is_final and _is_stationary(snapshot, progress.objective, options)
-    if is_stationary and error <= 1:
+    is_stationary = _is_stationary(snapshot, progress.objective, options)
+    if is_final and is_stationary and error <= 1 and not snapshot.has_relaxed_devices:
         return Status.CONVERGED, progress
-    is_stationary &= snapshot.residuals.worst_dual <= options.worst_dual_tolerance
-    final_weight = adapt_final_weight(progress.final_weight, is_stationary, options) if is_final else 0.0
+    # Where prices are almost zero, steps along flat directions are long, and their second-order errors dominate.
+    residuals, level = snapshot.residuals, max(snapshot.barrier, options.primal_tolerance)
+    if progress.final_weight or residuals.largest_primal > options.flat_primal_tolerance * level:
+        is_stationary = residuals.dual <= options.dual_tolerance
+    else:
+        is_stationary &= is_final
+    is_stationary &= residuals.worst_dual <= options.worst_dual_tolerance
+    final_weight = adapt_final_weight(progress.final_weight, is_stationary, options)
     progress = progress._replace(objective=snapshot.objective, final_weight=final_weight)
 
     # A lower cost counts as progress once it exceeds a fraction of what the barrier itself adds to the cost.
