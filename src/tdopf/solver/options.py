@@ -52,7 +52,6 @@ class SolverOptions:
 
     # The master's Newton direction.
     overshoot: float = 1.0  # How far a step may cross a limit, from 0 (a classical interior-point step) to 1.
-    margin: float = 0.1  # Times the barrier's square root: added to each slack, so that a tiny one cannot block a step.
     corrector_length_ratio: float = 0.8  # A corrector is dropped if it shrinks the product of the step lengths more.
     inertia_regularization: tuple[float, float, float] = (1e-10, 1e-4, 1e16)  # The smallest, first and largest.
     inertia_decay: float = 3.0  # The first trial is the last regularization over this.
@@ -163,7 +162,6 @@ class SolverOptions:
     feeder_violation_tolerance: float = 300.0
     largest_decrease: float = 2.0  # the next step lowers no slack or dual by more than this times its value,
     smallest_solved_length: float = 0.5  # and that step can be this long.
-    overshoot_halving_steps: tuple[int, ...] = (3, 4)  # Steps that overshoot can cycle; a long solve overshoots less.
     # The proximal weight of the controls, per unit of their ranges; see feeder/trust_region.py.
     proximal_weight_per_root_barrier: float = 3.0  # Its floor, which limits steps along almost flat directions.
     proximal_decay: float = 4.0  # Per step.
@@ -173,9 +171,6 @@ class SolverOptions:
     control_radius: float = 0.5  # Of a control's range. A longer step raises the weight by its excess,
     largest_proximal_growth: float = 10.0  # up to this factor,
     largest_control_step: float = 0.7  # and is shortened to this.
-    reversed_step_fraction: float = 0.5  # A step that undoes this much of the last one is halved,
-    reversal_proximal_growth: float = 4.0  # and raises the weight by this factor.
-    balancing_step_limit: int = 3  # Steps that only reduce the primal residual, once the point is stationary.
     control_margin: float = 0.5  # A step may cross a control's bound by this fraction of its range,
     limit_overshoot: float = 0.2  # and a limit by this fraction of its present distance
     limit_margin: float = 0.03  # plus this many pu times the barrier's square root.

@@ -9,8 +9,6 @@ the master's next step removes it.
 import math
 from typing import NamedTuple, Self
 
-import numpy as np
-
 from tdopf.solver.feeder.kernels.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_VOLTAGE, NEWTON
 from tdopf.solver.feeder.subproblem import Subproblem, predict_response
 from tdopf.solver.feeder.trust_region import take_trusted_step
@@ -109,17 +107,14 @@ def solve_barrier_problem(
     """
     barrier, options = subproblem.barrier, subproblem.options
     subproblem.regularization_floor *= options.proximal_floor_decay
-    move = np.zeros(len(subproblem.iterate.control))
-    for step_count in range(step_limit):
+    for _ in range(step_limit):
         if is_stationary and subproblem.residuals.violation <= options.primal_tolerance:
             return
-        if step_count in options.overshoot_halving_steps:
-            overshoot /= 2
         rise, marginal_step = _compute_boundary_step(subproblem, boundary)
         length, decrease = subproblem.compute_step(barrier, subproblem.voltage + rise, marginal_step, overshoot)
         if not is_stationary and _is_level_solved(subproblem, length, decrease):
             return
-        move = take_trusted_step(subproblem, barrier, length, previous=move)
+        take_trusted_step(subproblem, barrier, length)
 
 
 def _is_level_solved(subproblem: Subproblem, length: float, decrease: float) -> bool:
@@ -132,13 +127,3 @@ def _is_level_solved(subproblem: Subproblem, length: float, decrease: float) -> 
         and residuals.dual <= options.feeder_dual_tolerance * barrier
         and (subproblem.softness > 0 or residuals.violation <= options.feeder_violation_tolerance * barrier)
     )
-
-
-def reduce_primal_residual(subproblem: Subproblem, tolerance: float, overshoot: float) -> None:
-    """Take a few Newton steps at the present voltage and marginal values, each of which would cost a round later."""
-    for _ in range(subproblem.options.balancing_step_limit):
-        if subproblem.residuals.primal <= tolerance:
-            return
-        length = subproblem.compute_step(subproblem.barrier, subproblem.voltage, 0j, overshoot)[0]
-        subproblem.take_step(subproblem.barrier, length)
-        subproblem.linearize()

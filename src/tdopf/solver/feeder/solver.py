@@ -8,7 +8,7 @@ from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.relaxation import LimitRelaxation, apply_relaxation
 from tdopf.model.solution import FeederSolution
 from tdopf.model.violations import ViolatedLimits
-from tdopf.solver.feeder.barrier_problem import Boundary, reduce_primal_residual, solve_barrier_problem
+from tdopf.solver.feeder.barrier_problem import Boundary, solve_barrier_problem
 from tdopf.solver.feeder.devices import find_held_devices, get_device_settings, hold_devices
 from tdopf.solver.feeder.kernels.layout import VOLTAGE
 from tdopf.solver.feeder.model.formulation import Formulation
@@ -168,6 +168,4 @@ class FeederSolver:
         take_trusted_step(subproblem, barrier, min(length, master_length), master_length)
         is_stationary, step_limit = parameters.final_weight > 0, int(parameters.feeder_step_limit)
         solve_barrier_problem(subproblem, boundary, overshoot, step_limit, is_stationary=is_stationary)
-        if is_stationary:
-            reduce_primal_residual(subproblem, subproblem.options.primal_tolerance / 2, overshoot)
         return True

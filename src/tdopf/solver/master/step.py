@@ -56,9 +56,7 @@ class _StepProblem:
         voltages = self._restrict_voltages(direction, barrier)
         powers = self.models.restrict_powers(direction, self.options)
         # Larger duals raise the prices further, so excessive prices are treated first.
-        return (
-            self._restrict_prices(direction, barrier) or self._restrict_slacks(direction, barrier) or voltages or powers
-        )
+        return self._restrict_prices(direction, barrier) or self._restrict_slacks(direction) or voltages or powers
 
     def _restrict_voltages(self, direction: MasterIterate, barrier: float) -> bool:
         """Keep each voltage within a radius and within the windows of its bus's feeders."""
@@ -92,12 +90,12 @@ class _StepProblem:
         )
         return True
 
-    def _restrict_slacks(self, direction: MasterIterate, barrier: float) -> bool:
+    def _restrict_slacks(self, direction: MasterIterate) -> bool:
         """Raise the duals of the inequalities that shorten the step, which raises their curvature ``z / s``."""
         options, point, iterate = self.options, self.point, self.point.iterate
-        if compute_length(iterate, direction, barrier, options) >= options.smallest_unblocked_length:
+        if compute_length(iterate, direction, options) >= options.smallest_unblocked_length:
             return False
-        decrease = -direction.s / (iterate.s + options.margin * barrier**0.5)
+        decrease = -direction.s / iterate.s
         # An inequality that is violated already needs its whole step.
         rows = np.flatnonzero((decrease > 1) & (point.slack_residual > -iterate.s))
         dual = iterate.z.copy()

@@ -10,16 +10,13 @@ from tdopf.solver.transmission.problem import MasterPoint
 from tdopf.solver.units import FRACTION_TO_BOUNDARY
 
 
-def _compute_lengths(
-    iterate: MasterIterate, direction: MasterIterate, barrier: float, options: SolverOptions
-) -> tuple[float, float]:
-    widened = replace(iterate, s=iterate.s + options.margin * barrier**0.5)
-    return compute_step_lengths(widened, direction, FRACTION_TO_BOUNDARY + options.overshoot)
+def _compute_lengths(iterate: MasterIterate, direction: MasterIterate, options: SolverOptions) -> tuple[float, float]:
+    return compute_step_lengths(iterate, direction, FRACTION_TO_BOUNDARY + options.overshoot)
 
 
-def compute_length(iterate: MasterIterate, direction: MasterIterate, barrier: float, options: SolverOptions) -> float:
+def compute_length(iterate: MasterIterate, direction: MasterIterate, options: SolverOptions) -> float:
     """Return the largest step length, at most 1, at which no slack overshoots by more than ``options`` allow."""
-    return _compute_lengths(iterate, direction, barrier, options)[0]
+    return _compute_lengths(iterate, direction, options)[0]
 
 
 def _measure_constraint_curvature(
@@ -51,12 +48,12 @@ def correct_direction(
     correction ``a`` times, hence the factor ``a``.
     """
     iterate = system.point.iterate
-    length, dual_length = _compute_lengths(iterate, direction, barrier, options)
+    length, dual_length = _compute_lengths(iterate, direction, options)
     balance_term, inequality_term = _measure_constraint_curvature(system.point, direction, length)
     target = barrier - min(length, dual_length) * direction.s * direction.z - iterate.z * inequality_term
     corrected = system.compute_direction(target, draw + balance_term, voltage_gradient)
     corrected.s[:] += inequality_term
-    corrected_length, corrected_dual_length = _compute_lengths(iterate, corrected, barrier, options)
+    corrected_length, corrected_dual_length = _compute_lengths(iterate, corrected, options)
     if corrected_length * corrected_dual_length < options.corrector_length_ratio * length * dual_length:
         return direction, length
     return corrected, corrected_length
