@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: The setpoints of grid {{ $labels.grid }} are stale. `tdopf latest` gives the reason.
 
+      - alert: TdopfResultDegraded
+        expr: max by (job, grid) (tdopf_latest_degraded) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The setpoints of grid {{ $labels.grid }} exceed normal limits. `tdopf export violations` lists them.
+
       - alert: TdopfNoResult
         expr: |
           max by (job, grid) (tdopf_last_failure_timestamp_seconds)

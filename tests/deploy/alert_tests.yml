@@ -19,6 +19,19 @@ tests:
               summary: The setpoints of grid north are stale. `tdopf latest` gives the reason.
       - {eval_time: 2m, alertname: TdopfResultStale}
 
+  - name: a degraded result is followed by an ordinary one
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_latest_degraded{job="tdopf", instance="a", grid="north"}', values: 1 0}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TdopfResultDegraded
+        exp_alerts:
+          - exp_labels: {job: tdopf, grid: north, severity: warning}
+            exp_annotations:
+              summary: The setpoints of grid north exceed normal limits. `tdopf export violations` lists them.
+      - {eval_time: 1m, alertname: TdopfResultDegraded}
+
   - name: a grid's first forecast fails and its second is published
     interval: 1m
     input_series:

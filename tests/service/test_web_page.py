@@ -336,6 +336,19 @@ def test_failure_of_the_first_forecast_is_obvious(cluster, client, grid, page):
     expect(page.locator("#violations")).to_be_hidden()
 
 
+def test_degraded_result_is_obvious(cluster, client, page, tmp_path):
+    limits = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25}
+    client.add_grid(write_grid(tmp_path, "overloaded", emergency_limits=limits))
+    summary = publish_forecast(client, "overloaded", 0, INFEASIBLE_FORECAST).summary
+    open_dashboard(page, cluster, "overloaded")
+    expect(page.locator("#latest-state .bad")).to_have_text("degraded")
+    expect(page.locator("#latest-alerts .bad")).to_contain_text("feeders beyond their emergency limits: 1")
+    expect(page.locator("#violations tbody tr")).to_have_count(summary.violation_count)
+    publish_forecast(client, "overloaded", 1)
+    expect(page.locator("#latest-state")).to_have_text("fresh")
+    expect(page.locator("#violations")).to_be_hidden()
+
+
 def test_voltage_profile_names_its_extremes_and_the_node_under_the_pointer(cluster, http, objectives, page):
     profile = http.get("/v1/grids/north/results/latest/feeders/regulators/voltages").json()
     nodes = sorted((node for node in profile["nodes"] if node["is_limited"]), key=lambda node: node["vm_pu"])

@@ -40,8 +40,8 @@ function renderPanels(state) {
     card.hidden = !isHealth && !grid;
     card.classList.toggle("outdated", isHealth ? Boolean(state.healthFailure) : state.gridFailures.length > 0);
   }
-  // A failed forecast's violations replace the flows of the result that it made stale.
-  getElement(state.failedCase?.violation_count ? "branches" : "violations").hidden = true;
+  // The violations of a failed forecast or a degraded result replace the flows.
+  getElement(state.violatingCase ? "branches" : "violations").hidden = true;
   getElement("contingencies").hidden ||= state.screening === null;
   renderLatest(state);
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
@@ -49,7 +49,7 @@ function renderPanels(state) {
   renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder);
   renderIfChanged(renderContingencies, state.screening);
   renderIfChanged(renderBranches, state.branches);
-  renderIfChanged(renderViolations, state.failedCase, state.violations);
+  renderIfChanged(renderViolations, state.violatingCase, state.violations);
   renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints);
   renderIfChanged(renderCases, state.cases);
   renderIfChanged(renderConvergence, state.progress, state.progressCase);

@@ -41,8 +41,11 @@ function readGrid(read, grid, caseKind) {
   const [latest, forecasts, progress] = ["latest", "forecasts", "progress"].map(poll);
   const progressCases = progress && poll(progress.case_id.startsWith("study-") ? "studies" : "forecasts");
   const failedCase = findFailedCase(forecasts);
-  const violations = !failedCase?.violation_count ? null : readResource(
-    ["forecasts", `${failedCase.forecast_time}-r${failedCase.revision}`, "violations"],
+  // An infeasible forecast, or else the latest result if it is degraded.
+  const violatingCase = [failedCase, latest].find((item) => item?.violation_count);
+  const violatingCaseId = violatingCase && `${violatingCase.forecast_time}-r${violatingCase.revision}`;
+  const violations = !violatingCase ? null : readResource(
+    ["forecasts", violatingCaseId, "violations"],
     { parameters: { limit: MAX_ROW_COUNT } },
   );
 
@@ -57,7 +60,7 @@ function readGrid(read, grid, caseKind) {
   const feeders = modelNumber && readResource(["feeders"], { parameters: { model: modelNumber } });
   const feeder = feeders && resolveSelection("feeder", feeders, feeders[0]);
   return {
-    latest, forecasts, progress, failedCase, violations, result, feeders, feeder,
+    latest, forecasts, progress, failedCase, violatingCase, violations, result, feeders, feeder,
     progressCase: progressCases?.find((item) => item.case_id === progress.case_id),
     cases: poll(caseKind),
     model: models?.find((item) => item.number === modelNumber),

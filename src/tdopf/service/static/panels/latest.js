@@ -6,8 +6,19 @@ import { getGatewayTime } from "../queries.js";
 import { describeScreening } from "./contingencies.js";
 import { countCongestedBranches } from "./limits.js";
 
+const getDegradedColor = (latest) => (latest.emergency_feeder_count ? "bad" : "warning");
+
+function describeDegradation(latest) {
+  const counts = joinNotes(
+    `exceeded normal limits: ${formatNumber(latest.violation_count)}`,
+    `feeders beyond their emergency limits: ${formatNumber(latest.emergency_feeder_count)}`,
+  );
+  return [`Degraded: ${counts}`, getDegradedColor(latest)];
+}
+
 function describeState(latest, failedCase, isOutdated) {
   if (isOutdated) return ["unknown", "bad"];
+  if (latest?.degraded && !latest.stale) return ["degraded", getDegradedColor(latest)];
   if (latest) return latest.stale ? ["stale", failedCase ? "bad" : "warning"] : ["fresh", "good"];
   if (latest === undefined) return ["loading", "neutral"];
   return failedCase ? [formatIdentifier(failedCase.status), "bad"] : ["none yet", "neutral"];
@@ -19,6 +30,7 @@ function listAlerts(latest, failedCase) {
   }
   return [
     ...(latest?.stale ? [[`Stale: ${latest.stale_reason}`, failedCase ? "bad" : "warning"]] : []),
+    ...(latest?.degraded ? [describeDegradation(latest)] : []),
     ...(latest?.warnings ?? []).map((warning) => [`Warning: ${warning}`, "warning"]),
   ];
 }

@@ -1,4 +1,4 @@
-// The limits that bind in the latest result, its most loaded branches, and the limits that a failed forecast exceeds.
+// The limits that bind in the latest result, its most loaded branches, and the limits that a failed or degraded forecast exceeds.
 
 import { createElement, createTable, setPanel, setPlaceholder } from "../elements.js";
 import { formatCaseId, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
@@ -58,8 +58,9 @@ export function renderBranches(reply) {
   setPanel("branches", `Losses ${formatNumber(reply.loss_mw, 1)} MW`, createTable(BRANCH_COLUMNS, reply.branches));
 }
 
-export function renderViolations(failedCase, reply) {
+export function renderViolations(violatingCase, reply) {
   if (!reply) return setPlaceholder("violations", [reply], "The list has expired.");
-  const table = createTable([ELEMENT_COLUMN, LIMIT_COLUMN, VALUE_COLUMN, BOUND_COLUMN], reply.limits, { getColor: () => "bad" });
-  setPanel("violations", `${formatRowCount(reply)} in ${formatCaseId(failedCase.case_id)}`, table);
+  const getColor = (row) => (violatingCase.degraded && !row.exceeds_emergency ? "warning" : "bad");
+  const table = createTable([ELEMENT_COLUMN, LIMIT_COLUMN, VALUE_COLUMN, BOUND_COLUMN], reply.limits, { getColor });
+  setPanel("violations", `${formatRowCount(reply)} in ${formatCaseId(violatingCase.case_id ?? violatingCase.forecast_time)}`, table);
 }
