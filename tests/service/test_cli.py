@@ -151,6 +151,7 @@ def test_policy_changes_only_the_given_settings(tdopf, grid):
         "interval_seconds": 300,
         "result_retention_seconds": None,
         "nodes_retention_seconds": 5400,
+        "screens_contingencies": False,
     }
 
 
