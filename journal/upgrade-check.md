@@ -41,10 +41,11 @@ own `small_grid` fixture fails, because a storage unit's 108 kW exceed the 105 k
 
 ## Further grids
 
-Four PGLib networks that the real day does not use each got 21 public feeders, among them the unbalanced IEEE 8500, the
+Eight PGLib networks that the real day does not use each got 21 public feeders, among them the unbalanced IEEE 8500, the
 SMART-DS PV deployment and PowerModelsITD's three-bus feeders. PV, storage and generators were added at load buses, with the
 engine's default cut-in and idling loss. Taps were optimized, ramps were 10% of `Pmax` and at least 5 MW, and voltage limits
-0.9-1.06 pu. Each load and PV system followed a SMART-DS profile from 15:00 to 19:00, on a local cluster of three workers at 971792b.
+0.9-1.06 pu. Each load and PV system followed a SMART-DS profile from 15:00 to 19:00, on a local cluster of three workers
+(the first four at 971792b, the others at 75324ae).
 
 Every twelfth result was replayed for all feeders in the OpenDSS engine, with the original devices.
 
@@ -54,5 +55,13 @@ Every twelfth result was replayed for all feeders in the OpenDSS engine, with th
 | `case588_sdet` | 48 of 48 | 12; 17 | 1.9·10⁻⁸ | 2.1·10⁻⁷ |
 | `case793_goc` | 48 of 48 | 12; 20 | 1.4·10⁻⁸ | 5.4·10⁻⁸ |
 | `case1354_pegase` | 48 of 48 | 12; 32 | 3.8·10⁻⁸ | 1.5·10⁻⁷ |
+| `case300_ieee` | 48 of 48 | 12; 23 | 1.4·10⁻⁸ | 8.4·10⁻⁸ |
+| `case500_goc__sad` | 48 of 48 | 12; 50 | 3.3·10⁻⁸ | 6.1·10⁻⁸ |
+| `case2383wp_k` | 48 of 48 | 12.5; 24 | 1.4·10⁻⁸ | 1.7·10⁻⁷ |
+| `case1888_rte` | 0 of 48 | | | |
+| `case1888_rte`, `source_ratio` 0.95 | 48 of 48 | 16; 121 | 1.4·10⁻⁸ | 5.7·10⁻⁸ |
+
+The first `case1888_rte` grid is infeasible, as every reason said. Bus 1800 has a minimum of 1.039 pu, and the IEEE 13
+regulator behind it is still at 1.072 pu after its four moves.
 
 The voltages of the three PowerModelsITD feeders were not compared, because their models do not compute voltage bases.
