@@ -40,6 +40,7 @@ class Sample:
     reason: str
     summary: dict[str, Any] = field(default_factory=dict)  # Empty unless published.
     operations: dict[str, int] = field(default_factory=dict)
+    phase_seconds: dict[str, float] = field(default_factory=dict)
 
     @property
     def latency_seconds(self) -> float:
@@ -84,6 +85,7 @@ def run_intervals(driver: Any, day: RealDay, indices: range) -> Iterator[Sample]
         sample = Sample(forecast_time[11:16], is_cold, outcome.elapsed_seconds, outcome.core_seconds, outcome.reason)
         if outcome.files:
             is_cold = False
+            sample.phase_seconds = outcome.phase_seconds
             sample.summary = json.loads(outcome.files["summary.json"])
             sample.operations = devices.count_operations(outcome.files["devices.parquet"])
             day.advance_storage(outcome.files["ders.parquet"])
@@ -109,6 +111,9 @@ def summarize_samples(samples: Sequence[Sample]) -> dict[str, Any]:
     for kind, group in (("warm", warm), ("cold", cold)):
         report[f"{kind} latency, s"] = summarize_values(sample.latency_seconds for sample in group)
         report[f"{kind} iterations"] = summarize_values(sample.iteration_count for sample in group)
+    for phase in dict.fromkeys(phase for sample in warm for phase in sample.phase_seconds):
+        seconds = (sample.phase_seconds[phase] for sample in warm if phase in sample.phase_seconds)
+        report[f"warm phase: {phase}, s"] = summarize_values(seconds)
     report["core-seconds per warm interval"] = summarize_values(sample.core_seconds for sample in warm)
     report["warm starts abandoned"] = sum(not sample.summary["warm_started"] for sample in warm if sample.summary)
     operations: Counter[str] = Counter()

@@ -37,7 +37,9 @@ class ClusterDriver:
     def solve_forecast(self, table: bytes, forecast_time: str) -> Outcome:
         """Time a forecast from the first byte of its submission to the first read of its result as ``latest``."""
         initial_cpu_seconds, started = sum_cpu_seconds(self), time.perf_counter()
-        case = self._client.wait_for_case(self._client.submit_forecast(self._grid, table, forecast_time))
+        case = self._client.submit_forecast(self._grid, table, forecast_time)
+        ingest_seconds = time.perf_counter() - started
+        case = self._client.wait_for_case(case)
         if case.status != "published":
             elapsed_seconds = time.perf_counter() - started
             core_seconds = self._extrapolate_core_seconds(initial_cpu_seconds, started)
@@ -49,7 +51,10 @@ class ClusterDriver:
         self._published_id = self._wait_until_replicated(self._published_id)
         core_seconds = self._extrapolate_core_seconds(initial_cpu_seconds, started)
         result = self._client.get_result(self._grid, case.case_id)
-        return Outcome(elapsed_seconds, core_seconds, {name: result.read_file(name) for name in RESULT_FILES})
+        phase_seconds = {"ingest": ingest_seconds, **result.info.phase_seconds}
+        phase_seconds["publish and read"] = elapsed_seconds - sum(phase_seconds.values())
+        files = {name: result.read_file(name) for name in RESULT_FILES}
+        return Outcome(elapsed_seconds, core_seconds, files, phase_seconds=phase_seconds)
 
     def _extrapolate_core_seconds(self, initial_cpu_seconds: float, started: float) -> float:
         """Return the CPU time since ``started``, plus the idle cluster's for the rest of the interval."""

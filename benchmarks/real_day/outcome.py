@@ -12,3 +12,4 @@ class Outcome:
     core_seconds: float = math.nan  # Of all processes, over the five-minute interval.
     files: dict[str, bytes] = field(default_factory=dict)  # At least RESULT_FILES; empty after a failure.
     reason: str = ""
+    phase_seconds: dict[str, float] = field(default_factory=dict)  # Empty without a cluster.
