@@ -24,13 +24,15 @@ from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
 from tdopf.solver.protocol import Action, AdvanceParameters, DevicePolicy, Reply, Request, StartParameters
 
+_NO_CHECKPOINT: FloatArray = np.empty(0)
+
 
 class FeederSolver:
     """Use all the solvers of a process from one thread at a time, because they share scratch memory."""
 
     _subproblem: Subproblem  # Exists from START to end_case.
     _reply: list[float]  # The reply that describes the iterate.
-    _checkpoint: FloatArray = np.empty(0)  # The state before the last STEP, to which a RETRY returns.
+    _checkpoint = _NO_CHECKPOINT  # The state before the last STEP, to which a RETRY returns.
 
     def __init__(self, feeder: Feeder, options: SolverOptions = DEFAULT_OPTIONS) -> None:
         self._own_formulation = Formulation(feeder, options)
@@ -54,7 +56,7 @@ class FeederSolver:
     def end_case(self) -> None:
         """Free the iterate."""
         vars(self).pop("_subproblem", None)
-        self._checkpoint = np.empty(0)
+        self._checkpoint = _NO_CHECKPOINT
 
     def execute_command(self, command: FeederCommand, row: FloatArray) -> FloatArray:
         """Return the columns of ``Reply``."""
@@ -87,17 +89,20 @@ class FeederSolver:
 
     def import_state(self, state: FloatArray) -> None:
         checkpoint, present = np.split(state[1:], [int(state[0])])
+        self._create_subproblem(float(present[0]))
         self._import_present_state(present)
         self._checkpoint = checkpoint.copy()
 
     def _export_present_state(self) -> FloatArray:
         subproblem = self._subproblem
-        ratios = subproblem.problem.controls[subproblem.first_ratio :]
-        head = [subproblem.price_scale, self._device_policy, *self._reply]
-        return np.concatenate([head, ratios["lower"], ratios["upper"], export_iterate(subproblem)])
+        prefix = [subproblem.price_scale, float(self._device_policy), *self._reply]
+        if self._formulation.compiled.devices:
+            ratios = subproblem.problem.controls[subproblem.first_ratio :]
+            prefix += ratios["lower"].tolist() + ratios["upper"].tolist()
+        return export_iterate(subproblem, prefix)
 
     def _import_present_state(self, state: FloatArray) -> None:
-        subproblem, self._device_policy = self._create_subproblem(float(state[0])), DevicePolicy(int(state[1]))
+        subproblem, self._device_policy = self._subproblem, DevicePolicy(int(state[1]))
         ratios = subproblem.problem.controls[subproblem.first_ratio :]
         ends = len(Reply) + len(ratios) * np.arange(3)
         reply, ratios["lower"], ratios["upper"], iterate = np.split(state[2:], ends)
@@ -151,21 +156,28 @@ class FeederSolver:
 
     def _follow_master(self, barrier: float, parameters: AdvanceParameters, request: list[float]) -> bool:
         """Extrapolate along the master's step, then solve the barrier problem at the new boundary values."""
-        if parameters.action == Action.RETRY and len(self._checkpoint):
+        if parameters.action == Action.STEP:
+            self._checkpoint = _NO_CHECKPOINT
+        elif len(self._checkpoint):
             self._import_present_state(self._checkpoint)
         subproblem, overshoot, master_length = self._subproblem, parameters.overshoot, parameters.length
         marginal_step = complex(request[Request.STEP_MARGINAL_P], request[Request.STEP_MARGINAL_Q])
         length, _ = subproblem.compute_step(barrier, request[Request.STEP_V], marginal_step, overshoot)
         if length == 1 and is_step_negligible(subproblem, self._reply, parameters.power_tolerance_mw):
-            self._checkpoint = np.empty(0)
+            self._checkpoint = _NO_CHECKPOINT
             return False
-        self._checkpoint = self._export_present_state()
+        if not len(self._checkpoint):
+            self._checkpoint = self._export_present_state()
         power = complex(request[Request.BOUNDARY_P], request[Request.BOUNDARY_Q])
         boundary = Boundary.from_step(subproblem, master_length, request[Request.BOUNDARY_V], power)
         subproblem.regularization_floor = max(subproblem.regularization_floor, parameters.final_weight)
         if subproblem.softness:
             update_softness(subproblem, barrier)
-        take_trusted_step(subproblem, barrier, min(length, master_length), master_length)
+        if length < master_length:
+            take_trusted_step(subproblem, barrier, length, master_length)
+        else:
+            subproblem.take_step(barrier, master_length)
+            subproblem.linearize()
         is_stationary, step_limit = parameters.final_weight > 0, int(parameters.feeder_step_limit)
         solve_barrier_problem(subproblem, boundary, overshoot, step_limit, is_stationary=is_stationary)
         return True

@@ -1,5 +1,7 @@
 """A subproblem's iterate as one array, for warm starts and checkpoints."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
@@ -21,7 +23,8 @@ def _get_signature(subproblem: Subproblem) -> list[int]:
     ]
 
 
-def export_iterate(subproblem: Subproblem) -> FloatArray:
+def export_iterate(subproblem: Subproblem, prefix: Sequence[float] = ()) -> FloatArray:
+    """Return ``prefix`` followed by the iterate."""
     iterate, marginal = subproblem.iterate, subproblem.marginal
     scalars = [
         subproblem.price_scale,
@@ -34,7 +37,7 @@ def export_iterate(subproblem: Subproblem) -> FloatArray:
     ]
     scalars += [subproblem.barrier, subproblem.softness, subproblem.regularization, subproblem.edge_width]
     arrays = (iterate.point, iterate.control, iterate.load_edges, iterate.monitored, iterate.slack, iterate.dual)
-    return np.concatenate([_get_signature(subproblem), scalars, *arrays], axis=None)
+    return np.concatenate([np.array([*prefix, *_get_signature(subproblem), *scalars], float), *arrays], axis=None)
 
 
 def import_iterate(subproblem: Subproblem, state: FloatArray) -> bool:
