@@ -8,11 +8,13 @@ import sys
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.runtime.logs import JsonFormatter, rotate_logs
 from tdopf.cluster.runtime.process import RestartBackoff
 from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, run_supervisor
+from tdopf.cluster.supervisor.messages import GET_CONFIG
 from tdopf.cluster.supervisor.status import ClusterError
 from tdopf.model.errors import InputError
 from testbed.cluster import RunningCluster, has_exited, wait_until
@@ -28,6 +30,16 @@ def test_only_the_killed_node_is_restarted(cluster):
     cluster.wait_until_ready()
     assert [name for name, pid in get_pids(cluster.get_status()).items() if pid != before[name]] == ["storage-1"]
     assert cluster.get_process_state("storage-1").restart_count == restart_count + 1
+
+
+def test_node_starts_from_the_configuration_on_disk(cluster):
+    cluster.stop_node("storage-1")
+    config = replace(cluster.config, revision=cluster.config.revision + 1)
+    cluster.directory.write_config(config)
+    cluster.start_node("storage-1", wait=False)
+    address = config.hosts[0].address
+    assert cluster.run(lambda context: context.rpc.call(address, GET_CONFIG, None, timeout=60)) == config
+    cluster.wait_until_ready()
 
 
 def test_nodes_return_after_the_fork_server_is_killed(cluster):

@@ -77,6 +77,8 @@ class Supervisor:
 
     def _set_stopped_names(self, names: frozenset[str]) -> Awaitable[None]:
         self._stopped_names = names
+        # A node that started from a cached configuration would be restarted a moment after it reports ready.
+        self._directory.get_config(max_age_seconds=0.0)
         return self._reconcile_nodes()
 
     def _get_state(self, node_name: str) -> ProcessState:
