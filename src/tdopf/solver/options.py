@@ -110,7 +110,8 @@ class SolverOptions:
     # The search for the limits of a degraded case; see master/degraded.py.
     least_violation_margin_scales: tuple[float, ...] = (1.0, 4.0)  # Multiply model/relaxation.py's margins, in one run
     economic_margin_scales: tuple[float, ...] = (1.0, 4.0, 16.0)  # each: at any bus voltages, then at the optimal ones.
-    strict_balance_factor: float = 1e3  # Multiplies largest_balance_multiplier.
+    economic_voltage_band_pu: float = 2e-4  # About the optimal ones.
+    master_penalty_factors: tuple[float, ...] = (30.0, 1.0, 1e3)  # Multiply largest_balance_multiplier.
     relaxation_search_limit: int = 30
     emergency_fractions: tuple[float, ...] = (1 / 16, 1 / 4)  # See LimitRelaxation.emergency_fraction; then 1.
 

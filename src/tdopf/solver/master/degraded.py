@@ -102,24 +102,17 @@ class _DegradedCase:
 
     def solve_after_failure(self, failure: SolveError) -> MasterResult:
         """Solve the case that has raised ``failure`` under the normal limits. Raise it if no feeder is at fault."""
-        search = self._create_search(self.network, self.options)
+        search = self._create_search(self.network)
         with suppress(SolveError):
-            search.revise_limits(range(len(self.feeder_names)) if isinstance(failure, ConvergenceError) else ())
-            if search.relaxations and not search.strains_transmission:
+            if search.revise_limits(() if isinstance(failure, InfeasibleError) else range(len(self.feeder_names))):
                 return self._solve_with_margins(search, self.options.least_violation_margin_scales)
-        if search.strains_transmission and not search.relaxations:
-            # A feeder's limit can also show as an imbalance of the master. Now the master yields last.
-            multiplier = self.options.strict_balance_factor * self.options.largest_balance_multiplier
-            search = self._create_search(self.network, replace(self.options, largest_balance_multiplier=multiplier))
-            with suppress(SolveError):
-                search.revise_limits()
-        if not search.relaxations:
+        if not (indices := search.faulty_indices | search.relaxations.keys()):
             raise failure
-        return self._solve_at_economic_voltages(set(search.relaxations))
+        return self._solve_at_economic_voltages(indices)
 
-    def _create_search(self, network: TransmissionNetwork, options: SolverOptions) -> RelaxationSearch:
-        attachment = Attachment(network, self.feeder_names, self.feeder_bus_numbers)
-        iterate = CoupledIterate(MasterProblem(network, options), attachment, self.pool)
+    def _create_search(self, network: TransmissionNetwork) -> RelaxationSearch:
+        problem = MasterProblem(network, self.options)
+        iterate = CoupledIterate(problem, Attachment(network, self.feeder_names, self.feeder_bus_numbers), self.pool)
         return RelaxationSearch(iterate, self.limits, self.pool.observe_iteration)
 
     def _solve_with_margins(self, search: RelaxationSearch, margin_scales: Sequence[float]) -> MasterResult:
@@ -128,7 +121,8 @@ class _DegradedCase:
             search.apply_relaxations(search.relaxations)
             with suppress(ConvergenceError):
                 return self.solve_under_present_limits(tries_once=True)
-            search.revise_limits()
+            with suppress(ConvergenceError):
+                search.revise_limits()
         search.margin_scale = margin_scales[-1]
         search.apply_relaxations(search.relaxations)
         return self.solve_under_present_limits(tries_once=True)
@@ -140,14 +134,22 @@ class _DegradedCase:
         """
         optimum = self._solve_without_limits(indices)
         network = isolate_buses(self.network)
-        voltage_pu = optimum.solution.voltage_pu
-        buses = replace(network.buses, voltage_min_pu=voltage_pu, voltage_max_pu=voltage_pu)
-        search = self._create_search(replace(network, buses=buses), self.options)
-        while search.revise_limits(indices):
-            pass
+        voltage_pu, half_band_pu = optimum.solution.voltage_pu, self.options.economic_voltage_band_pu / 2
+        buses = replace(
+            network.buses, voltage_min_pu=voltage_pu - half_band_pu, voltage_max_pu=voltage_pu + half_band_pu
+        )
+        isolated, search = self._create_search(replace(network, buses=buses)), self._create_search(self.network)
+        with suppress(ConvergenceError):  # The search in the whole network then continues from these limits.
+            while isolated.revise_limits(indices):
+                pass
+        search.relaxations = isolated.relaxations
         case = replace(self, warm_start=optimum.warm_start)
         with suppress(ConvergenceError):
             return case._solve_with_margins(search, self.options.economic_margin_scales)
+        with suppress(ConvergenceError):
+            while search.revise_limits():
+                pass
+        search.apply_relaxations(search.relaxations)
         return case.solve_under_present_limits()
 
     def _solve_without_limits(self, indices: set[int]) -> MasterResult:

@@ -9,6 +9,7 @@ import numpy as np
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.relaxation import LimitRelaxation, admit_violations
 from tdopf.solver.interface import ConvergenceError, FeederStateLostError
+from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.diagnosis import explain_infeasibility, find_causes
 from tdopf.solver.master.feasibility import minimize_violations
@@ -24,7 +25,7 @@ class RelaxationSearch:
         self._unrelaxed, self._search_count = LimitRelaxation(limits), 0
         self.relaxations: dict[int, LimitRelaxation] = {}
         self.margin_scale = 1.0
-        self.strains_transmission = False  # Some search has also violated a limit or a balance of the master.
+        self.faulty_indices: set[int] = set()  # The feeders that any search has found at fault.
 
     def revise_limits(self, rounded_indices: Collection[int] = ()) -> bool:
         """Widen the violated limits of the feeders at fault, and return whether any relaxation has changed.
@@ -59,13 +60,24 @@ class RelaxationSearch:
         """Minimize the violations of ``relaxations``. Raise the diagnosis if no feeder is among their causes."""
         self._search_count += 1
         self.apply_relaxations(relaxations)
-        if (certificate := minimize_violations(self._iterate, self._observe)) is None:
+        if (certificate := self._minimize_violations()) is None:
             return []
         causes = find_causes(self._iterate, certificate)
-        self.strains_transmission |= causes.includes_transmission
+        self.faulty_indices.update(causes.feeder_indices)
         if not causes.feeder_indices:
             raise explain_infeasibility(self._iterate, certificate)
         return causes.feeder_indices
+
+    def _minimize_violations(self) -> Certificate | None:
+        """Raise the master's penalty so that the feeders' limits yield first. If that fails, try other penalties."""
+        for factor in self._options.master_penalty_factors:
+            multiplier = factor * self._options.largest_balance_multiplier
+            self._iterate.options = replace(self._options, largest_balance_multiplier=multiplier)
+            try:
+                return minimize_violations(self._iterate, self._observe)
+            except ConvergenceError as error:
+                failure = error
+        raise failure
 
     def _get_relaxation(self, index: int) -> LimitRelaxation:
         return replace(self.relaxations.get(index, self._unrelaxed), margin_scale=self.margin_scale)
@@ -81,7 +93,7 @@ class RelaxationSearch:
         }
         self.apply_relaxations(self.relaxations | admitting)
         with suppress(ConvergenceError):  # Any point near the least violation serves.
-            minimize_violations(self._iterate, self._observe)
+            self._minimize_violations()
         self._round_devices()
 
     def _widen_limits(self, indices: list[int]) -> None:
