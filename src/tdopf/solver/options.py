@@ -65,7 +65,7 @@ class SolverOptions:
     voltage_radius_pu: float = 0.04
     voltage_radius_barrier: float = 0.05  # Above this barrier, only the feeders' windows restrict a voltage.
     voltage_excess_factor: float = 1.5  # A voltage step may be this many times its radius or window distance.
-    reversal_stall_count: int = 4  # After this many iterations without progress, a feeder's bus may undo only
+    reversal_stall_count: int = 2  # After this many iterations without progress, a feeder's bus may undo only
     voltage_reversal_fraction: float = 0.4  # this fraction of its last voltage step.
     smallest_window_distance_pu: float = 1e-4
     price_radius: float = PRICE_SCALE  # A multiplier may change by this,
@@ -222,6 +222,7 @@ class SolverOptions:
     limits_excess_response: bool = True  # Marginal values stop where the feeder draws the master's power.
     gradient_growth: float = 2.0  # The voltage shifts once its gradient exceeds this multiple of the previous one,
     gradient_allowance: float = 100.0  # plus this much per MVA.
+    gradient_deadband: float = 10.0  # Per MVA. A smaller surprise, as from one load's kink, shifts no voltage.
     deactivation_radius_per_step: float = 2.0  # Bounds the shift toward a limit that has become inactive.
 
     # A feeder whose iterate already solves the new request within the stopping tolerances repeats its reply.

@@ -38,7 +38,7 @@ class Boundary(NamedTuple):
         predicted = by_voltage[-1] + length * (predict_response(by_voltage, *weights) - by_voltage[-1])
         cap = options.gradient_growth * abs(by_voltage[-1]) + options.gradient_allowance * subproblem.size_mva
         present, predicted = min(max(present, -cap), cap), min(max(predicted, -cap), cap)
-        penalty_factor = options.boundary_penalty_factor
+        penalty_factor, deadband = options.boundary_penalty_factor, options.gradient_deadband * subproblem.size_mva
         step = length * complex(*weights[2:])
         radius = penalty_factor * math.hypot(step.real, step.imag)
         return cls(
@@ -46,7 +46,7 @@ class Boundary(NamedTuple):
             power,
             subproblem.marginal + step,
             radius,
-            (min(present, predicted), max(present, predicted)),
+            (min(present, predicted) - deadband, max(present, predicted) + deadband),
             penalty_factor,
             step * (penalty_factor / radius) if radius else 0j,
             options.deactivation_radius_per_step * abs(voltage - subproblem.voltage),
