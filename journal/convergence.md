@@ -1,5 +1,7 @@
 # Making the two-stage loop converge
 
+Most of these rules were replaced in f49a5b1; see [globalization.md](globalization.md).
+
 ## Problem
 
 The prototype's rule (one feeder step per round, the 5th percentile of the feeders' step lengths) had only been run on

@@ -98,3 +98,12 @@ The last three were also switched off together, and singly without secondary cos
 deleted all four. Gone before that were the exchange of step lengths, the line search, voltage windows as bounds, soft
 balances, the damping of oscillating voltages, the master's adaptive proximal term, and every rule that depended on the
 number of feeders.
+
+## Cycles across a load's kink
+
+The development sets had too few loads to show this. At full scale, 6 of 18 warm forecasts of generated seed 1501 took
+35-285 iterations on 7cf19c9, where 234be93 took 16-28. In each traced case one feeder sat on a load's kink, where its
+voltage gradient jumps by 2-3 per MVA. The elastic coupling took the jump for a limit and shifted the feeder's voltage by
+3·10⁻⁴ pu, across the kink and back in the next round. The steady mismatch then looked like infeasibility, so the run was
+abandoned. The old damping of oscillating voltages had hidden this. 8a7dcc0 ignores jumps below 10 per MVA; at 30, two of 42
+development solves failed.

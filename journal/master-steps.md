@@ -1,5 +1,7 @@
 # The master's barrier and step rules
 
+Most of these rules were replaced in f49a5b1; see [globalization.md](globalization.md).
+
 Every master iteration waits for all feeders (about 40 ms), while one more solve with the master's factor costs 2-4 ms. The
 prototype's monotone rule took a median of 52 iterations cold and 25-33 after a 1-2% load change, mostly short steps blocked
 by a few inequalities. **Everything here was measured without feeders.**
