@@ -17,6 +17,7 @@ names; [docs/](../docs) describes the present.
 - [Secondary costs](secondary-costs.md)
 - [Rounding taps and capacitors](rounding.md)
 - [Explaining infeasible cases](diagnosis.md)
+- [Degraded results](degraded-results.md)
 - [Multipliers that are not prices](degenerate-prices.md)
 - [Explaining a result](explained-results.md)
 - [N-1 screening](contingencies.md)
