@@ -105,5 +105,26 @@ The development sets had too few loads to show this. At full scale, 6 of 18 warm
 35-285 iterations on 7cf19c9, where 234be93 took 16-28. In each traced case one feeder sat on a load's kink, where its
 voltage gradient jumps by 2-3 per MVA. The elastic coupling took the jump for a limit and shifted the feeder's voltage by
 3·10⁻⁴ pu, across the kink and back in the next round. The steady mismatch then looked like infeasibility, so the run was
-abandoned. The old damping of oscillating voltages had hidden this. 8a7dcc0 ignores jumps below 10 per MVA; at 30, two of 42
-development solves failed.
+abandoned. The old damping of oscillating voltages had hidden this.
+
+Seven consecutive forecasts at full scale, of which the first is cold, with the signs of infeasibility switched off. A dash
+is over 45 iterations.
+
+| Option | Seed 1501 | Seed 1502 |
+|---|---|---|
+| 0a82a2c | 32 29 14 23 22 16 11 | 19 16 12 16 10 12 15 |
+| No shift for a jump below 10 per MVA, with secant curvature | 25 - - - - 40 28 | 21 32 - 20 16 38 23 |
+| No shift toward an inactive limit for such a jump | 37 32 15 20 31 14 22 | 18 22 18 15 13 10 18 |
+| The same, with secant curvature instead of the limit on a reversing voltage | 37 21 16 12 16 18 11 | 19 18 15 14 15 11 19 |
+| No shift toward an inactive limit at all, with secant curvature (**chosen**) | 25 19 16 14 16 18 11 | 20 14 13 14 9 12 15 |
+
+Ignoring small jumps altogether looked right on the development sets, and 8a7dcc0 did so. It is far worse at full scale: the shift
+is what lets a feeder come to rest on a convex kink. Do not bisect on that commit. The chosen design deletes two safeguards that
+the table above kept, the shift toward an inactive limit and the limit on a reversing voltage.
+
+The secant curvature starts at a barrier of 10⁻⁴. The table was measured with 10⁻⁵, at which a one-feeder test grid with
+switched capacitors cycled for 130 iterations; it takes 42.
+
+The master may stop above its tighter stationarity tolerance once the objective has settled. One small random grid stopped
+that way at its first iterate at the final barrier, 1.4·10⁻⁶ above Ipopt. The exception now needs three iterations without
+progress.

@@ -49,8 +49,8 @@ def test_solved_barrier_problem_is_no_solution_above_the_final_barrier():
 
 
 def test_settled_objective_replaces_only_the_masters_tighter_tolerance():
-    assert list_statuses([create_snapshot(master_dual=5e-7, dual=5e-7)] * 2)[-1] == Status.CONVERGED
-    assert list_statuses([create_snapshot(master_dual=2e-6, dual=2e-6)] * 2)[-1] == Status.PROGRESSING
+    assert list_statuses([create_snapshot(master_dual=5e-7, dual=5e-7)] * 5).index(Status.CONVERGED) == 4
+    assert list_statuses([create_snapshot(master_dual=2e-6, dual=2e-6)] * 5)[-1] == Status.PROGRESSING
 
 
 def test_relaxed_devices_are_rounded_and_never_converge():

@@ -24,9 +24,9 @@ def compute_shift(gradient_jump):
     return _compute_boundary_step(create_subproblem(GRADIENT + gradient_jump, 0.97), boundary)[0]
 
 
-@pytest.mark.parametrize("gradient_jump", [-11.0, 11.0])
-def test_kink_of_one_load_shifts_no_voltage(gradient_jump):
-    """A shift would cross the kink again, and the feeder would alternate between its sides for good."""
+@pytest.mark.parametrize("gradient_jump", [-11.0, -GRADIENT])
+def test_gradient_that_shrinks_shifts_no_voltage(gradient_jump):
+    """At a concave kink, a shift would cross it again, and the feeder would alternate between its sides for good."""
     assert compute_shift(gradient_jump) == 0
 
 

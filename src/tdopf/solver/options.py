@@ -27,7 +27,8 @@ class SolverOptions:
     dual_tolerance: float = 1e-6  # Of mean stationarity and complementarity, relative to PRICE_SCALE.
     worst_dual_tolerance: float = 1e-4  # The same, of every single feeder and master variable.
     master_dual_tolerance: float = 5e-8  # The master's mean stationarity must also be within this,
-    objective_change_tolerance: float = 2e-8  # unless the last step changed the objective by less than this fraction.
+    objective_change_tolerance: float = 2e-8  # unless the last step changed the objective by less than this fraction
+    settled_stall_count: int = 3  # and this many iterations have made no progress.
     iteration_limit: int = 600  # Of one run.
 
     # Barrier update.
@@ -65,8 +66,12 @@ class SolverOptions:
     voltage_radius_pu: float = 0.04
     voltage_radius_barrier: float = 0.05  # Above this barrier, only the feeders' windows restrict a voltage.
     voltage_excess_factor: float = 1.5  # A voltage step may be this many times its radius or window distance.
-    reversal_stall_count: int = 2  # After this many iterations without progress, a feeder's bus may undo only
-    voltage_reversal_fraction: float = 0.4  # this fraction of its last voltage step.
+    # A voltage that alternates across a feeder's kink gets its secant curvature; see master/kinks.py.
+    kink_barrier: float = 1e-4  # This applies below this barrier,
+    kink_stall_count: int = 4  # and after this many iterations without progress,
+    kink_step_ratio: float = 0.2  # to a step that undoes this much of the previous one
+    smallest_kink_residual: float = 3e-5 * PRICE_SCALE  # and leaves this stationarity residual.
+    kink_curvature_decay: float = 2.0  # Per iteration.
     smallest_window_distance_pu: float = 1e-4
     price_radius: float = PRICE_SCALE  # A multiplier may change by this,
     relative_price_radius: float = 1.0  # plus this times the largest multiplier.
@@ -222,8 +227,6 @@ class SolverOptions:
     limits_excess_response: bool = True  # Marginal values stop where the feeder draws the master's power.
     gradient_growth: float = 2.0  # The voltage shifts once its gradient exceeds this multiple of the previous one,
     gradient_allowance: float = 100.0  # plus this much per MVA.
-    gradient_deadband: float = 10.0  # Per MVA. A smaller surprise, as from one load's kink, shifts no voltage.
-    deactivation_radius_per_step: float = 2.0  # Bounds the shift toward a limit that has become inactive.
 
     # A feeder whose iterate already solves the new request within the stopping tolerances repeats its reply.
     negligible_marginal_step: float = 2e-7 * PRICE_SCALE

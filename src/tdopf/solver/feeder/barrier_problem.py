@@ -22,7 +22,6 @@ class Boundary(NamedTuple):
     gradient_range: tuple[float, float]  # The voltage does not shift while its gradient is in this range.
     penalty_factor: float = 1.0
     marginal_direction: complex = 0j  # Of the step that led to ``marginal``; a unit vector.
-    deactivation_radius: float = 0.0  # How far the voltage shifts to a gradient that is smaller than that range.
     limits_excess_response: bool = False
 
     @classmethod
@@ -38,7 +37,7 @@ class Boundary(NamedTuple):
         predicted = by_voltage[-1] + length * (predict_response(by_voltage, *weights) - by_voltage[-1])
         cap = options.gradient_growth * abs(by_voltage[-1]) + options.gradient_allowance * subproblem.size_mva
         present, predicted = min(max(present, -cap), cap), min(max(predicted, -cap), cap)
-        penalty_factor, deadband = options.boundary_penalty_factor, options.gradient_deadband * subproblem.size_mva
+        penalty_factor = options.boundary_penalty_factor
         step = length * complex(*weights[2:])
         radius = penalty_factor * math.hypot(step.real, step.imag)
         return cls(
@@ -46,10 +45,9 @@ class Boundary(NamedTuple):
             power,
             subproblem.marginal + step,
             radius,
-            (min(present, predicted) - deadband, max(present, predicted) + deadband),
+            (min(present, predicted, 0.0), max(present, predicted, 0.0)),
             penalty_factor,
             step * (penalty_factor / radius) if radius else 0j,
-            options.deactivation_radius_per_step * abs(voltage - subproblem.voltage),
             options.limits_excess_response,
         )
 
@@ -61,12 +59,7 @@ def _compute_boundary_step(subproblem: Subproblem, boundary: Boundary) -> tuple[
     gradient = predict_response(by_voltage, 0.0, rise, step.real, step.imag)
     smallest, largest = boundary.gradient_range
     curvature = boundary.penalty_factor * size / options.voltage_inverse_penalty + max(by_voltage[BY_VOLTAGE], 0.0)
-    bounded = min(max(gradient, min(smallest, 0.0)), max(largest, 0.0))
-    # When a limit becomes inactive, the feeder shifts toward it, but unbounded it could pass the limit by far.
-    deactivation = (bounded - min(max(gradient, smallest), largest)) / curvature
-    rise -= (gradient - bounded) / curvature + min(
-        max(deactivation, -boundary.deactivation_radius), boundary.deactivation_radius
-    )
+    rise -= (gradient - min(max(gradient, smallest), largest)) / curvature
 
     p_excess = predict_response(p, 0.0, rise, step.real, step.imag) - boundary.power.real
     q_excess = predict_response(q, 0.0, rise, step.real, step.imag) - boundary.power.imag

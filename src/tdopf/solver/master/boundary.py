@@ -14,6 +14,7 @@ from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
+from tdopf.solver.transmission.problem import MasterPoint
 
 
 class Attachment:
@@ -83,6 +84,12 @@ class FeederModels:
             return False
         self._compliance = self._compliance / np.maximum(abs(response) / allowed, 1.0)
         return True
+
+    def compute_voltage_residuals(self, point: MasterPoint) -> FloatArray:
+        """Return the stationarity residual in the voltage of each bus with a feeder, and 0 for any other bus."""
+        residuals, buses = np.zeros(len(self._voltage)), self.attachment.bus_index
+        residuals[buses] = point.stationarity[2 * buses + 1]
+        return residuals
 
     def compute_window_distances(self, rise: FloatArray, smallest_pu: float) -> FloatArray:
         """Return how far each bus's voltage can move in the direction of ``rise`` within its feeders' windows."""

@@ -12,6 +12,7 @@ from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
 from tdopf.solver.master.acceptance import is_step_acceptable
 from tdopf.solver.master.barrier_update import compute_final_barrier, is_centered, lower_barrier
 from tdopf.solver.master.boundary import Attachment, FeederModels
+from tdopf.solver.master.kinks import update_kink_curvature
 from tdopf.solver.master.residuals import Residuals, compute_residuals
 from tdopf.solver.master.step import Step, compute_step
 from tdopf.solver.options import SolverOptions
@@ -66,6 +67,7 @@ class CoupledIterate:
         problem.cost_scale = 0.0 if self.minimizes_violation else self.cost_scale
         self.barrier, self.length, self._regularization = barrier, 0.0, 0.0
         self._step: Step | None = None
+        self._kink_curvature = self._rise = np.zeros(problem.bus_count)
         price = 0.0 if self.minimizes_violation else self.options.reference_price
         if warm is None:
             buses = problem.network.buses
@@ -89,6 +91,7 @@ class CoupledIterate:
     def recenter(self, barrier: float, *, rounds_devices: bool = False) -> None:
         """Move the slacks and duals to ``barrier``."""
         self.barrier, self.length, self._step = barrier, 0.0, None
+        self._kink_curvature = self._rise = np.zeros(self.problem.bus_count)
         center_pairs(self.master.s, self.master.z, barrier, 1.0)
         parameters = AdvanceParameters(Action.ROUND if rounds_devices else Action.RECENTER)
         self._exchange(Operation.ADVANCE, parameters, np.zeros((len(self.power), len(Request))))
@@ -107,7 +110,7 @@ class CoupledIterate:
             lower_barrier(self.barrier, mean_product, self.length, start_residuals, final_barrier, options),
             options,
             is_centered=is_centered(start_residuals, self.barrier, options),
-            last_rise=self.length * self._step.direction.voltage if is_stalling and self._step else None,
+            kink_curvature=self._kink_curvature,
             regularization=self._regularization,
             proximal_weight=final_weight * options.master_final_weight_factor,
         )
@@ -134,6 +137,11 @@ class CoupledIterate:
                 break
             parameters = parameters._replace(action=Action.RETRY, length=options.backtracking_factor * self.length)
         self._check_finite()
+        previous_rise, self._rise = self._rise, self.length * step.direction.voltage
+        residual = self._models.compute_voltage_residuals(self.point) * (
+            is_stalling or self.barrier <= options.kink_barrier
+        )
+        self._kink_curvature = update_kink_curvature(self._kink_curvature, self._rise, previous_rise, residual, options)
 
     def set_master_softness(self, softness: float) -> None:
         """Reweight the penalty on the master's constraints."""

@@ -37,7 +37,7 @@ def follow_central_path(
                 options = tighten_options(options)
                 iterate.recenter(choose_restoration_barrier(iterate.barrier, snapshot.residuals.primal, options))
             case Status.PROGRESSING:
-                is_stalling = progress.stall_count >= options.reversal_stall_count
+                is_stalling = progress.stall_count >= options.kink_stall_count
                 iterate.take_step(snapshot.final_barrier, options, progress.final_weight, is_stalling=is_stalling)
     raise ConvergenceError(_describe_failure(iterate))
 

@@ -34,10 +34,10 @@ class _StepProblem:
     system: NewtonSystem
 
     def __init__(
-        self, point: MasterPoint, models: FeederModels, options: SolverOptions, last_rise: FloatArray | None
+        self, point: MasterPoint, models: FeederModels, options: SolverOptions, kink_curvature: FloatArray
     ) -> None:
-        self.point, self.models, self.options, self._last_rise = point, models, options, last_rise
-        self._voltage_weight, self._price_weight = np.zeros(point.problem.bus_count), 0.0
+        self.point, self.models, self.options = point, models, options
+        self._voltage_weight, self._price_weight = kink_curvature.copy(), 0.0
         self.price_radius = options.price_radius + options.relative_price_radius * compute_max_norm(point.iterate.y)
 
     def factor_system(self, regularization: float, proximal_weight: float) -> None:
@@ -63,12 +63,6 @@ class _StepProblem:
         options, rise = self.options, direction.voltage
         radius = options.voltage_radius_pu if barrier <= options.voltage_radius_barrier else np.inf
         allowed = np.minimum(self.models.compute_window_distances(rise, options.smallest_window_distance_pu), radius)
-        if self._last_rise is not None:
-            # A step that undoes the last one has crossed a kink of a feeder's cost, which neither side's model shows.
-            buses = self.models.attachment.bus_index
-            buses = buses[rise[buses] * self._last_rise[buses] < 0]
-            distance = options.voltage_reversal_fraction * abs(self._last_rise[buses])
-            allowed[buses] = np.minimum(allowed[buses], np.maximum(distance, options.smallest_window_distance_pu))
         if not (abs(rise) > options.voltage_excess_factor * allowed).any():
             return False
         # One solve with trial forces gives each bus's stiffness, and thus the force that removes its excess.
@@ -113,16 +107,16 @@ def compute_step(
     options: SolverOptions,
     *,
     is_centered: bool,
-    last_rise: FloatArray | None,
+    kink_curvature: FloatArray,
     regularization: float,
     proximal_weight: float,
 ) -> Step:
     """Return the step toward ``barrier``, or, unless ``is_centered``, toward a larger one if that is too far.
 
     ``regularization`` is the last inertia correction, and ``proximal_weight`` adds curvature to every variable.
-    ``last_rise`` is the last step of the voltages, if this step must not undo it.
+    ``kink_curvature`` is added to each bus's voltage.
     """
-    problem, count = _StepProblem(point, models, options, last_rise), 1
+    problem, count = _StepProblem(point, models, options, kink_curvature), 1
     problem.factor_system(regularization, proximal_weight)
     direction = problem.compute_direction(barrier)
     omitted_product = compute_max_norm(direction.s * direction.z)

@@ -48,12 +48,15 @@ def compute_error(residuals: Residuals, options: SolverOptions) -> float:
     )
 
 
-def _is_stationary(snapshot: Snapshot, previous_objective: float, options: SolverOptions) -> bool:
+def _is_stationary(snapshot: Snapshot, progress: Progress, options: SolverOptions) -> bool:
     """Along an almost flat direction, a residual within ``dual_tolerance`` can still hide a gain of 1e-6."""
-    residuals, change = snapshot.residuals, abs(snapshot.objective - previous_objective)
+    residuals, change = snapshot.residuals, abs(snapshot.objective - progress.objective)
     return residuals.dual <= options.dual_tolerance and (
         residuals.master_dual <= options.master_dual_tolerance
-        or change <= options.objective_change_tolerance * abs(snapshot.objective)
+        or (
+            progress.stall_count >= options.settled_stall_count
+            and change <= options.objective_change_tolerance * abs(snapshot.objective)
+        )
     )
 
 
@@ -72,7 +75,7 @@ def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOption
         return Status.READY_TO_ROUND, Progress(restoration_count=progress.restoration_count)
     error = compute_error(snapshot.residuals, options)
     is_final = is_barrier_final(snapshot.barrier, snapshot.final_barrier, options)
-    is_stationary = _is_stationary(snapshot, progress.objective, options)
+    is_stationary = _is_stationary(snapshot, progress, options)
     if is_final and is_stationary and error <= 1 and not snapshot.has_relaxed_devices:
         return Status.CONVERGED, progress
     # Where prices are almost zero, steps along flat directions are long, and their second-order errors dominate.
