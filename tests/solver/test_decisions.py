@@ -117,6 +117,7 @@ def test_later_runs_take_shorter_steps_to_the_same_tolerances():
     assert first == OPTIONS
     assert later
     for options in later:
+        assert raise_barrier(2e-5, 1e-4, 1e3, 0.0, options) == 1e-4
         assert options.voltage_radius_pu < first.voltage_radius_pu
         for name in ("primal_tolerance", "dual_tolerance", "worst_dual_tolerance", "relative_gap"):
             assert getattr(options, name) == getattr(first, name)

@@ -61,7 +61,6 @@ class SolverOptions:
     boundary_penalty: float = 1e11
 
     # The master's trust region; see master/step.py.
-    trust_region_barrier: float = 10.0  # Above this barrier, steps are not restricted.
     direction_limit: int = 4  # Factorizations per step, apart from those of the inertia correction.
     voltage_radius_pu: float = 0.04
     voltage_radius_barrier: float = 0.05  # Above this barrier, only the feeders' windows restrict a voltage.

@@ -13,7 +13,7 @@ def tighten_options(options: SolverOptions) -> SolverOptions:
     factor = options.tightening_factor
     return replace(
         options,
-        product_tolerance=options.product_tolerance / factor,
+        barrier_growth=1.0,  # A barrier that may rise can alternate between two levels for good.
         level_tolerance=options.level_tolerance / factor,
         accepted_error_per_barrier=options.accepted_error_per_barrier / factor,
         accepted_error_growth=options.accepted_error_growth ** (1 / factor),

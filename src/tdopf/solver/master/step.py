@@ -127,8 +127,7 @@ def compute_step(
     )
     if target > barrier:
         direction = problem.compute_direction(target)
-    is_restricted = target <= options.trust_region_barrier
-    while is_restricted and count < options.direction_limit and problem.restrict_direction(direction, target):
+    while count < options.direction_limit and problem.restrict_direction(direction, target):
         regularization = problem.system.regularization * options.inertia_decay or regularization
         problem.factor_system(regularization, proximal_weight)
         direction, count = problem.compute_direction(target), count + 1
@@ -136,6 +135,6 @@ def compute_step(
         problem.system, direction, target, *models.compute_right_hand_sides(target), options
     )
     price_step = length * compute_max_norm(direction.y)
-    if is_restricted and price_step > (largest := options.price_excess_factor * problem.price_radius):
+    if price_step > (largest := options.price_excess_factor * problem.price_radius):
         length *= largest / price_step
     return Step(problem.point.iterate, direction, length, target, problem.system.regularization, count)

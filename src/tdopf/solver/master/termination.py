@@ -85,6 +85,7 @@ def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOption
     else:
         is_stationary &= is_final
     is_stationary &= residuals.worst_dual <= options.worst_dual_tolerance
+    is_stationary &= residuals.largest_primal > options.primal_tolerance  # Once balanced, the term only impedes.
     final_weight = adapt_final_weight(progress.final_weight, is_stationary, options)
     progress = progress._replace(objective=snapshot.objective, final_weight=final_weight)
 
