@@ -130,5 +130,6 @@ def test_rounding_waits_until_the_feeders_draw_the_masters_power():
 
 @pytest.mark.parametrize(("primal", "dual", "expected"), [(1e-2, 0.0, True), (1e-6, 0.0, False), (1e-2, 1e-3, False)])
 def test_stationary_point_far_from_balance_gets_a_proximal_term_at_any_barrier(primal, dual, expected):
-    _, progress = assess_iterate(create_snapshot(1e-5, primal=primal, dual=dual), Progress(), OPTIONS)
-    assert (progress.final_weight > 0) == expected
+    snapshot = create_snapshot(1e-5, primal=primal, dual=dual)
+    assert (assess_iterate(snapshot, Progress(stall_count=1), OPTIONS)[1].final_weight > 0) == expected
+    assert assess_iterate(snapshot, Progress(), OPTIONS)[1].final_weight == 0

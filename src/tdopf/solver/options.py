@@ -98,7 +98,8 @@ class SolverOptions:
 
     # The proximal term that grows once the point is stationary, so that the remaining steps only restore balance.
     final_weight_range: Range = (0.1, 1e4)
-    flat_primal_tolerance: float = 100.0  # Above the final barrier, it starts at this primal residual per barrier.
+    flat_primal_tolerance: float = 100.0  # Above the final barrier, it starts at this primal residual per barrier,
+    flat_stall_count: int = 1  # after this many iterations without progress.
     final_weight_growth: float = 10.0
     final_weight_decay: float = 3.0
     master_final_weight_factor: float = 3.0  # The master's weight over the feeders'.

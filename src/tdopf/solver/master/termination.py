@@ -80,7 +80,8 @@ def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOption
         return Status.CONVERGED, progress
     # Where prices are almost zero, steps along flat directions are long, and their second-order errors dominate.
     residuals, level = snapshot.residuals, max(snapshot.barrier, options.primal_tolerance)
-    if progress.final_weight or residuals.largest_primal > options.flat_primal_tolerance * level:
+    is_unbalanced = residuals.largest_primal > options.flat_primal_tolerance * level
+    if progress.final_weight or (is_unbalanced and progress.stall_count >= options.flat_stall_count):
         is_stationary = residuals.dual <= options.dual_tolerance
     else:
         is_stationary &= is_final
