@@ -128,3 +128,38 @@ switched capacitors cycled for 130 iterations; it takes 42.
 The master may stop above its tighter stationarity tolerance once the objective has settled. One small random grid stopped
 that way at its first iterate at the final barrier, 1.4·10⁻⁶ above Ipopt. The exception now needs three iterations without
 progress.
+
+## Results
+
+[docs/performance.md](../docs/performance.md#convergence-and-optimality) has the figures, from machines with 8 cores. The last
+three solver commits change only runs that stall or have almost flat costs.
+
+| Workload | Commit | Target | Outcome |
+|---|---|---|---|
+| Real day, 2,400 feeders | 48c9626 | Every feasible interval; warm p50 20, p99 50; cold 80 | p99 is 65. 40,563 tap steps, with eight cold starts |
+| Real day, `case2312_goc` | 48c9626 | The same | Met. 654 tap steps |
+| Real day, `case2000_goc` | 4b7c5bc | The same; 3,724 tap steps | Two intervals fail, of which one is feasible with fractional taps; p99 is 135; 7,111 tap steps. Seed 31 on 7f4aa39 published 288, with 3,912 |
+| The same without secondary costs, in three ranges | 4b7c5bc | Every feasible interval | 281 of 288: three infeasible, and four fail, all from 02:00 to 02:30 |
+| Generated | 48c9626 | All; warm p50 25, maximum 80 | All are published. The maximum is 111. At 2,400 feeders, negative offers take 43-74 |
+| Generated, without secondary costs | 7a336ff, 4b7c5bc | All | All at 40 and 420 feeders. At 2,400 with zero offers, 4b7c5bc gave no result in eleven minutes |
+| PGLib under offers | 48c9626, 7a336ff | Solved whenever Ipopt solves it; warm at most 1.2 times cold | All 1,098 up to 14,000 buses; 33 warm starts exceed 1.2, the worst at 2.7. Four networks of up to 30,000 buses solve at their own, zero and one capped offer. On 4b7c5bc, `case30000_goc` failed once at negative offers, and `case78484_epigrids` had solved its own and zero offers when the run was stopped |
+| MATPOWER's cases | 4b7c5bc | The same | 72 were run before the run was stopped, and no failure was solved by Ipopt within 60 s |
+| PGLib's baselines | 7a336ff | 198 | 197. 234be93 and 7f4aa39 reached 198 |
+| Discrete intervals | 4b7c5bc | None lost | Met |
+| A repeated forecast | 48c9626 | 8 iterations, and no move from the third | 9 iterations; with devices 11, and they move until the fifth |
+| Infeasible cases | 48c9626 | Every cause, within twice a cold solve | 9 of 10 |
+| Against Ipopt | 4b7c5bc | 10⁻⁶, or another local optimum | 95 of 100. The three differences were not traced |
+
+`real_networks --cases case10000_goc`, the open problem of [convergence.md](convergence.md#open), takes 76, 21 and 18
+iterations on 48c9626, against 92, 131 and 160.
+
+The remaining bottleneck is nonconvexity at negative prices. The inertia correction adds one multiple of the identity to the
+whole Hessian, so a few directions of negative curvature shorten every step, and the cost falls slowly for hundreds of
+iterations. A correction per pivot was not tried. Where prices are almost zero, the rules that compare primal residuals with
+the barrier are too strict by the ratio of the reference price to the real one, and about half of the steps are rejected.
+
+## Predicted replies
+
+`benchmarks.alternatives.predicted_replies` on 4b7c5bc, at full scale on 8 cores, one run of five warm forecasts: the median is
+26 iterations and 6.9 s with predicted replies, and 14 iterations and 6.5 s without. Keeping the guarantee costs this solver
+nothing.
