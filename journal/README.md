@@ -63,6 +63,7 @@ names; [docs/](../docs) describes the present.
 
 - [The baseline](baseline.md)
 - [The real day](real-day.md)
+- [The latency of the globalized solver](solve-latency.md)
 - [The monolithic Ipopt oracle and peers](oracle.md)
 - [Speed against Ipopt](peers.md)
 - [The cost of an interval outside the feeders' steps](interval-cost.md)
