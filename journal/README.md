@@ -63,15 +63,15 @@ names; [docs/](../docs) describes the present.
 
 - [The baseline](baseline.md)
 - [The real day](real-day.md)
-- [The latency of the globalized solver](solve-latency.md)
 - [The monolithic Ipopt oracle and peers](oracle.md)
 - [Speed against Ipopt](peers.md)
+- [The latency of the globalized solver](solve-latency.md)
 - [The cost of an interval outside the feeders' steps](interval-cost.md)
 - [The commands that users wait for](command-latency.md)
 - [The speed of `grid add`, exports and `generate` on public data](import-and-export-speed.md)
 - [Scaling and fan-out on several machines](several-machines.md)
 - [The independent audit](audit.md)
+- [The audit on the real day](real-day-audit.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
 - [Assumptions about etcd, OpenDSS, MATPOWER, Parquet and fsync](external-assumptions.md)
 - [Review of the installation and the structure](structure-review.md)
-- [The audit on the real day](real-day-audit.md)

@@ -113,6 +113,8 @@ under 2 on hard is noise. A failed solve counts as 60 or 99.
 
 ## Open
 
+Resolved since; see [globalization.md](globalization.md#results).
+
 Where all prices are near zero (case10000_goc) the objective has no curvature, and solves take three to eight times
 the usual iterations: 41-66 warm on the seed used above, but 131 and 160 on an unseen one. The proximal terms keep them from diverging; they do not make them fast.
 
