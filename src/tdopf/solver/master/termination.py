@@ -60,6 +60,21 @@ def _is_stationary(snapshot: Snapshot, progress: Progress, options: SolverOption
     )
 
 
+def _needs_only_balance(
+    snapshot: Snapshot, progress: Progress, is_final_and_stationary: bool, options: SolverOptions
+) -> bool:
+    """Return whether the proximal term should grow. Once the point is balanced, the term only impedes."""
+    residuals, level = snapshot.residuals, max(snapshot.barrier, options.primal_tolerance)
+    # Where prices are almost zero, steps along flat directions are long, and their second-order errors dominate.
+    is_unbalanced = residuals.largest_primal > options.flat_primal_tolerance * level
+    is_flat = progress.final_weight or (is_unbalanced and progress.stall_count >= options.flat_stall_count)
+    return (
+        (residuals.dual <= options.dual_tolerance if is_flat else is_final_and_stationary)
+        and residuals.worst_dual <= options.worst_dual_tolerance
+        and residuals.largest_primal > options.primal_tolerance
+    )
+
+
 def adapt_final_weight(weight: float, is_stationary: bool, options: SolverOptions) -> float:
     """The weight falls gradually, because without it the next step can undo the balance that the last ones restored."""
     smallest, largest = options.final_weight_range
@@ -75,19 +90,11 @@ def assess_iterate(snapshot: Snapshot, progress: Progress, options: SolverOption
         return Status.READY_TO_ROUND, Progress(restoration_count=progress.restoration_count)
     error = compute_error(snapshot.residuals, options)
     is_final = is_barrier_final(snapshot.barrier, snapshot.final_barrier, options)
-    is_stationary = _is_stationary(snapshot, progress, options)
-    if is_final and is_stationary and error <= 1 and not snapshot.has_relaxed_devices:
+    is_final_and_stationary = is_final and _is_stationary(snapshot, progress, options)
+    if is_final_and_stationary and error <= 1 and not snapshot.has_relaxed_devices:
         return Status.CONVERGED, progress
-    # Where prices are almost zero, steps along flat directions are long, and their second-order errors dominate.
-    residuals, level = snapshot.residuals, max(snapshot.barrier, options.primal_tolerance)
-    is_unbalanced = residuals.largest_primal > options.flat_primal_tolerance * level
-    if progress.final_weight or (is_unbalanced and progress.stall_count >= options.flat_stall_count):
-        is_stationary = residuals.dual <= options.dual_tolerance
-    else:
-        is_stationary &= is_final
-    is_stationary &= residuals.worst_dual <= options.worst_dual_tolerance
-    is_stationary &= residuals.largest_primal > options.primal_tolerance  # Once balanced, the term only impedes.
-    final_weight = adapt_final_weight(progress.final_weight, is_stationary, options)
+    needs_balance = _needs_only_balance(snapshot, progress, is_final_and_stationary, options)
+    final_weight = adapt_final_weight(progress.final_weight, needs_balance, options)
     progress = progress._replace(objective=snapshot.objective, final_weight=final_weight)
 
     # A lower cost counts as progress once it exceeds a fraction of what the barrier itself adds to the cost.
