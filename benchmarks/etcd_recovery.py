@@ -19,9 +19,10 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.garbage import collect_garbage
 from tdopf.cluster.catalog.manifests import ModelManifest
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus
+from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.etcd.messages import Put
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from testbed.deployment import start_deployment

@@ -2,11 +2,12 @@
 
 import zlib
 from datetime import datetime
-from enum import StrEnum
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from tdopf.model.case_status import CaseKind as CaseKind
+from tdopf.model.case_status import CaseStatus as CaseStatus
 from tdopf.model.forecast_time import format_revision
 
 CSV_MEDIA_TYPE = "text/csv"
@@ -105,26 +106,6 @@ class GridImport(Struct, frozen=True, tag="grid"):
 
 
 ImportEvent = ImportProgress | GridImport | ErrorReply
-
-
-class CaseKind(StrEnum):
-    FORECAST = "forecast"
-    STUDY = "study"
-    REPLAY = "replay"
-
-
-class CaseStatus(StrEnum):
-    QUEUED = "queued"
-    SOLVING = "solving"
-    PUBLISHED = "published"
-    FAILED = "failed"
-    MISSED_DEADLINE = "missed_deadline"
-    SUPERSEDED = "superseded"
-    WITHDRAWN = "withdrawn"
-
-    @property
-    def is_final(self) -> bool:
-        return self not in (CaseStatus.QUEUED, CaseStatus.SOLVING)
 
 
 class Case(Struct, frozen=True):

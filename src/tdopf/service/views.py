@@ -5,7 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
-from tdopf.api.types import Case, CaseKind, CaseStatus, GridInfo, GridPolicy, ModelInfo
+from tdopf.api.types import Case, GridInfo, GridPolicy, ModelInfo
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
 
 T = TypeVar("T")
@@ -41,8 +41,8 @@ def describe_case(case: CaseRecord) -> Case:
     return Case(
         grid=case.grid,
         case_id=case.case_id,
-        kind=CaseKind(case.kind),
-        status=CaseStatus(case.status),
+        kind=case.kind,
+        status=case.status,
         reason=case.reason,
         forecast_time=case.forecast_time,
         model_number=case.model.number,

@@ -16,10 +16,11 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.garbage import collect_garbage, collect_garbage_if_due
 from tdopf.cluster.catalog.grid_store import acquire_leadership
 from tdopf.cluster.catalog.manifests import Extent, ModelManifest, ResultManifest, StoredFile
-from tdopf.cluster.catalog.records import CaseKind, CaseStatus, GridPolicy, Publication
+from tdopf.cluster.catalog.records import GridPolicy, Publication
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.model.case_status import CaseKind, CaseStatus
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 
 START_TIME = datetime(2025, 6, 21, 10, tzinfo=UTC)

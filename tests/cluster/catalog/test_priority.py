@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from tdopf.cluster.catalog.priority import pause_for_priority_cases
-from tdopf.cluster.catalog.records import CaseKind, GridPolicy
+from tdopf.cluster.catalog.records import GridPolicy
+from tdopf.model.case_status import CaseKind
 from tdopf.service.table_writer import BackgroundTableWriter
 from tests.support.simulated_cluster import run_in_virtual_time
 

@@ -6,9 +6,10 @@ from unittest import mock
 
 import pytest
 
-from tdopf.cluster.catalog.records import CaseKind, GridPolicy
+from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.cluster.coordinator import readiness
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.model.case_status import CaseKind
 
 pytestmark = pytest.mark.anyio
 

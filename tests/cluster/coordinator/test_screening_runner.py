@@ -7,11 +7,12 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog.grid_store import Leadership
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord, Publication
+from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord, Publication
 from tdopf.cluster.catalog.transitions import attach_contingencies
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
 from tdopf.formats.codec import decode_value
 from tdopf.formats.result.contingencies import ContingencyReport
+from tdopf.model.case_status import CaseKind, CaseStatus
 from testbed.cluster import wait_until_async
 
 CASE = CaseRecord("a", "1", CaseKind.FORECAST, datetime.now(UTC), None, None, 0, 0, 90, CaseStatus.PUBLISHED)

@@ -8,9 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog.case_sweep import expire_case
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord
+from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord
 from tdopf.cluster.catalog.transitions import Change, record_finish_bound
 from tdopf.cluster.runtime.clock import ClockSample, TimeRange, compute_bounds, update_clock_state
+from tdopf.model.case_status import CaseKind, CaseStatus
 
 DAY = 86400.0
 START = 1.8e9

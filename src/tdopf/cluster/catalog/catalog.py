@@ -17,7 +17,7 @@ from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundEr
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.manifest_reader import ManifestReader
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridPolicy, GridRecord, ModelVersion
+from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
@@ -29,6 +29,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import wait_for_event
 from tdopf.formats.forecast.versions import TABLE_VERSION
+from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_case_id
 
 logger = logging.getLogger(__name__)

@@ -5,8 +5,9 @@ Case keys sort newest first, because etcd answers a descending range by loading 
 
 from datetime import UTC, datetime, timedelta
 
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, compute_sequence_time
+from tdopf.cluster.catalog.records import CaseRecord, compute_sequence_time
 from tdopf.cluster.etcd.messages import get_prefix_end
+from tdopf.model.case_status import CaseKind
 from tdopf.model.forecast_time import parse_revision
 
 ROOT = "tdopf/v1/"

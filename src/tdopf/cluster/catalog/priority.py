@@ -5,8 +5,9 @@ from collections.abc import Callable
 from contextlib import aclosing, suppress
 
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, GridRecord
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.model.case_status import CaseKind
 
 # Longer than most solves at full scale, so that a case pauses once per priority forecast.
 _MAX_PAUSE_SECONDS = 5.0

@@ -1,31 +1,11 @@
 """The values stored in etcd, as JSON. Timestamps named ``*_at`` are Unix seconds of cluster time."""
 
 from datetime import datetime, timedelta
-from enum import StrEnum
 
 from msgspec import Struct, field
 
 from tdopf.cluster.storage.digest import BlobRef
-
-
-class CaseKind(StrEnum):
-    FORECAST = "forecast"
-    STUDY = "study"
-    REPLAY = "replay"
-
-
-class CaseStatus(StrEnum):
-    QUEUED = "queued"
-    SOLVING = "solving"
-    PUBLISHED = "published"
-    FAILED = "failed"
-    MISSED_DEADLINE = "missed_deadline"
-    SUPERSEDED = "superseded"
-    WITHDRAWN = "withdrawn"
-
-    @property
-    def is_final(self) -> bool:
-        return self not in (CaseStatus.QUEUED, CaseStatus.SOLVING)
+from tdopf.model.case_status import CaseKind, CaseStatus
 
 
 def compute_sequence_time(forecast_time: datetime, revision: int) -> datetime:

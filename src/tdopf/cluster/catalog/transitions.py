@@ -13,15 +13,9 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, QueueFullError
-from tdopf.cluster.catalog.records import (
-    CaseKind,
-    CaseRecord,
-    CaseStatus,
-    GridRecord,
-    ModelVersion,
-    Publication,
-)
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
 
 MAX_PENDING_STUDIES = 32

@@ -11,7 +11,7 @@ from tdopf.cluster.catalog.errors import CaseEndedError, LeadershipLostError, Me
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.priority import is_priority_case
-from tdopf.cluster.catalog.records import CaseRecord, CaseStatus, GridRecord
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
@@ -23,6 +23,7 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.result.violations import count_violations, encode_violations
+from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError, InfeasibleError, SolveError

@@ -8,9 +8,10 @@ from aiohttp import web
 from tdopf.api.contingencies import Contingencies, ContingencyOutage, ContingencySummary, ContingencyViolation
 from tdopf.api.types import PARQUET_MEDIA_TYPE
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord
+from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.result.contingencies import OUTAGES_FILE, VIOLATIONS_FILE, ContingencyReport
 from tdopf.formats.result.files import decode_table
+from tdopf.model.case_status import CaseKind
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.responses import send_file

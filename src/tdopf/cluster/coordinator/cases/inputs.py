@@ -7,7 +7,7 @@ from async_lru import alru_cache
 from msgspec import DecodeError, Struct
 
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, GridRecord, Publication
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Publication
 from tdopf.cluster.inputs.loader import InputLoader
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.storage.client import BlobClient
@@ -15,6 +15,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.formats.codec import decode_value
 from tdopf.formats.forecast.initial_state import needs_initial_state
+from tdopf.model.case_status import CaseKind
 from tdopf.results.lifecycle import INITIAL_STATE_SOURCES, derive_initial_state, scale_ramp_limits
 
 logger = logging.getLogger(__name__)

@@ -12,7 +12,7 @@ from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.priority import is_priority_case, pause_for_priority_cases
-from tdopf.cluster.catalog.records import CaseKind, CaseRecord, CaseStatus, GridRecord, Publication
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Publication
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
 from tdopf.cluster.coordinator.cases.result_storage import store_files
@@ -29,6 +29,7 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.formats.codec import encode_value
 from tdopf.formats.result.files import SUMMARY_FILE
+from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast import Forecast
 from tdopf.model.forecast_time import format_time
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
