@@ -28,6 +28,10 @@ def build_lightsim_grid(point, is_energised, is_closed, generator_bus, p_mw, wei
     bus = np.zeros((len(buses.number), 13))
     bus[:, 0], bus[:, 1], bus[:, 9] = np.arange(len(bus)) + 1, 1, 100
     bus[:, 2:6] = np.column_stack([buses.load_mw, buses.load_mvar, buses.shunt_mw, buses.shunt_mvar])
+    if branches.end_shunt_pu is not None:
+        ends = np.column_stack([branches.from_index, branches.to_index])[is_closed]
+        np.add.at(bus[:, 4], ends, network.base_mva * branches.end_shunt_pu[is_closed].real)
+        np.add.at(bus[:, 5], ends, network.base_mva * branches.end_shunt_pu[is_closed].imag)
     bus[generator_bus, 1], bus[generator_bus[weight.argmax()], 1] = 2, 3
     gen = np.zeros((len(generator_bus), 21))
     gen[:, 0], gen[:, 1], gen[:, 5] = generator_bus + 1, p_mw, solution.voltage_pu[generator_bus]

@@ -163,6 +163,8 @@ def _apply_branch_equations(program, network, indices):
     total = series + 0.5j * branches.charging_pu[indices]
     tap = branches.tap_ratio[indices] * np.exp(1j * np.radians(branches.shift_deg[indices]))
     own = np.concatenate([total / np.abs(tap) ** 2, total])
+    if branches.end_shunt_pu is not None:
+        own += branches.end_shunt_pu[indices].T.ravel()
     mutual = np.concatenate([-series / tap.conj(), -series / tap])
     own_bus = np.concatenate([branches.from_index[indices], branches.to_index[indices]])
     other_bus = np.roll(own_bus, len(indices))

@@ -72,6 +72,9 @@ class GridHeader:
     # Per row of the case, or none. An empty name identifies nothing.
     generator_names: tuple[str, ...] = ()
     branch_names: tuple[str, ...] = ()
+    # Likewise, the free-text names of a RAW or CGMES model, whose identifiers are in the two fields above.
+    generator_labels: tuple[str, ...] = ()
+    branch_labels: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,6 +11,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from tdopf.model.arrays import IndexArray, IntegerArray, NameArray
+from tdopf.model.identifiers import normalize_name
 
 HashArray = NDArray[np.uint64]
 
@@ -43,7 +44,7 @@ def hash_strings(offsets: IndexArray, data: np.ndarray) -> HashArray:
 def hash_names(names: NameArray) -> HashArray:
     """Hash ``names`` after folding the case of every alphabet."""
     if not names.tobytes().isascii():
-        names = np.array([name.decode(errors="replace").strip().lower().encode() for name in names.tolist()], np.bytes_)
+        names = np.array([normalize_name(name.decode(errors="replace")).encode() for name in names.tolist()], np.bytes_)
     offsets = np.arange(len(names) + 1, dtype=np.int32) * names.itemsize
     offsets.flags.writeable = False  # As in an Arrow array, so that the kernel is compiled once.
     return hash_strings(offsets, np.frombuffer(names.tobytes(), np.uint8))

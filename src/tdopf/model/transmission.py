@@ -4,11 +4,11 @@ An absent limit is an infinity. A forecast yields a modified copy of the network
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, fields, replace
+from dataclasses import MISSING, dataclass, fields, replace
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.control_costs import ControlCosts
 
 _UNLIMITED_MVA = 1e4
@@ -76,6 +76,9 @@ class Branches:
     rating_mva: FloatArray
     angle_min_deg: FloatArray
     angle_max_deg: FloatArray
+    # [branch, (from, to)]: a further admittance to ground at each bus, such as a line reactor or a magnetizing
+    # admittance. It opens with the branch and is part of its flow. None if no branch has one.
+    end_shunt_pu: ComplexArray | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,5 +126,7 @@ def isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:
         Generators(
             index, buses.in_service, -limit, limit, -limit, limit, np.zeros((count, 3)), index[:0], empty, empty
         ),
-        Branches(*(getattr(network.branches, field.name)[:0] for field in fields(Branches))),
+        Branches(
+            *(getattr(network.branches, field.name)[:0] for field in fields(Branches) if field.default is MISSING)
+        ),
     )

@@ -23,6 +23,9 @@ def compute_branch_flows(
     flows = np.zeros((2, len(active)), complex)
     flows[0, active] = network.base_mva * near * np.conj(end_admittance * near + series_current)
     flows[1, active] = network.base_mva * far * np.conj(end_admittance * far - series_current)
+    if branches.end_shunt_pu is not None:
+        magnitude = solution.voltage_pu[np.array([branches.from_index[active], branches.to_index[active]])]
+        flows[:, active] += network.base_mva * magnitude**2 * np.conj(branches.end_shunt_pu[active].T)
     return flows[0], flows[1]
 
 

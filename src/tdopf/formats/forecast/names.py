@@ -14,7 +14,7 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import BoolArray, IndexArray, IntegerArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.grid import GridHeader
-from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_generator_aliases
+from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_generator_aliases, normalize_name
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
 
 _BATCH_ROW_COUNT = 1 << 18
@@ -87,7 +87,7 @@ def _hash_cells(cells: pa.Array) -> HashArray:
 
 def _normalize_names(cells: pa.Array, resolve_alias: Callable[[str], str] = str) -> pa.Array:
     encoded = cells.cast(pa.string()).dictionary_encode()
-    folded = pa.array([resolve_alias(name.strip().lower()) for name in encoded.dictionary.to_pylist()], pa.string())
+    folded = pa.array([resolve_alias(normalize_name(name)) for name in encoded.dictionary.to_pylist()], pa.string())
     return folded.take(encoded.indices)
 
 
@@ -97,9 +97,9 @@ def _create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
     @cache
     def list_aliases(class_name: str) -> dict[str, str]:
         if class_name == "gen":
-            return list_generator_aliases(header.transmission, header.generator_names)
+            return list_generator_aliases(header.transmission, header.generator_names, header.generator_labels)
         if class_name == "branch":
-            return list_branch_aliases(header.transmission, header.branch_names)
+            return list_branch_aliases(header.transmission, header.branch_names, header.branch_labels)
         return {"feeder": "limits"}
 
     return lambda name: list_aliases(name.partition(".")[0]).get(name, name)

@@ -21,6 +21,7 @@ from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.powsybl import reader as powsybl
 from tdopf.formats.powsybl.types import ConvertedCase, ElementName
 from tdopf.formats.tables.reader import Column, Table, parse_table
+from tdopf.formats.text import decode_text
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
@@ -182,7 +183,7 @@ class _DefinitionReader:
         if powsybl.get_model_format(path) is None:
             if keys := [key for key in _POWSYBL_KEYS if getattr(configuration, key) is not None]:
                 raise InputError(f"{self._configuration_path}: {keys[0]} is only for a RAW or CGMES model")
-            fields = evaluate_case(self._tree.read_bytes(path).decode("utf-8-sig", errors="replace"), path)
+            fields = evaluate_case(decode_text(self._tree.read_bytes(path)), path)
             imported = convert_case(fields, path)
             return imported, {matrix: read_names(fields, matrix, path, self._warnings) for matrix in _NAMED_MATRICES}
         if configuration.generator_costs is None:

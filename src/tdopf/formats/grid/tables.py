@@ -14,6 +14,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, Table
 from tdopf.formats.text import CONTROL_CHARACTER
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
+from tdopf.model.identifiers import normalize_name
 
 T = TypeVar("T")
 Record = dict[str, Any]
@@ -124,7 +125,7 @@ def read_generator_ramps(
     known_elements = {"gen.*", *elements}
     ramps: dict[str, float] = {}
     for row_index, record in enumerate(table.to_records()):
-        element, ramp_mw = (record["element"] or "").lower(), record["ramp_mw"]
+        element, ramp_mw = normalize_name(record["element"] or ""), record["ramp_mw"]
         prefix = f"{table.describe_row(row_index)}: element {element!r}"
         if (element := aliases.get(element, element)) not in known_elements:
             problems.append(f"{prefix}: expected gen.* or gen.N, with N from 1 to {generator_count}, a name or BUS:K")

@@ -58,7 +58,11 @@ def _build_bus_columns(network: TransmissionNetwork, solution: TransmissionSolut
     bus_type[~buses.in_service] = ISOLATED_BUS
     columns: dict[str, ArrayLike] = _fill_required_columns("bus", 1)
     columns.update(bus_i=buses.number, type=bus_type, Pd=buses.load_mw, Qd=buses.load_mvar, Va=0)
-    columns.update(Gs=buses.shunt_mw, Bs=buses.shunt_mvar, baseKV=buses.base_kv)
+    shunt_mva, branches = buses.shunt_mw + 1j * buses.shunt_mvar, network.branches
+    if branches.end_shunt_pu is not None:  # The format has no such columns in mpc.branch.
+        ends = np.column_stack([branches.from_index, branches.to_index])[branches.in_service]
+        np.add.at(shunt_mva, ends, network.base_mva * branches.end_shunt_pu[branches.in_service])
+    columns.update(Gs=shunt_mva.real, Bs=shunt_mva.imag, baseKV=buses.base_kv)
     columns.update(Vmax=buses.voltage_max_pu, Vmin=buses.voltage_min_pu)
     if solution is not None:
         columns.update(Vm=solution.voltage_pu, Va=solution.angle_deg, lam_P=solution.price_per_mwh)

@@ -18,7 +18,7 @@ from tdopf.formats.file_tree import FileTree, MissingFileError
 from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import get_schema
 from tdopf.formats.opendss.syntax import Parameter, enclose_value, find_name_index, parse_parameters, quote_text
-from tdopf.formats.text import CONTROL_CHARACTER
+from tdopf.formats.text import CONTROL_CHARACTER, decode_text
 from tdopf.model.errors import InputError
 
 MAX_REDIRECT_DEPTH = 32
@@ -34,17 +34,6 @@ _NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
 _ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
 _ARRAY_FILE_OPTIONS = ("column", "header")
 _VARIABLE_IN_LIST = re.compile(r"(?<![^ \t,|])@[^ \t,|]*")
-
-# OpenDSS on Windows saves its scripts in the system's code page.
-_WINDOWS_1252_HANDLER = "tdopf.windows-1252"
-
-
-def _decode_windows_1252(error: UnicodeError) -> tuple[str, int]:
-    assert isinstance(error, UnicodeDecodeError)
-    return error.object[error.start : error.end].decode("cp1252", errors="backslashreplace"), error.end
-
-
-codecs.register_error(_WINDOWS_1252_HANDLER, _decode_windows_1252)
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,7 +128,7 @@ class _ScriptReader:
         data = self._read_source(path)
         if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise InputError(f"{path} is encoded as UTF-16; save it as UTF-8")
-        text = data.decode("utf-8-sig", errors=_WINDOWS_1252_HANDLER).replace("\0", " ")
+        text = decode_text(data).replace("\0", " ")
         self._directory = str(Path(path).parent)
         self._open_paths.append(path)
         is_in_block_comment = False

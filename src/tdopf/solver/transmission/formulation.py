@@ -152,7 +152,10 @@ def _compute_terminal_admittances(branches: Branches) -> tuple[ComplexArray, Com
     series = np.divide(1, impedance, out=np.zeros_like(impedance), where=branches.in_service)
     total = series + 0.5j * branches.charging_pu * branches.in_service
     rotation = np.exp(1j * np.radians(branches.shift_deg)) / branches.tap_ratio
+    own = _interleave_columns(total / branches.tap_ratio**2, total)
+    if branches.end_shunt_pu is not None:
+        own += _interleave_columns(*(branches.end_shunt_pu.T * branches.in_service))
     return (
-        _interleave_columns(total / branches.tap_ratio**2, total).conj(),
+        own.conj(),
         _interleave_columns(-series * rotation, -series * rotation.conj()).conj(),
     )
