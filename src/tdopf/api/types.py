@@ -68,6 +68,7 @@ class GridInfo(Struct, frozen=True):
     policy: GridPolicy
     latest_forecast_time: datetime | None
     pending_case_count: int
+    error: str | None = None  # Only in the list of grids: why requests for this one get 503.
 
 
 class FeederInfo(Struct, frozen=True):

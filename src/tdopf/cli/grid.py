@@ -132,7 +132,7 @@ def list_grids(client: "Client", as_json: bool) -> None:
                 grid.model.bus_count,
                 grid.model.feeder_count,
                 "yes" if grid.policy.is_priority else "no",
-                grid.latest_forecast_time and grid.latest_forecast_time.isoformat(),
+                grid.error or (grid.latest_forecast_time and grid.latest_forecast_time.isoformat()),
             ]
             for grid in grids
         ],

@@ -63,13 +63,14 @@ class HealthProbe:
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
         """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""
         try:
-            records = await self._catalog.list_grids()
+            listed = await self._catalog.list_grids()
+            records = listed.records
             names = [grid.name for grid in records]
             reports = await asyncio.gather(*(monitoring.get_health(self._context.etcd, name) for name in names))
         except UNAVAILABLE_ERRORS as error:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
-        return grids, list(_find_grid_problems(grids)), list(_find_outdated_models(records))
+        return grids, [*listed.errors.values(), *_find_grid_problems(grids)], list(_find_outdated_models(records))
 
 
 def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:

@@ -1,11 +1,11 @@
 """Prometheus metrics: this gateway's requests, and gauges of the cluster that are read at each scrape."""
 
 import math
-from collections.abc import Iterable
 
 from prometheus_client import CollectorRegistry, Gauge, Histogram, ProcessCollector, generate_latest
 
 from tdopf.api.types import ClusterHealth
+from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_stale_reason
 from tdopf.service.views import describe_case
@@ -53,7 +53,7 @@ class RequestMetrics:
         return generate_latest(self._registry)
 
 
-def encode_cluster_metrics(health: ClusterHealth, grids: Iterable[GridRecord] | None, now: float) -> bytes:
+def encode_cluster_metrics(health: ClusterHealth, grids: GridList | None, now: float) -> bytes:
     """Return the cluster's gauges in the text format. ``grids`` is None while the catalog is unavailable."""
     registry = CollectorRegistry()
     catalog_up = Gauge("tdopf_catalog_up", "1 if this gateway can read the catalog.", registry=registry)
@@ -70,7 +70,9 @@ def encode_cluster_metrics(health: ClusterHealth, grids: Iterable[GridRecord] | 
         name: Gauge(f"tdopf_{name}", description, ("grid",), registry=registry)
         for name, description in GRID_GAUGES.items()
     }
-    for grid in grids or ():
+    for grid_name in grids.errors if grids else ():
+        gauges["latest_stale"].labels(grid_name).set(True)
+    for grid in grids.records if grids else ():
         for name, value in _collect_grid_values(grid, health, now).items():
             if value is not None:
                 gauges[name].labels(grid.name).set(value)

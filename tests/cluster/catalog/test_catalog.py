@@ -48,14 +48,16 @@ class GridDriver:
 
     async def register_model(self, content="model"):
         blob = await self.put_text(content)
-        return await self.catalog.register_model(ModelManifest(self.name, content, blob, blob, 1, ()))
+        record = await self.catalog.register_model(ModelManifest(self.name, content, blob, blob, 1, ()))
+        self.id = record.id
+        return record
 
     async def elect_leader(self):
         self.leadership = await acquire_leadership(self.etcd, self.name, "leader", await self.etcd.grant_lease(600))
 
     async def submit_case(self, minute, content="forecast", deadline=600.0, accept=None):
         return await (accept or self.catalog.accept_forecast)(
-            self.name,
+            self.id,
             START_TIME + timedelta(minutes=minute),
             await self.put_text(f"{content} {minute}"),
             model=(await self.catalog.get_grid(self.name)).model,
@@ -64,7 +66,7 @@ class GridDriver:
         )
 
     async def apply_transition(self, transition, **arguments):
-        await self.catalog.store.update_grid(self.name, partial(transition, **arguments), self.leadership)
+        await self.catalog.store.update_grid(self.id, partial(transition, **arguments), self.leadership)
 
     async def prepare_publication(self, case):
         """Store a result for ``case``, and return the transition that publishes it."""
@@ -159,7 +161,7 @@ async def test_replaced_leader_cannot_publish(grid):
     await grid.elect_leader()
     assert grid.leadership.epoch > old_leadership.epoch
     with pytest.raises(errors.LeadershipLostError):
-        await grid.catalog.store.update_grid(grid.name, await grid.prepare_publication(case), old_leadership)
+        await grid.catalog.store.update_grid(grid.id, await grid.prepare_publication(case), old_leadership)
     assert (await grid.publish_case(case)).status == "published"
 
 
@@ -211,7 +213,7 @@ async def test_new_model_keeps_forecast_order_and_a_replay_keeps_its_inputs(grid
     assert [model.number for model in await grid.catalog.list_model_versions(grid.name)] == [1, 2]
     with pytest.raises(errors.ConflictError):
         await grid.submit_case(0)
-    replay = await grid.catalog.accept_replay(grid.name, case.case_id, received_at=time.time(), deadline_seconds=60)
+    replay = await grid.catalog.accept_replay(grid.id, case.case_id, received_at=time.time(), deadline_seconds=60)
     assert (replay.model, replay.forecast, replay.initial_state) == (case.model, case.forecast, initial_state)
 
 
@@ -221,7 +223,7 @@ async def test_replay_keeps_the_table_version_of_its_case(grid):
         patch.setattr("tdopf.cluster.catalog.catalog.TABLE_VERSION", 1)
         old_case = await grid.submit_case(0)
     await grid.publish_case(old_case)
-    replay = await grid.catalog.accept_replay(grid.name, old_case.case_id, received_at=time.time(), deadline_seconds=60)
+    replay = await grid.catalog.accept_replay(grid.id, old_case.case_id, received_at=time.time(), deadline_seconds=60)
     assert (replay.table_version, (await grid.submit_case(5)).table_version) == (1, 2)
 
 

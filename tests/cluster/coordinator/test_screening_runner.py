@@ -36,8 +36,8 @@ class FakeCatalog:
             await asyncio.sleep(0.001)
             yield self.watched_grids
 
-    async def update_grid(self, name, transition, leadership):
-        self.watched_grids[name] = transition(self.watched_grids[name]).grid
+    async def update_grid(self, grid, transition, leadership):
+        self.watched_grids[grid.name] = transition(self.watched_grids[grid.name]).grid
 
     async def put(self, data):
         return data
@@ -51,7 +51,7 @@ def test_screening_waits_for_priority_forecasts_and_records_an_error_once():
     async def run_scenario():
         catalog = FakeCatalog(a=GRID, b=GridRecord("b", None, GridPolicy(), pending=(CASE,)))
         services = SimpleNamespace(catalog=catalog, blobs=catalog, screening_slots=asyncio.Semaphore())
-        task = asyncio.create_task(ScreeningRunner(services, Leadership("a", 1, 1), catalog).screen_results())
+        task = asyncio.create_task(ScreeningRunner(services, GRID.id, Leadership("a", 1, 1), catalog).screen_results())
         await asyncio.sleep(0.1)
         assert catalog.load_count == 0
         del catalog.watched_grids["b"]

@@ -39,7 +39,10 @@ def expire_case(grid: GridRecord, case: CaseRecord, now: TimeRange) -> CaseRecor
 
 
 class CaseSweep:
-    """Raises ``ConflictError`` if the grid's policy changes, or if another sweep writes, while it runs."""
+    """Raises ``ConflictError`` if the grid's policy changes, or if another sweep writes, while it runs.
+
+    Raises ``GridDeletedError`` if the grid is deleted, and then writes nothing to a successor of the same name.
+    """
 
     def __init__(
         self, context: ClusterContext, store: GridStore, grid: VersionedGrid, get_bounds: Callable[[], TimeRange]
@@ -63,6 +66,7 @@ class CaseSweep:
         for studies in (False, True):
             async for case in self._sweep_etcd(keys.format_list_prefix(self._grid.name, studies=studies)):
                 yield case
+        await self._store.check_exists(self._grid.id)
         # Another sweep may have archived records before this one reached them.
         if decode_root(await self._etcd.get(self._root_key)) != self.root:
             raise self._create_conflict_error()
@@ -140,7 +144,7 @@ class CaseSweep:
             if item and decode_root(item) == root:
                 self.root, self._root_revision, self.index = root, item.mod_revision, index
                 return
-            current = await self._store.read_grid(self._grid.name)
+            current = await self._store.read_grid(self._grid.id)
             if decode_root(item) != self.root or current.record.policy != self._grid.policy:
                 raise self._create_conflict_error()
             self._grid_revision = current.revision

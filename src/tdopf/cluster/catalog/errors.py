@@ -9,6 +9,10 @@ class NotFoundError(CatalogError):
     """The grid, case or result does not exist."""
 
 
+class GridDeletedError(NotFoundError):
+    """The grid that the operation began with has been deleted. Its name may belong to another grid by now."""
+
+
 class ConflictError(CatalogError):
     """The submission contradicts one that was accepted earlier."""
 
@@ -22,7 +26,11 @@ class QueueFullError(CatalogError):
 
 
 class MetadataBehindError(CatalogError):
-    """etcd lacks a publication that the storage nodes have recorded."""
+    """etcd lacks a publication or a deletion that the storage nodes have recorded."""
+
+
+class DamagedRecordError(MetadataBehindError):
+    """etcd holds a grid record that cannot be decoded."""
 
 
 class LeadershipLostError(CatalogError):

@@ -3,25 +3,25 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
-from msgspec import json
+from msgspec import DecodeError, json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import CaseArchive
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
-from tdopf.cluster.catalog.errors import LeadershipLostError, MetadataBehindError, NotFoundError
-from tdopf.cluster.catalog.marks import Mark, compute_mark, merge_stored_marks
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord
+from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
+from tdopf.cluster.catalog.marks import Mark, check_against_mark, compute_mark, merge_stored_marks
+from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, get_prefix_end
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.model.forecast_time import format_time
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,55 +54,103 @@ class VersionedGrid:
     revision: int
 
 
+@dataclass(frozen=True, slots=True)
+class UnusedGridId:
+    """The ID for the next grid of a name. The transaction that creates that grid must have ``conditions``."""
+
+    id: GridId
+    conditions: tuple[Compare, ...]
+
+
+def decode_grid(item: KeyValue) -> GridRecord:
+    try:
+        return json.decode(item.value, type=GridRecord)
+    except (DecodeError, UnicodeDecodeError) as error:
+        name = item.key.removeprefix(keys.GRIDS)
+        raise DamagedRecordError(f"the record of grid {name!r} in etcd is damaged: {error}") from error
+
+
 class GridStore:
+    """Keys hold only a grid's name. Every write is therefore conditional on the revision of the grid's record, and
+    every read of another key is followed by ``check_exists``.
+    """
+
     def __init__(self, etcd: EtcdClient, blobs: BlobClient) -> None:
         self._etcd = etcd
         self._blobs = blobs
         self.archive = CaseArchive(etcd, blobs)
         self._marks: dict[str, Mark] | None = None
-        self._deadlines: dict[str, DeadlineTracker] = defaultdict(DeadlineTracker)
+        self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
 
-    async def read_grid(self, name: str, *, check_mark: bool = True) -> VersionedGrid:
-        """Return the grid's record with no overdue case in it: a missed deadline is committed before it is reported."""
+    async def read_grid(self, grid: GridId | str, *, check_mark: bool = True) -> VersionedGrid:
+        """Return the grid's record with no overdue case in it: a missed deadline is committed before it is reported.
+
+        A name stands for the grid that has it now. An operation resolves it once, and continues with the record's ID.
+        """
+        name = grid if isinstance(grid, str) else grid.name
         while True:
-            # A mark is raised after its commit, so a mark known before the read never exceeds an intact etcd.
             mark = await self._get_mark(name)
             read_started = time.monotonic()
             item = await self._etcd.get(keys.GRIDS + name)
-            grid = self._observe_grid(item, read_started) if item else None
-            position = compute_mark(grid) if grid else Mark(await self.read_next_incarnation(name))
-            if check_mark and position < mark:
-                raise MetadataBehindError(
-                    f"the storage nodes record a result of grid {name!r} for {format_time(mark.sequence_time)} that "
-                    "etcd does not have: etcd has lost data; see docs/guarantees.md"
-                )
-            if item is None or grid is None:
+            record = self._observe_grid(item, read_started) if item else None
+            if check_mark:
+                tombstone = 0 if record else _decode_tombstone(await self._etcd.get(keys.TOMBSTONES + name))
+                check_against_mark(name, record, tombstone, mark)
+            if isinstance(grid, GridId):
+                _check_identity(grid, record)
+            if item is None or record is None:
                 raise NotFoundError(f"no grid is named {name!r}")
-            overdue = self._deadlines[name].find_overdue_cases(grid, time.monotonic())
+            overdue = self._deadlines[record.id].find_overdue_cases(record, time.monotonic())
             if not overdue:
-                return VersionedGrid(grid, item.mod_revision)
-            await self.commit_change(item.mod_revision, miss_deadlines(grid, overdue, CLUSTER_CLOCK.get_time()))
+                return VersionedGrid(record, item.mod_revision)
+            await self.commit_change(item.mod_revision, miss_deadlines(record, overdue, CLUSTER_CLOCK.get_time()))
+
+    async def check_exists(self, grid: GridId) -> None:
+        """Raise ``GridDeletedError``, or confirm that every key that was read since ``grid`` was known is its own."""
+        item = await self._etcd.get(keys.GRIDS + grid.name)
+        _check_identity(grid, decode_grid(item) if item else None)
 
     async def read_all_grids(self) -> list[GridRecord]:
-        read_started = time.monotonic()
-        return [self._observe_grid(item, read_started) for item in (await self._etcd.get_prefix(keys.GRIDS)).items]
+        """Return the records that can be decoded, without checking them against the marks."""
+        return list(filter(None, (await self.read_grids_by_name()).values()))
 
-    async def read_case(self, grid: str, case_id: str) -> CaseRecord | None:
-        key = keys.format_case_key(grid, case_id)
+    async def read_grids_by_name(self) -> dict[str, GridRecord | None]:
+        """Like ``read_all_grids``, with None for each damaged record."""
+        read_started, grids = time.monotonic(), dict[str, GridRecord | None]()
+        for item in (await self._etcd.get_prefix(keys.GRIDS)).items:
+            grids[name := item.key.removeprefix(keys.GRIDS)] = None
+            with suppress(DamagedRecordError):
+                grids[name] = self._observe_grid(item, read_started)
+        return grids
+
+    async def read_models(self, grid: GridId) -> list[ModelVersion]:
+        items = (await self._etcd.get_prefix(keys.format_model_prefix(grid.name))).items
+        await self.check_exists(grid)
+        return [json.decode(item.value, type=ModelVersion) for item in items]
+
+    async def read_case(self, grid: GridId, case_id: str) -> CaseRecord | None:
+        key = keys.format_case_key(grid.name, case_id)
         item = await self._etcd.get(key)
-        return json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid, key)
+        case = json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid.name, key)
+        await self.check_exists(grid)
+        return case
 
-    async def read_cases(self, grid: str, *, studies: bool, before: CaseRecord | None, limit: int) -> list[CaseRecord]:
-        prefix = keys.format_list_prefix(grid, studies=studies)
+    async def read_cases(
+        self, grid: GridId, *, studies: bool, before: CaseRecord | None, limit: int
+    ) -> list[CaseRecord]:
+        prefix = keys.format_list_prefix(grid.name, studies=studies)
         start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
         items = (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items
         end = items[-1].key if items and len(items) == limit else get_prefix_end(prefix)
-        cases = await self.archive.read_cases(grid, start, end, limit)
+        cases = await self.archive.read_cases(grid.name, start, end, limit)
+        await self.check_exists(grid)
         cases = {item.key: json.decode(item.value, type=CaseRecord) for item in items} | cases
         return [cases[key] for key in sorted(cases)[:limit]]
 
-    async def commit_change(self, revision: int, change: Change, leadership: Leadership | None = None) -> bool:
-        """Write ``change`` if the grid record is still at ``revision`` (0: absent).
+    async def commit_change(
+        self, revision: int, change: Change, leadership: Leadership | None = None, conditions: Iterable[Compare] = ()
+    ) -> bool:
+        """Write ``change`` if the grid record is still at ``revision`` (0: absent), and ``conditions`` hold.
 
         False means that the caller must read again. A retransmission of this very change may be the cause.
         """
@@ -113,46 +161,69 @@ class GridStore:
             values[keys.format_model_key(grid.name, grid.model.number)] = grid.model
         for case in change.cases:
             values[keys.format_case_key(grid.name, case.case_id)] = values[keys.format_list_key(case)] = case
+        writes: list[Operation] = [Put(key, json.encode(value)) for key, value in values.items()]
+        if not revision:  # An unfinished restoration may have left keys under this name.
+            writes += list_range_deletions(grid.name, keys.format_model_key(grid.name, grid.model.number))
         fences = [leadership.fence] if leadership else []
         result = await self._etcd.transact(
-            [Compare.mod_revision(keys.GRIDS + grid.name, revision), *fences],
-            [Put(key, json.encode(value)) for key, value in values.items()],
+            [Compare.mod_revision(keys.GRIDS + grid.name, revision), *fences, *conditions],
+            writes,
             traffic_class=TrafficClass.PRIORITY if grid.policy.is_priority else TrafficClass.ORDINARY,
         )
         if leadership and not result.succeeded and not (await self._etcd.transact(fences, [])).succeeded:
             raise LeadershipLostError(f"epoch {leadership.epoch} of grid {grid.name!r} has ended")
         return result.succeeded
 
+    async def create_grid(self, name: str, model: ModelVersion) -> None:
+        """Create an empty grid, unless another one takes ``name`` first."""
+        unused = await self.find_unused_id(name, continues_lost_grid=True)
+        record = await self.record_metadata_loss(
+            GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation)
+        )
+        await self.commit_change(0, Change(record, has_new_model=True), conditions=unused.conditions)
+
     async def update_grid(
-        self, name: str, transition: Callable[[GridRecord], Change], leadership: Leadership | None = None
+        self, grid: GridId, transition: Callable[[GridRecord], Change], leadership: Leadership | None = None
     ) -> Change:
         """Apply ``transition`` to the grid's current record, again after each conflict."""
         while True:
-            current = await self.read_grid(name)
+            current = await self.read_grid(grid)
             change = transition(current.record)
             if change.grid == current.record or await self.commit_change(current.revision, change, leadership):
                 return change
 
     async def delete_grid(self, name: str) -> None:
-        """Delete every key of the grid in one transaction, which also ends its leader's term."""
-        while item := await self._etcd.get(keys.GRIDS + name):
-            incarnations = [
-                json.decode(item.value, type=GridRecord).incarnation,
-                (await self._get_mark(name)).incarnation,
-            ]
-            tombstone = max(max(incarnations) + 1, await self.read_next_incarnation(name))
-            prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS)
-            deletions = [Delete(prefix + name) for prefix in prefixes]
-            deletions += [Delete(start, end) for start, end in keys.list_grid_ranges(name)]
-            writes: list[Operation] = [*deletions, Put(keys.TOMBSTONES + name, json.encode(tombstone))]
-            if (await self._etcd.transact([Compare.mod_revision(item.key, item.mod_revision)], writes)).succeeded:
-                return
-        if not await self.read_next_incarnation(name):
-            raise NotFoundError(f"no grid is named {name!r}")
+        """Delete the grid that has ``name`` now, even if etcd has lost or damaged its record.
 
-    async def read_next_incarnation(self, name: str) -> int:
-        item = await self._etcd.get(keys.TOMBSTONES + name)
-        return json.decode(item.value, type=int) if item else 0
+        Returns once a majority of the storage nodes records the deletion too, for the reads without an etcd quorum.
+        """
+        mark = (await self.refresh_marks()).get(name, Mark())
+        item, tombstone = await self._read_name(name)
+        incarnation = max(_decode_tombstone(tombstone), mark.incarnation)
+        if item:
+            with suppress(DamagedRecordError):
+                incarnation = max(incarnation, decode_grid(item).incarnation)
+        if item or Mark(incarnation) < mark:
+            incarnation += 1
+            await self._delete_keys(name, item, tombstone, incarnation)
+        elif not incarnation:
+            raise NotFoundError(f"no grid is named {name!r}")
+        await self.advance_deletion_marks()
+
+    async def repeat_lost_deletion(self, name: str) -> None:
+        """Delete the grid of ``name`` if it exists only because etcd has lost its deletion."""
+        mark = (await self.refresh_marks()).get(name, Mark())
+        item, tombstone = await self._read_name(name)
+        if item and decode_grid(item).incarnation < mark.incarnation:
+            await self._delete_keys(name, item, tombstone, mark.incarnation)
+
+    async def find_unused_id(self, name: str, *, continues_lost_grid: bool) -> UnusedGridId:
+        """If etcd has lost a grid of ``name``, ``continues_lost_grid`` selects its ID, and so its forecast order."""
+        mark = (await self.refresh_marks()).get(name, Mark())
+        tombstone = await self._etcd.get(keys.TOMBSTONES + name)
+        skips_mark = mark.microseconds > 0 and not continues_lost_grid
+        incarnation = max(_decode_tombstone(tombstone), mark.incarnation + skips_mark)
+        return UnusedGridId(GridId(name, incarnation), _require_unchanged_name(name, None, tombstone))
 
     async def get_marks(self) -> dict[str, Mark]:
         return self._marks if self._marks is not None else await self.refresh_marks()
@@ -165,31 +236,83 @@ class GridStore:
     async def record_metadata_loss(self, grid: GridRecord) -> GridRecord:
         """Return ``grid`` brought up to its high-water mark, without the ``latest`` that clients have seen replaced."""
         mark = (await self.refresh_marks()).get(grid.name, Mark())
-        if compute_mark(grid) >= mark:
+        if compute_mark(grid) >= mark or grid.incarnation != mark.incarnation:
             return grid
         lost_until = mark.sequence_time
         newest_time = max(grid.newest_accepted_time or lost_until, lost_until)
-        return replace(
-            grid, latest=None, lost_until=lost_until, newest_accepted_time=newest_time, incarnation=mark.incarnation
-        )
+        return replace(grid, latest=None, lost_until=lost_until, newest_accepted_time=newest_time)
 
     async def advance_marks(self, grids: list[GridRecord]) -> None:
-        """Raise each stored mark that is behind its grid's newest publication."""
-        stored, marks = await self.get_marks(), {grid.name: compute_mark(grid) for grid in grids}
+        """Raise each stored mark that is behind its grid's incarnation or newest publication."""
+        await self._store_marks({grid.name: compute_mark(grid) for grid in grids})
+
+    async def advance_deletion_marks(self) -> None:
+        """Raise each stored mark that is behind its name's tombstone."""
+        items = (await self._etcd.get_prefix(keys.TOMBSTONES)).items
+        await self._store_marks(
+            {item.key.removeprefix(keys.TOMBSTONES): Mark(_decode_tombstone(item)) for item in items}
+        )
+
+    async def _store_marks(self, marks: dict[str, Mark]) -> None:
+        stored = await self.get_marks()
         await asyncio.gather(
             *(
                 self._blobs.advance_mark(mark.format_stored_name(name), mark.microseconds)
                 for name, mark in marks.items()
-                if mark.microseconds and mark > stored.get(name, Mark())
+                if mark > stored.get(name, Mark())
             )
         )
+
+    async def _read_name(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
+        """Return the grid record and the tombstone of ``name``, at one revision."""
+        grids, tombstones = (await self._etcd.transact([], [Get(keys.GRIDS + name), Get(keys.TOMBSTONES + name)])).reads
+        return next(iter(grids), None), next(iter(tombstones), None)
+
+    async def _delete_keys(
+        self, name: str, grid: KeyValue | None, tombstone: KeyValue | None, next_incarnation: int
+    ) -> None:
+        """Delete every key of ``grid`` in one transaction, which also ends its leader's term.
+
+        It fails only if ``grid`` is already deleted, so neither a retransmission nor a race deletes a successor.
+        """
+        prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS)
+        writes: list[Operation] = [Delete(prefix + name) for prefix in prefixes]
+        writes += [*list_range_deletions(name), Put(keys.TOMBSTONES + name, json.encode(next_incarnation))]
+        await self._etcd.transact(_require_unchanged_name(name, grid, tombstone), writes)
 
     async def _get_mark(self, name: str) -> Mark:
         return (await self.get_marks()).get(name, Mark())
 
     def _observe_grid(self, item: KeyValue, read_started: float) -> GridRecord:
-        grid = json.decode(item.value, type=GridRecord)
-        tracker = self._deadlines[grid.name]
+        grid = decode_grid(item)
+        tracker = self._deadlines[grid.id]
         earliest_time = CLUSTER_CLOCK.get_bounds().earliest
         tracker.observe_grid(grid, read_started=read_started, now=time.monotonic(), earliest_time=earliest_time)
         return grid
+
+
+def list_range_deletions(name: str, kept_key: str = "") -> list[Delete]:
+    """Return deletions of ``keys.list_grid_ranges``, around ``kept_key``: etcd refuses to delete and put one key."""
+    deletions = []
+    for start, end in keys.list_grid_ranges(name):
+        is_split = start <= kept_key < end
+        deletions += [Delete(start, kept_key), Delete(kept_key + "\0", end)] if is_split else [Delete(start, end)]
+    return deletions
+
+
+def _require_unchanged_name(name: str, grid: KeyValue | None, tombstone: KeyValue | None) -> tuple[Compare, ...]:
+    """Return the conditions that no grid of ``name`` was created or deleted since these two items were read."""
+    return (
+        Compare.create_revision(keys.GRIDS + name, grid.create_revision if grid else 0),
+        Compare.mod_revision(keys.TOMBSTONES + name, tombstone.mod_revision if tombstone else 0),
+    )
+
+
+def _decode_tombstone(item: KeyValue | None) -> int:
+    return json.decode(item.value, type=int) if item else 0
+
+
+def _check_identity(expected: GridId, record: GridRecord | None) -> None:
+    if record is None or record.id != expected:
+        successor = "; another grid now has its name" if record else ""
+        raise GridDeletedError(f"grid {expected.name!r} was deleted during this operation{successor}")

@@ -4,14 +4,19 @@ from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
+from tdopf.cluster.catalog.errors import MetadataBehindError
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.model.forecast_time import format_time
 
 _ORIGIN = datetime.min.replace(tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 
 
 class Mark(NamedTuple):
-    """A stored value never decreases, so each incarnation of a grid's name has its own."""
+    """A stored value never decreases, so each incarnation of a grid's name has its own.
+
+    A deletion stores 0 for the next incarnation, which is above every mark of the deleted grid.
+    """
 
     incarnation: int = 0
     microseconds: int = 0  # The sequence time since ``_ORIGIN``; 0 before the first publication.
@@ -27,6 +32,22 @@ class Mark(NamedTuple):
 def compute_mark(grid: GridRecord) -> Mark:
     published_until = grid.latest.case.sequence_time if grid.latest else grid.lost_until
     return Mark(grid.incarnation, (published_until - _ORIGIN) // _MICROSECOND if published_until else 0)
+
+
+def check_against_mark(name: str, grid: GridRecord | None, tombstone: int, mark: Mark) -> None:
+    """Raise ``MetadataBehindError`` if etcd's ``grid`` or, without one, its ``tombstone`` is behind ``mark``.
+
+    A mark is raised after its commit, so one that was known before etcd was read never exceeds an intact etcd.
+    """
+    if grid and grid.incarnation < mark.incarnation:
+        event = f"a deletion of grid {name!r}"
+    elif mark.microseconds and (compute_mark(grid) if grid else Mark(tombstone)) < mark:
+        event = f"a result of grid {name!r} for {format_time(mark.sequence_time)}"
+    else:
+        return
+    raise MetadataBehindError(
+        f"the storage nodes record {event} that etcd does not have: etcd has lost data; see docs/guarantees.md"
+    )
 
 
 def merge_stored_marks(marks: Mapping[str, Mark], stored: Mapping[str, int]) -> dict[str, Mark]:

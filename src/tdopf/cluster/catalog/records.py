@@ -13,6 +13,13 @@ def compute_sequence_time(forecast_time: datetime, revision: int) -> datetime:
     return forecast_time + timedelta(microseconds=revision)
 
 
+class GridId(Struct, frozen=True):
+    """One grid, from its addition or restoration to its deletion. A name can be used again, but an ID never is."""
+
+    name: str
+    incarnation: int
+
+
 class ModelVersion(Struct, frozen=True):
     number: int  # From 1.
     model_digest: str
@@ -92,7 +99,11 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     # Publications up to this time are missing from etcd, and an operator has acknowledged it.
     lost_until: datetime | None = None
     withdrawn_times: tuple[datetime, ...] = ()  # Of the withdrawn forecasts that are newer than ``latest``.
-    incarnation: int = 0  # Increases when a grid is added under the name of a deleted one.
+    incarnation: int = 0  # Increases when a grid is added or restored under the name of a deleted one.
+
+    @property
+    def id(self) -> GridId:
+        return GridId(self.name, self.incarnation)
 
 
 class IterationRecord(Struct, frozen=True):

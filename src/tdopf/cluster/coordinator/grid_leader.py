@@ -7,11 +7,11 @@ from contextlib import suppress
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
-from tdopf.cluster.catalog.errors import CaseEndedError, LeadershipLostError, MetadataBehindError
+from tdopf.cluster.catalog.errors import CaseEndedError, GridDeletedError, LeadershipLostError, MetadataBehindError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
 from tdopf.cluster.catalog.priority import is_priority_case
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord
+from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.runner import CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
@@ -45,19 +45,22 @@ async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInpu
     """Run until cancelled, or raise the reason for which this coordinator should stop leading."""
     grid = await services.catalog.get_grid(leadership.grid)
     replicator = Replicator(leadership, services.membership, await _load_target(inputs, grid))
-    leader = _GridLeader(services, leadership, inputs, replicator)
+    leader = _GridLeader(services, grid.id, leadership, inputs, replicator)
     with services.background_control.control_replicator(replicator):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(replicator.replicate_forever())
             tasks.create_task(leader.report_health())
             tasks.create_task(leader.run_cases())
-            tasks.create_task(ScreeningRunner(services, leadership, inputs).screen_results())
+            tasks.create_task(ScreeningRunner(services, grid.id, leadership, inputs).screen_results())
 
 
 class _GridLeader:
-    def __init__(self, services: Services, leadership: Leadership, inputs: CaseInputs, replicator: Replicator) -> None:
+    def __init__(
+        self, services: Services, grid_id: GridId, leadership: Leadership, inputs: CaseInputs, replicator: Replicator
+    ) -> None:
         self._services = services
         self._catalog = services.catalog
+        self._grid_id = grid_id
         self._leadership = leadership
         self._inputs = inputs
         self._replicator = replicator
@@ -90,7 +93,7 @@ class _GridLeader:
     async def _run_next_case(self) -> None:
         name = self._leadership.grid
         change_count = self._catalog.get_change_count(name)
-        grid = await self._catalog.get_grid(name)
+        grid = await self._catalog.get_grid(self._grid_id)
         self._replicator.set_target(await _load_target(self._inputs, grid))
         case = transitions.select_next_case(grid)
         if case is None:
@@ -132,7 +135,7 @@ class _GridLeader:
             violation_count=violation_count,
         )
         with suppress(CaseEndedError):
-            await self._catalog.store.update_grid(grid.name, fail_case, self._leadership)
+            await self._catalog.store.update_grid(grid.id, fail_case, self._leadership)
 
     async def _wait_until_preempted(self, case: CaseRecord, change_count: int) -> None:
         """Return when ``case`` has missed its deadline or, being a study, is preempted by a forecast."""
@@ -140,16 +143,16 @@ class _GridLeader:
             await self._catalog.wait_for_change(case.grid, change_count, _BUSY_POLL_SECONDS)
             change_count = self._catalog.get_change_count(case.grid)
             with suppress(EtcdError):
-                next_case = transitions.select_next_case(await self._catalog.get_grid(case.grid))
+                next_case = transitions.select_next_case(await self._catalog.get_grid(self._grid_id))
                 if next_case and next_case.case_id == case.case_id:
                     continue
-                if (await self._catalog.get_case(case.grid, case.case_id)).status is not CaseStatus.PUBLISHED:
+                if (await self._catalog.get_case(self._grid_id, case.case_id)).status is not CaseStatus.PUBLISHED:
                     return
 
     async def _advance_mark(self) -> None:
         # The catalog's periodic refresh repeats this after a failure.
-        with suppress(EtcdError, StorageError):
-            await self._catalog.store.advance_marks([await self._catalog.get_grid(self._leadership.grid)])
+        with suppress(EtcdError, StorageError, GridDeletedError):
+            await self._catalog.store.advance_marks([await self._catalog.get_grid(self._grid_id)])
 
 
 async def _load_target(inputs: CaseInputs, grid: GridRecord) -> ReplicationTarget:

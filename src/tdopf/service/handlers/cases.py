@@ -11,9 +11,16 @@ from aiohttp import web
 from msgspec import Meta
 from msgspec.structs import replace
 
-from tdopf.api.types import CSV_MEDIA_TYPE, DEFAULT_DEADLINE_SECONDS, PARQUET_MEDIA_TYPE, Case, detect_table_media_type
+from tdopf.api.types import (
+    CSV_MEDIA_TYPE,
+    DEFAULT_DEADLINE_SECONDS,
+    LATEST,
+    PARQUET_MEDIA_TYPE,
+    Case,
+    detect_table_media_type,
+)
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
-from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.records import GridId, GridRecord
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
@@ -60,14 +67,14 @@ async def submit_forecast(
     forecast_time, revision = parse_revision(time)
     record = await gateway.catalog.get_grid(grid)
     _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
-    plan = await gateway.catalog.plan_submission(grid, forecast_time, revision)
+    plan = await gateway.catalog.plan_submission(record.id, forecast_time, revision)
     if record.policy.is_priority and plan.new_revision is not None:
         _pause_background_work(gateway)
     async with _receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
         if plan.existing_cases:  # A repetition is not validated again, because the model may have changed.
             ref = await asyncio.to_thread(compute_blob_ref, table)
             if existing := next((case for case in plan.existing_cases if case.forecast == ref), None):
-                return describe_case(await gateway.catalog.get_case(grid, existing.case_id))
+                return describe_case(await gateway.catalog.get_case(record.id, existing.case_id))
         if plan.new_revision is None:
             case_id = format_case_id(forecast_time, revision or 0)
             raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
@@ -75,7 +82,7 @@ async def submit_forecast(
             gateway, record, table, file_name, is_priority=record.policy.is_priority
         )
     case = await gateway.catalog.accept_forecast(
-        grid,
+        record.id,
         forecast_time,
         forecast,
         model=record.model,
@@ -93,8 +100,7 @@ async def withdraw_case(gateway: Gateway, grid: GridName, time: CaseName) -> Cas
     A pending case ends as `withdrawn`; any other keeps its status. A withdrawn forecast neither blocks earlier times
     nor makes `latest` stale, and its time can be submitted again.
     """
-    case = await gateway.find_case(grid, time)
-    return describe_case(await gateway.catalog.withdraw_case(grid, case.case_id))
+    return describe_case(await gateway.catalog.withdraw_case(*await _resolve_case(gateway, grid, time)))
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/forecasts/{time}", Access.READ)
@@ -170,9 +176,9 @@ async def replay_case(
     The replay has the original's forecast, model version and initial state.
     """
     received_at = CLUSTER_CLOCK.get_time()
-    original = await gateway.find_case(grid, time)
+    grid_id, case_id = await _resolve_case(gateway, grid, time)
     case = await gateway.catalog.accept_replay(
-        grid, original.case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
+        grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
     )
     return describe_case(case)
 
@@ -198,7 +204,7 @@ async def submit_study(
     async with _receive_table(gateway, request, is_priority=False) as table:
         forecast, warnings = await _validate_and_store(gateway, record, table, file_name, is_priority=False)
     case = await gateway.catalog.accept_study(
-        grid,
+        record.id,
         forecast_time,
         forecast,
         model=record.model,
@@ -216,6 +222,14 @@ async def list_studies(
     """List a grid's studies and replays, newest first."""
     cases = await gateway.catalog.list_cases(grid, studies=True, before=before and parse_case_id(before), limit=limit)
     return list(map(describe_case, cases))
+
+
+async def _resolve_case(gateway: Gateway, grid_name: str, case_name: str) -> tuple[GridId, str]:
+    """Return the grid's ID and the case's ID."""
+    grid = (await gateway.catalog.get_grid(grid_name)).id
+    if case_name == LATEST:
+        return grid, (await gateway.catalog.get_latest(grid)).case.case_id
+    return grid, parse_case_id(case_name)
 
 
 def _pause_background_work(gateway: Gateway) -> None:

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from tdopf.api.types import (
     BUNDLE_MEDIA_TYPE,
@@ -32,8 +33,12 @@ ROUTES = RouteTable("Grids")
 
 @ROUTES.add("GET", "/v1/grids", Access.READ)
 async def list_grids(gateway: Gateway) -> list[GridInfo]:
-    """List the grids."""
-    return list(map(describe_grid, await gateway.catalog.list_grids()))
+    """List the grids.
+
+    A grid whose requests are refused because etcd has lost data has an `error`, and no `latest_forecast_time`.
+    """
+    grids = await gateway.catalog.list_grids()
+    return [replace(describe_grid(record), error=grids.errors.get(record.name)) for record in grids.records]
 
 
 @ROUTES.add(

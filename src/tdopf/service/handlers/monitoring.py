@@ -6,8 +6,8 @@ from aiohttp import web
 
 from tdopf.api.types import ClusterHealth, ProbeReply, Progress
 from tdopf.cluster.catalog import monitoring
+from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
@@ -57,7 +57,7 @@ async def check_readiness(gateway: Gateway) -> ProbeReply:
     return ProbeReply("ok")
 
 
-async def _list_grids_if_available(gateway: Gateway) -> list[GridRecord] | None:
+async def _list_grids_if_available(gateway: Gateway) -> GridList | None:
     try:
         return await gateway.catalog.list_grids()
     except UNAVAILABLE_ERRORS:

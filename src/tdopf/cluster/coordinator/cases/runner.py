@@ -125,7 +125,7 @@ class CaseRunner:
         """Record the start of the case, and return its initial state."""
         ref = await self._inputs.store_initial_state(self._grid, self._case)
         start_case = partial(transitions.start_case, case_id=self._case.case_id, initial_state=ref)
-        await self._services.catalog.store.update_grid(self._grid.name, start_case, self._leadership)
+        await self._services.catalog.store.update_grid(self._grid.id, start_case, self._leadership)
         return await self._services.blobs.get(ref) if ref else None
 
     async def _create_attempt(self, model: LoadedModel, forecast: Forecast) -> Attempt:
@@ -220,6 +220,6 @@ class CaseRunner:
             )
             return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state) if warm_state else None)
 
-        await self._services.catalog.store.update_grid(self._grid.name, publish_case, self._leadership)
+        await self._services.catalog.store.update_grid(self._grid.id, publish_case, self._leadership)
         details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
         logger.info("case published", extra=details | manifest.counters)

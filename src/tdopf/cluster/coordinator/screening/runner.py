@@ -10,7 +10,7 @@ from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.priority import has_priority_case, wait_while
-from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.catalog.records import CaseRecord, GridId
 from tdopf.cluster.coordinator.screening.dispatch import dispatch_outages
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
@@ -39,9 +39,9 @@ _TRANSIENT_ERRORS = (EtcdError, StorageError, RpcError, CatalogError)
 class ScreeningRunner:
     """Nothing is stored before the report, so a new leader simply starts again."""
 
-    def __init__(self, services: Services, leadership: Leadership, inputs: InputLoader) -> None:
+    def __init__(self, services: Services, grid_id: GridId, leadership: Leadership, inputs: InputLoader) -> None:
         self._services, self._catalog = services, services.catalog
-        self._leadership, self._inputs = leadership, inputs
+        self._grid_id, self._leadership, self._inputs = grid_id, leadership, inputs
 
     async def screen_results(self) -> None:
         """Run until cancelled."""
@@ -57,7 +57,7 @@ class ScreeningRunner:
 
     def _get_due_case(self) -> CaseRecord | None:
         grid = self._catalog.watched_grids.get(self._leadership.grid)
-        return transitions.select_case_to_screen(grid) if grid else None
+        return transitions.select_case_to_screen(grid) if grid and grid.id == self._grid_id else None
 
     async def _wait_for_other_case(self, case: CaseRecord | None) -> None:
         name = self._leadership.grid
@@ -75,7 +75,7 @@ class ScreeningRunner:
             report = ContingencyReport(reason=f"{type(error).__name__}: {error}")
         ref = await self._services.blobs.put(encode_value(report))
         attach_report = partial(transitions.attach_contingencies, case_id=case.case_id, report=ref)
-        await self._catalog.store.update_grid(case.grid, attach_report, self._leadership)
+        await self._catalog.store.update_grid(self._grid_id, attach_report, self._leadership)
         await self._wait_for_other_case(case)  # The watch lags behind the commit.
 
     async def _compute_report(self, case: CaseRecord) -> ContingencyReport:
