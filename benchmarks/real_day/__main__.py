@@ -1,12 +1,16 @@
 """The real day: 288 forecasts of a PGLib network with public feeders, PV, batteries and wind at negative offers.
 
     python -m benchmarks.real_day --feeders 2400
+    python -m benchmarks.real_day --as-found --feeders 100 --case rts_gmlc
     python -m benchmarks.real_day --feeders 200 --case case2312_goc --local --hours 6-8 17.5-19
     PYTHONPATH=OTHER_CHECKOUT/src python -m benchmarks.real_day
 
+The as-found day has the feeders' own ratings, 0.95-1.05 pu, emergency limits, six more utility models, a line outage
+and a generator trip.
+
 Ramp limits, device positions and stored energy are carried from each result to the next forecast; batteries are idle
 after a failure. Each range of hours starts cold, on a new cluster. A forecast that is not published counts as infinite
-latency and iterations, and makes the exit status 1. The third form measures another version's cluster.
+latency and iterations, and makes the exit status 1. The last form measures another version's cluster.
 """
 
 import argparse
@@ -27,7 +31,7 @@ from benchmarks.measurement import print_report, summarize_values
 from testbed.real_day.devices import DeviceCounter
 from testbed.real_day.forecasts import INTERVAL_COUNT, INTERVALS_PER_HOUR, RealDay, format_forecast_time
 
-_GRID_OPTIONS = ("feeders", "case", "seed", "load_floor", "secondary_cost_scale")
+_GRID_OPTIONS = ("feeders", "case", "seed", "load_floor", "secondary_cost_scale", "month")
 _MAX_LISTED_FAILURES, _MAX_REASON_LENGTH = 6, 130
 
 
@@ -62,9 +66,10 @@ def write_grid(directory: Path, options: argparse.Namespace) -> None:
     """Write the grid with this checkout's tdopf, whichever version PYTHONPATH selects for the measurement."""
     values = {name.replace("_", "-"): getattr(options, name) for name in _GRID_OPTIONS}
     arguments = [f"--{name}={value}" for name, value in values.items() if value is not None]
+    arguments += ["--as-found"] * options.as_found
     root = Path(__file__).resolve().parents[2]
     environment = os.environ | {"PYTHONPATH": f"{root}:{root / 'src'}"}
-    subprocess.run([sys.executable, "-m", "testbed.real_day.grid", directory, *arguments], env=environment, check=True)
+    subprocess.run([sys.executable, "-m", "testbed.real_day", directory, *arguments], env=environment, check=True)
 
 
 def open_driver(directory: Path, options: argparse.Namespace) -> AbstractContextManager:
@@ -139,7 +144,10 @@ def print_failures(samples: Sequence[Sample]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--feeders", type=int, default=200)
-    parser.add_argument("--case", help="a PGLib case; default: case2000_goc, or case10192_epigrids above 600 feeders")
+    parser.add_argument("--as-found", action="store_true", help="run the as-found day")
+    parser.add_argument("--case", help="rts_gmlc or a PGLib case; default: case2000_goc or case10192_epigrids, by size")
+    parser.add_argument("--month", type=int, help="of rts_gmlc's series: 1, 4, 8 or 10; default 8")
+    parser.add_argument("--grid-dir", type=Path, help="keep the grid here; if it exists, use it as it is")
     parser.add_argument("--seed", type=int, default=7)
     parser.add_argument("--load-floor", type=float, help="the constant fraction of the transmission load; default 0")
     parser.add_argument("--secondary-cost-scale", type=float, help="default: the grid setting's default")
@@ -152,8 +160,9 @@ def main() -> None:
 
     samples: list[Sample] = []
     with tempfile.TemporaryDirectory(prefix="tdopf-benchmark-") as temporary:
-        directory = Path(temporary)
-        write_grid(directory, options)
+        directory = options.grid_dir or Path(temporary)
+        if not (directory / "grid.toml").exists():
+            write_grid(directory, options)
         for indices in options.hours:
             with open_driver(directory, options) as driver:
                 samples += run_intervals(driver, RealDay(directory), indices)

@@ -1,7 +1,8 @@
 """The public feeder models of the real day, and the PV systems and batteries that are added to each copy."""
 
+import tempfile
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +24,8 @@ class FeederModel:
     share: float  # Of the grid's feeders.
     peak_load_multiplier: float
     der_connection: str = "wye"
+    primary_kv: float | None = None  # Of the PV plant and the battery; by default the most frequent three-phase level.
+    keeps_ratings: bool = False  # Otherwise they are raised until the peak is within them.
 
     @property
     def peak_command(self):
@@ -39,6 +42,20 @@ PUBLIC_MODELS = (
     FeederModel("ckt5", _ROOT / "epri/ckt5/Master_ckt5.dss", 0.10, 0.7),
     FeederModel("ieee8500", _ROOT / "ieee/8500-Node/Master.dss", 0.03, 0.6),
     FeederModel("smartds", _ROOT / "nrel/generic-models/p1uhs23_1247/p1udt21301/OpenDSS/Master.dss", 0.30, 0.8),
+)
+# The largest come first, because few buses have enough load for them. The first three model a whole substation.
+_UTILITY_MODELS = (
+    FeederModel("ckt7", _ROOT / "epri/ckt7/Master_ckt7.dss", 0.02, 1.0, "delta", 12.47),
+    FeederModel("ckt24", _ROOT / "epri/ckt24/master_ckt24.dss", 0.02, 1.0, "delta", 34.5),
+    FeederModel("lvna", _ROOT / "epri/lvna/Master.dss", 0.02, 1.0, "delta", 13.8),
+    FeederModel("m1", _ROOT / "epri/m1/Master_NoPV.dss", 0.06, 1.0, "delta"),
+    FeederModel("k1", _ROOT / "epri/k1/Master_NoPV.dss", 0.06, 1.0, "delta"),
+    FeederModel("j1", _ROOT / "epri/j1/Master_withPV.dss", 0.06, 1.0, "delta"),
+)
+_REMAINING_SHARE = 1 - sum(model.share for model in _UTILITY_MODELS)
+AS_FOUND_MODELS = (
+    *(replace(model, keeps_ratings=True) for model in _UTILITY_MODELS),
+    *(replace(model, keeps_ratings=True, share=_REMAINING_SHARE * model.share) for model in PUBLIC_MODELS),
 )
 
 
@@ -58,7 +75,7 @@ class PeakFlow:
     """The OpenDSS engine's solution of a model at its daily peak, without DERs."""
 
     loads: list[tuple[Connection, float]]  # With each load's kW.
-    primary_buses: list[Connection]  # The three-phase buses of the most frequent voltage level.
+    primary_buses: list[Connection]  # The three-phase buses of the primary voltage level.
     draw_kva: complex
     ampacity_scale: float
 
@@ -74,8 +91,9 @@ class PeakFlow:
 def solve_peak_flow(model):
     engine = DSS.NewContext()
     engine.AllowChangeDir = False
-    for command in ("Set DefaultBaseFrequency=60", f'Redirect "{model.path}"', model.peak_command, "Solve"):
-        engine.Text.Command = command
+    with tempfile.TemporaryDirectory() as engine.DataPath:  # Some models write reports.
+        for command in ("Set DefaultBaseFrequency=60", f'Redirect "{model.path}"', model.peak_command, "Solve"):
+            engine.Text.Command = command
     circuit = engine.ActiveCircuit
     element, loads = circuit.ActiveCktElement, []
     for load in circuit.Loads:
@@ -86,7 +104,7 @@ def solve_peak_flow(model):
         for bus in circuit.Buses
         if {1, 2, 3} <= set(bus.Nodes) and min(bus.puVmagAngle[0:6:2]) > _ENERGISED_VOLTAGE_PU
     ]
-    [(primary_kv, _)] = Counter(bus.kv for bus in buses).most_common(1)
+    primary_kv = model.primary_kv or Counter(bus.kv for bus in buses).most_common(1)[0][0]
     branches = circuit.PDElements
     loading = max(
         percent / 100

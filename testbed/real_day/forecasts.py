@@ -5,7 +5,7 @@ This module imports nothing from tdopf, so that it can drive any version of it.
 
 import io
 import json
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 
 import numpy as np
 import pandas as pd
@@ -47,6 +47,11 @@ class DayBasis:
     battery_kwh: dict[str, float]  # By feeder; every feeder has one battery.
     solar_elements: list[str]
     wind_elements: list[str]
+    outages: dict[str, tuple[int, int]] = field(default_factory=dict)  # By element: the start and the stop interval.
+    # Recorded series replace the daily profiles. Each has a value per interval.
+    scale_series: dict[str, list[float]] = field(default_factory=dict)  # By transmission element.
+    feeder_load_series: list[float] | None = None
+    irradiance_series: list[float] | None = None
 
     def write_file(self, grid_directory):
         (grid_directory / _BASIS_FILE).write_text(json.dumps(asdict(self)))
@@ -65,19 +70,22 @@ class RealDay:
 
     def encode_forecast(self, index):
         """Return the Parquet table of interval ``index``, which counts from midnight."""
-        basis, feeders, hour = self._basis, self._capacity_kwh.index, index / INTERVALS_PER_HOUR
-        load, wind = _interpolate_profile(_LOAD_BY_HOUR, hour), _interpolate_profile(_WIND_BY_HOUR, hour)
-        irradiance = _compute_irradiance(hour)
+        basis, feeders = self._basis, self._capacity_kwh.index
+        evaluate_conditions = _look_up_series if basis.scale_series else _evaluate_profiles
+        transmission_rows, load, irradiance = evaluate_conditions(basis, index)
         load_noise, cloud_noise = self._noise[index]
-        feeder_load = load / max(_LOAD_BY_HOUR.values()) * (1 + _LOAD_NOISE * load_noise)
+        feeder_load = load * (1 + _LOAD_NOISE * load_noise)
         feeder_irradiance = irradiance * (1 - _CLOUD_NOISE * abs(cloud_noise)).clip(0)
         row_groups = (
-            {"element": ["bus.*"], "scale": basis.load_floor + (1 - basis.load_floor) * load},
-            {"element": basis.solar_elements, "scale": irradiance, "cost_per_mwh": 0.0},
-            {"element": basis.wind_elements, "scale": wind, "cost_per_mwh": _WIND_OFFER_PER_MWH},
+            *transmission_rows,
             {"feeder": feeders, "element": "load.*", "scale": feeder_load},
             {"feeder": feeders, "element": "pvsystem.*", "scale": feeder_irradiance},
             {"feeder": feeders, "element": BATTERY_ELEMENT, "stored_kwh": self.stored_kwh.to_numpy()},
+            *(
+                {"element": [element], "in_service": False}
+                for element, (start, stop) in basis.outages.items()
+                if start <= index < stop
+            ),
         )
         return pd.concat(map(pd.DataFrame, row_groups)).to_parquet(index=False)
 
@@ -92,6 +100,24 @@ class RealDay:
 def format_forecast_time(index):
     hour, interval = divmod(index, INTERVALS_PER_HOUR)
     return f"2026-06-21T{hour:02d}:{interval * 60 // INTERVALS_PER_HOUR:02d}:00Z"
+
+
+def _evaluate_profiles(basis, index):
+    """Return the transmission network's groups of rows, the feeders' fraction of their peak, and the irradiance."""
+    hour = index / INTERVALS_PER_HOUR
+    load, wind = _interpolate_profile(_LOAD_BY_HOUR, hour), _interpolate_profile(_WIND_BY_HOUR, hour)
+    irradiance = _compute_irradiance(hour)
+    row_groups = (
+        {"element": ["bus.*"], "scale": basis.load_floor + (1 - basis.load_floor) * load},
+        {"element": basis.solar_elements, "scale": irradiance, "cost_per_mwh": 0.0},
+        {"element": basis.wind_elements, "scale": wind, "cost_per_mwh": _WIND_OFFER_PER_MWH},
+    )
+    return row_groups, load / max(_LOAD_BY_HOUR.values()), irradiance
+
+
+def _look_up_series(basis, index):
+    rows = {"element": list(basis.scale_series), "scale": [series[index] for series in basis.scale_series.values()]}
+    return (rows,), basis.feeder_load_series[index], basis.irradiance_series[index]
 
 
 def _interpolate_profile(profile, hour):

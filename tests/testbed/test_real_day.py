@@ -1,6 +1,7 @@
 """The real day's grid and forecasts, built from fixture feeders in place of the public ones."""
 
 import io
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -13,10 +14,13 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.model.element_index import index_grid
 from testbed.grids import FEEDER_FIXTURES
+from testbed.public_data import requires_public_data
+from testbed.real_day.as_found import AS_FOUND_OPTIONS
 from testbed.real_day.devices import DeviceCounter
 from testbed.real_day.feeders import FeederModel, solve_peak_flow
 from testbed.real_day.forecasts import BATTERY_ELEMENT, INTERVAL_COUNT, RealDay, format_forecast_time
 from testbed.real_day.grid import write_real_grid
+from testbed.real_day.rts_gmlc import write_rts_grid
 
 MODELS = (FeederModel("radial", FEEDER_FIXTURES["radial"], 1.0, 0.8),)
 FEEDER_COUNT = 3
@@ -45,6 +49,28 @@ def test_forecasts_are_valid_and_offer_wind_below_zero(directory):
         forecast = parse_forecast(day.encode_forecast(index), index_grid(grid))
         assert forecast.transmission.generators.cost_polynomial[:, 1].min() == -15
     assert format_forecast_time(INTERVAL_COUNT - 1) == "2026-06-21T23:55:00Z"
+
+
+def test_as_found_day_keeps_the_ratings_and_has_two_outages(tmp_path):
+    options = AS_FOUND_OPTIONS | {"models": [replace(MODELS[0], peak_load_multiplier=2.0, keeps_ratings=True)]}
+    write_real_grid(tmp_path, FEEDER_COUNT, case="case118_ieee", **options)
+    assert set(pd.read_csv(tmp_path / "feeders.csv").ampacity_scale) == {1.0}
+
+    def list_outage_classes(hour):
+        table = pd.read_parquet(io.BytesIO(RealDay(tmp_path).encode_forecast(12 * hour)))
+        outages = table.element[table.in_service.notna()] if "in_service" in table else []
+        return [element.split(".")[0] for element in outages]
+
+    assert [list_outage_classes(hour) for hour in (9, 10, 14, 17, 20)] == [[], ["branch"], [], ["gen"], []]
+
+
+@requires_public_data
+def test_rts_day_follows_the_recorded_load_and_wind(tmp_path):
+    write_rts_grid(tmp_path, 1, month=1, models=MODELS)
+    index = index_grid(read_grid_directory(tmp_path, process_count=1))
+    network = parse_forecast(RealDay(tmp_path).encode_forecast(0), index).transmission
+    assert network.buses.load_mw.sum() == pytest.approx(921.6 + 1120.7 + 1236.3, abs=5)  # Less the feeder's share.
+    assert network.generators.p_max_mw[153:157] == pytest.approx([83.3, 582.5, 681.3, 438.4])
 
 
 def test_seed_determines_the_grid_and_the_forecasts(directory, tmp_path):
