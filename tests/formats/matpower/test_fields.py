@@ -59,6 +59,12 @@ def test_field_that_would_change_the_problem_is_refused_by_name(field):
     assert import_matpower(f"{CASE}mpc.{field} = [];", "case.m").warnings == ()
 
 
+@pytest.mark.parametrize("field", ["busdc", "convdc", "branchdc", "dcbus", "dcconv", "dcbranch", "busDC", "branch_dc"])
+def test_dc_grid_table_is_refused_by_name(field):
+    with pytest.raises(InputError, match=rf"mpc\.{field}: DC grids are not supported"):
+        parse_matpower(f"{CASE}mpc.{field} = [1 2];", "case.m")
+
+
 def test_unknown_field_gets_a_warning():
     (warning,) = import_matpower(f"{CASE}mpc.branch_currents = [1 2];", "case.m").warnings
     assert warning == "case.m: fields that MATPOWER does not define are ignored: mpc.branch_currents"

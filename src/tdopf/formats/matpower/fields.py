@@ -57,6 +57,10 @@ _REFUSED_FIELDS = {
     **dict.fromkeys(
         ("bus3p", "gen3p", "line3p", "load3p", "shunt3p", "xfmr3p", "buslink"), "three-phase elements in the case"
     ),
+    # The tables of MatACDC and PowerModelsACDC, in both of their spellings.
+    **dict.fromkeys(
+        ("busdc", "convdc", "branchdc", "gendc", "loaddc", "dcbus", "dcconv", "dcbranch", "dcgen", "dcload"), "DC grids"
+    ),
 }
 
 
@@ -67,7 +71,12 @@ def classify_field(name: str) -> Treatment | None:
         return Treatment.HONOURED
     if name in _FIELDS_WITHOUT_EFFECT.split():
         return Treatment.WITHOUT_EFFECT
-    return Treatment.REFUSED if name in _REFUSED_FIELDS else None
+    return Treatment.REFUSED if _describe_refused_field(name) else None
+
+
+def _describe_refused_field(name: str) -> str | None:
+    """Extensions of MATPOWER also write ``busdc`` as ``busDC`` or ``bus_dc``."""
+    return _REFUSED_FIELDS.get(name) or _REFUSED_FIELDS.get(name.lower().replace("_", ""))
 
 
 def classify_column(matrix: str, column: str) -> Treatment:
@@ -79,7 +88,8 @@ def list_refused_fields(fields: Variables) -> Iterator[str]:
     used = (name.partition(".")[0] for name, value in fields.items() if _has_data(value))
     for name in dict.fromkeys(used):
         if classify_field(name) is Treatment.REFUSED:
-            yield f"mpc.{name}: {_REFUSED_FIELDS[name]} are not supported; remove the field to solve without them"
+            subject = _describe_refused_field(name)
+            yield f"mpc.{name}: {subject} are not supported; remove the field to solve without them"
 
 
 def list_unknown_fields(fields: Variables) -> list[str]:
