@@ -72,6 +72,23 @@ lightsim2grid solved none of the 22 unconverged outages that it was given (20 of
 `docs/performance.md` has the figures on a cluster. They are for 5 workers; 32 idle cores were not available, and 274 core-seconds
 would be 9 s on them only if memory bandwidth allows it.
 
+## Collapse
+
+2ed56e9 left a bus at its reactive limit after two returns to voltage control, even with its voltage above the setpoint. That is
+the sign of a collapse: more Q lowers the voltage. Such a bus now returns whenever the power flow is solved, so a collapse
+alternates until the iteration limit. A solution that needed Newton steps is also refused if det J has changed its sign.
+
+| Case | Outages | Not converged, 2ed56e9 | Now | Solved although lightsim2grid fails, 2ed56e9 | Now |
+|---|---|---|---|---|---|
+| case30_ieee | 47 | 0 | 3 | 3 | 0 |
+| case57_ieee | 87 | 2 | 5 | 3 | 0 |
+| case179_goc | 292 | 27 | 30 | 4 | 1 |
+| case240_pserc | 591 | 25 | 26 | 2 | 2 |
+| case300_ieee | 480 | 62 | 63 | 1 | 0 |
+
+Seven other cases of up to 6,515 buses are unchanged. Of all unconverged outages, lightsim2grid solves one, with a bus at 0.00 pu.
+The three remaining differences were not examined.
+
 ## On the cluster
 
 - **The report is a field of the case record**, not a key of its own, so backup, archiving, retention and deletion cover it with one

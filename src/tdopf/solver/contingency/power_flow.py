@@ -46,14 +46,14 @@ class PowerFlowSolver:
         self._has_factors = False
 
     def solve_case(self, case: PowerFlowCase) -> PowerFlowSolution | None:
-        """Return None if the iteration does not converge."""
+        """Return None if the iteration does not converge, or converges beyond the point of voltage collapse."""
         options, x, setpoint = self._options, self._initial_x.copy(), self._initial_x[1::2]
         mutual, balance = np.empty(len(case.model.terminal_bus), complex), np.empty(len(setpoint), complex)
         controls = _VoltageControls(case, setpoint, options)
         # Columns 0 and 1 ask for the left null vector of J: the effect of each row's mismatch on the slack.
         right_side, sensitivity = np.zeros((len(setpoint), 4)), np.zeros((len(setpoint), 2))
         right_side[case.anchor_bus, 0], sensitivity[:, 0] = ANCHOR_STIFFNESS, case.is_energised
-        slack, previous_error = 0.0, np.inf
+        slack, previous_error, has_newton_steps = 0.0, np.inf, False
         linearization: tuple[FloatArray, ComplexArray] | None = None
         for _ in range(options.iteration_limit):
             evaluate_balance(case.model, x, mutual, balance)
@@ -62,10 +62,13 @@ class PowerFlowSolver:
             error = max(np.abs(p_error).max(), np.abs(q_error).max())
             if not error < options.divergence_mismatch_pu:
                 return None
-            has_switched = error < options.switching_mismatch_pu and controls.switch_modes(x[1::2], balance.imag)
+            has_switched = error < options.switching_mismatch_pu and controls.switch_modes(x[1::2], balance.imag, error)
             if error < options.mismatch_tolerance_pu and not has_switched:
+                if has_newton_steps and self._has_collapsed(case, controls.holds_voltage, x):
+                    return None
                 return PowerFlowSolution(x[1::2], compute_branch_flows(case.model, x, mutual), slack)
             is_slow = error > options.chord_contraction * previous_error
+            has_newton_steps |= is_slow
             if linearization is None or is_slow or has_switched:
                 if linearization is None or is_slow:
                     linearization = (x.copy(), mutual.copy())
@@ -84,6 +87,19 @@ class PowerFlowSolver:
             x[1::2] += length * step[:, 1]
             slack, sensitivity = slack + length * slack_step, step[:, 2:]
         return None
+
+    def _has_collapsed(self, case: PowerFlowCase, holds_voltage: BoolArray, solved_x: FloatArray) -> bool:
+        """Return whether det J has changed its sign, as it does between the upper and lower branch of a PV curve.
+
+        Chord steps alone cannot converge to such a solution.
+        """
+        mutual, signs = np.empty(len(case.model.terminal_bus), complex), []
+        for x in (solved_x, self._initial_x):
+            evaluate_balance(case.model, x, mutual, np.empty_like(case.model.load))
+            if not self._factor_jacobian(case, holds_voltage, x, mutual):
+                return True
+            signs.append(np.sign(np.linalg.det(self._matrix.invert_pivots()[:, :2, 2:])).prod())
+        return bool(signs[0] != signs[1])
 
     def _factor_jacobian(
         self, case: PowerFlowCase, holds_voltage: BoolArray, x: FloatArray, mutual: ComplexArray
@@ -111,14 +127,19 @@ class _VoltageControls:
         errors[buses] = np.where(self._side == 0, voltage[buses] - self._setpoint, errors[buses])
         return errors
 
-    def switch_modes(self, voltage: FloatArray, demand: FloatArray) -> bool:
-        """Fix each bus that is beyond a limit, and free each whose voltage has crossed its setpoint."""
+    def switch_modes(self, voltage: FloatArray, demand: FloatArray, mismatch_pu: float) -> bool:
+        """Fix each bus that is beyond a limit, and free each whose voltage has crossed its setpoint.
+
+        A bus that has returned ``max_return_count`` times waits for a solved power flow. In a collapse it then
+        alternates until ``iteration_limit``, because neither of its modes is consistent.
+        """
         options, buses = self._options, self._buses
         limited = np.clip(demand[buses], self._q_min, self._q_max)
         excess = demand[buses] - limited
         is_exceeding = (self._side == 0) & (np.abs(excess) > options.reactive_tolerance_pu)
         is_returning = self._side * (voltage[buses] - self._setpoint) > options.setpoint_tolerance_pu
-        is_returning &= self._return_count < options.max_return_count
+        if mismatch_pu >= options.mismatch_tolerance_pu:
+            is_returning &= self._return_count < options.max_return_count
         self._side[is_exceeding], self._side[is_returning] = np.sign(excess[is_exceeding]), 0
         self._generation[buses[is_exceeding]] = limited[is_exceeding]
         self._return_count += is_returning

@@ -6,11 +6,11 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
-from tdopf.model.islands import label_islands
 from tdopf.model.minimal import build_minimal_network
 from tdopf.solver.contingency.jacobian import compute_branch_flows
 from tdopf.solver.contingency.power_flow import PowerFlowCase, PowerFlowSolution, PowerFlowSolver
 from tdopf.solver.contingency.sources import list_sources
+from tdopf.solver.contingency.topology import AffectedIsland, Topology
 from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS, ContingencyOptions
 from tdopf.solver.transmission.equations import evaluate_balance
 from tdopf.solver.transmission.formulation import build_formulation
@@ -21,7 +21,7 @@ class OutageScreener:
     def __init__(self, point: OperatingPoint, options: ContingencyOptions = DEFAULT_CONTINGENCY_OPTIONS) -> None:
         self._network, self._options = replace(point.network, dc_lines=None), options
         self._sources = list_sources(point)
-        self._island = label_islands(self._network)
+        self._topology = Topology(self._network, self._sources)
         model = build_formulation(self._network)
         self._model = model._replace(generator_bus=model.generator_bus[:0])
         self._base_voltage_pu = point.solution.voltage_pu
@@ -32,41 +32,28 @@ class OutageScreener:
         self._solver = PowerFlowSolver(self._model, x, options)
 
     def screen_outage(self, outage: Outage) -> OutageResult:
-        sources = self._sources
-        is_energised, is_lost, is_running = self._find_surviving_part(outage)
-        is_stopped = sources.in_service & (is_energised | is_lost)[sources.bus] & ~is_running
-        lost_load_mw = float(self._network.buses.load_mw[is_lost].sum())
-        lost_generation_mw = float(sources.p_mw[is_stopped].sum())
-        status = OutageStatus.ISLANDING if is_lost.any() else OutageStatus.SOLVED
+        islands = self._topology.list_affected_islands(outage)
+        is_lost = np.any([island.is_lost for island in islands], axis=0)
+        is_stopped = np.any([island.is_stopped for island in islands], axis=0)
+        lost_generation_mw = float(self._sources.p_mw[is_stopped & self._sources.is_generator].sum())
+        losses = (int(is_lost.sum()), float(self._network.buses.load_mw[is_lost].sum()), lost_generation_mw)
         violation_count, violations = 0, list[OutageViolation]()
-        if is_energised.any():
-            reserve_mw = sources.reserve_mw[int(lost_generation_mw < lost_load_mw)] * is_running
-            solution = self._solver.solve_case(self._build_case(outage, is_energised, is_running, reserve_mw))
-            if solution is None:
-                status = OutageStatus.NOT_CONVERGED
-            else:
-                violation_count, violations = self._find_violations(solution, is_energised, is_running)
-        losses = (int(is_lost.sum()), lost_load_mw, lost_generation_mw)
+        for island in islands:
+            if not island.is_energised.any():
+                continue
+            if (solution := self._solve_island(outage, island)) is None:
+                return OutageResult(outage.name, OutageStatus.NOT_CONVERGED, *losses, 0, ())
+            count, listed = self._find_violations(solution, island.is_energised, island.is_running)
+            violation_count, violations = violation_count + count, violations + listed
+        violations.sort(key=lambda violation: -violation.severity)
+        del violations[self._options.max_listed_violations :]
+        status = OutageStatus.ISLANDING if is_lost.any() else OutageStatus.SOLVED
         return OutageResult(outage.name, status, *losses, violation_count, tuple(violations))
 
-    def _find_surviving_part(self, outage: Outage) -> tuple[BoolArray, BoolArray, BoolArray]:
-        """Return the buses of the outage's island that stay energised, those that are lost, and the running sources.
-
-        Of two parts, the larger one that has a source for the slack stays energised.
-        """
-        sources, branches = self._sources, self._network.branches
-        is_running, part = sources.in_service.copy(), self._island
-        if outage.is_generator:
-            is_running[outage.row], ends = False, [sources.bus[outage.row]]
-        else:
-            in_service, ends = branches.in_service.copy(), [branches.from_index, branches.to_index]
-            in_service[outage.row], ends = False, [buses[outage.row] for buses in ends]
-            part = label_islands(replace(self._network, branches=replace(branches, in_service=in_service)))
-        slack_buses = sources.bus[is_running & (sources.reserve_mw[0] > 0)]
-        candidates = [buses for buses in (part == part[bus] for bus in ends) if buses[slack_buses].any()]
-        is_energised = max(candidates, key=np.count_nonzero, default=np.zeros(len(part), bool))
-        is_lost = (self._island == self._island[ends[0]]) & ~is_energised
-        return is_energised, is_lost, is_running & is_energised[sources.bus]
+    def _solve_island(self, outage: Outage, island: AffectedIsland) -> PowerFlowSolution | None:
+        has_surplus = self._sources.p_mw[island.is_stopped].sum() < self._network.buses.load_mw[island.is_lost].sum()
+        reserve_mw = self._sources.reserve_mw[int(has_surplus)] * island.is_running
+        return self._solver.solve_case(self._build_case(outage, island.is_energised, island.is_running, reserve_mw))
 
     def _build_case(
         self, outage: Outage, is_energised: BoolArray, is_running: BoolArray, reserve_mw: FloatArray
@@ -88,7 +75,7 @@ class OutageScreener:
     def _find_violations(
         self, solution: PowerFlowSolution, is_energised: BoolArray, is_running: BoolArray
     ) -> tuple[int, list[OutageViolation]]:
-        """Return the count of violations, and the most severe of them."""
+        """Return the count of violations, and the most severe of each limit."""
         options, buses, branches = self._options, self._network.buses, self._network.branches
         total_count, violations = 0, []
 
@@ -112,8 +99,7 @@ class OutageScreener:
             severity = np.where(is_energised, sign * (voltage - bound), 0) / options.reported_voltage_excess_pu
             add_violations("bus", buses.number, limit, "pu", severity, voltage, bound, self._base_voltage_pu)
         shortage = self._find_reserve_shortage(solution.slack_pu * self._network.base_mva, is_running)
-        violations = sorted([*violations, *shortage], key=lambda violation: -violation.severity)
-        return total_count + len(shortage), violations[: options.max_listed_violations]
+        return total_count + len(shortage), [*violations, *shortage]
 
     def _find_reserve_shortage(self, slack_mw: float, is_running: BoolArray) -> list[OutageViolation]:
         """Return a violation if the running sources together cannot change their output by ``slack_mw``."""

@@ -69,6 +69,10 @@ class BlockLDL:
         runs = np.flatnonzero(np.diff(is_stale, prepend=False, append=False)).reshape(-1, 2)
         return _factor_runs(self._pattern, self.diagonal, self.off_diagonal, self._factor, runs)
 
+    def invert_pivots(self) -> FloatArray:
+        """Return the inverse of each ``S[k, k]``, in the order of elimination."""
+        return self._factor.transform.mT @ self._factor.inverse @ self._factor.transform
+
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
         return _solve_system(self._pattern, self._factor, np.ascontiguousarray(right_hand_side))
