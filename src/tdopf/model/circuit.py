@@ -119,10 +119,10 @@ class Ders:
     q_max_kvar: FloatArray
     # PV: the panel's DC power. Generator: kW x GenMult. Storage: kWrated. A forecast's scale multiplies this.
     nominal_kw: FloatArray
-    p_cap_kw: FloatArray  # The least of kVA and %Pmpp, %kWRated or what the fuel allows; zero at an open terminal.
+    p_cap_kw: FloatArray  # The least of kVA and %Pmpp or %kWRated; zero without fuel, and at an open terminal.
     # Storage only; zero energy and unit efficiency for the other kinds.
     capacity_kwh: FloatArray
-    stored_kwh: FloatArray
+    stored_kwh: FloatArray  # Also the fuel above the reserve of a generator with UseFuel.
     reserve_kwh: FloatArray
     charge_efficiency: FloatArray
     discharge_efficiency: FloatArray
@@ -150,6 +150,8 @@ class Regulator:
     admittance_terms: ComplexArray  # [3, node, node]: the admittance is the sum of terms[k] / tap ** k.
     rated_terms: ComplexArray  # [3, rated current, node]: the same for the element's rows of RatedCurrents.admittance.
     is_locked: bool = False  # Never optimized: MaxTapChange is 0.
+    # (winding, imported tap) of each winding other than 2 that a RegControl moves. None in a model before version 3.
+    other_taps: tuple[tuple[int, float], ...] | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,7 +5,8 @@ import pytest
 
 from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.export import format_setpoint_script, write_opendss_scripts
-from tdopf.formats.opendss.replay import replay_setpoints
+from tdopf.formats.opendss.replay import Replay, replay_setpoints
+from tdopf.model.conditions import get_device_settings
 from tdopf.model.grid import Feeder
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.power_flow import solve_power_flow
@@ -76,3 +77,36 @@ def test_exported_directory_runs_in_the_unscreened_engine(tmp_path):
         assert engine.has_converged()
         volts = engine.get_node_voltages()
     np.testing.assert_allclose(volts, replay_setpoints(FEEDER_FIXTURES["regulators"], script).volts, rtol=1e-9)
+
+
+REGULATOR = """New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[5000 5000] xhl=6
+New Load.b bus1=b kv=12.47 kw=2000 kvar=900
+New RegControl.t transformer=t winding=2 vreg=124 ptratio=60 """
+CONTROLS = {
+    "oscillating_regulator": f"{REGULATOR}band=1\nNew RegControl.u transformer=t winding=2 vreg=116 ptratio=60 band=1",
+    "primary_tap": f"{REGULATOR}band=2 tapwinding=1",
+    "oscillating_capacitor": f"{REGULATOR}band=2\nNew Capacitor.c bus1=b kv=12.47 kvar=2400\n"
+    "New CapControl.c capacitor=c element=line.main type=kvar onsetting=300 offsetting=-300 deadtime=0",
+    "oscillating_inverter": f"{REGULATOR}band=20\nNew PVSystem.p bus1=b kv=12.47 pmpp=500 kva=4000 %cutin=0 %cutout=0\n"
+    "New XYCurve.v npts=4 xarray=[0.5 0.999 1.001 1.5] yarray=[1 1 -1 -1]\n"
+    "New InvControl.i mode=voltvar vvc_curve1=v deltaq_factor=1",
+    "blown_fuse": "New Line.l bus1=a bus2=b\nNew Load.b bus1=b kv=12.47 kw=2000\n"
+    "New Fuse.f monitoredobj=line.l ratedcurrent=5",
+}
+
+
+@pytest.mark.parametrize("name", CONTROLS)
+def test_script_reproduces_the_state_of_the_controls_in_the_unscreened_engine(tmp_path, name):
+    path = write_model(tmp_path, f"{CONTROLS[name]}\nSet VoltageBases=[12.47]\nCalcVoltageBases\n")
+    imported = import_in_process(path)
+    assert any("did not settle" in warning for warning in imported.warnings) == name.startswith("oscillating")
+    circuit, own = imported.circuit, imported.conditions
+    solution = FeederSolution(imported.voltage_pu, own.der_p_max_kw, 0 * own.der_p_max_kw, get_device_settings(circuit))
+    script = format_setpoint_script(Feeder("f", 1, 1.0, circuit, own), own, solution, 1.0)
+    (tmp_path / "setpoints.dss").write_text(script)
+    with Engine() as engine:
+        engine.run_command(f'redirect "{path}"')
+        engine.run_command(f'redirect "{tmp_path}/setpoints.dss"')
+        replay = Replay(engine.get_node_names(), engine.get_node_voltages(), 0.0, 0.0)
+    solution = replace(solution, voltage_pu=replay.get_voltage_pu(circuit))
+    assert solve_power_flow(circuit, own.load_kw, own.load_kvar, solution, 1.0).voltage_error_pu.max() < 1e-7

@@ -103,7 +103,7 @@ def read_devices(
         if name in element_index
     }
     controls = engine.get_batch("regcontrol")
-    adjustable = set(controls.select_objects(controls.get_integers("tapwinding") == 2).get_references("transformer"))
+    tap_windings = list(zip(controls.get_references("transformer"), controls.get_integers("tapwinding"), strict=True))
     imported = {
         name: (_read_setting(devices[name]), rows) for name, rows in _read_admittances(devices, node_map).items()
     }
@@ -125,13 +125,25 @@ def read_devices(
             raise InputError(f"{name}: invalid tap range mintap={tap_min}, maxtap={tap_max}, numtaps={tap_count}")
         tap_step = (tap_max - tap_min) / tap_count or 1.0
         terms = np.tensordot(np.linalg.inv(np.vander(1 / _SAMPLE_TAPS, increasing=True)), samples, 1)
-        if device.handles[0] not in adjustable:
+        windings = {int(winding) for handle, winding in tap_windings if handle == device.handles[0]}
+        if 2 not in windings:
             tap_min = tap_max = setting
         ports = _read_winding_ports(device, node_map)
         node_terms, rated_terms = np.split(terms, [terms.shape[2]], axis=1)
+        taps = device.get_float_arrays("taps")
+        other_taps = tuple((winding, float(taps[winding - 1])) for winding in sorted(windings - {2}))
         regulators.append(
             Regulator(
-                element_index[name], setting, tap_min, tap_max, tap_step, ports, node_terms, rated_terms, is_locked
+                element_index[name],
+                setting,
+                tap_min,
+                tap_max,
+                tap_step,
+                ports,
+                node_terms,
+                rated_terms,
+                is_locked,
+                other_taps,
             )
         )
     return tuple(regulators), tuple(capacitors)

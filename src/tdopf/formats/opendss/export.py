@@ -17,13 +17,15 @@ from tdopf.formats.opendss.setpoints import (
     format_tap_command,
 )
 from tdopf.formats.opendss.syntax import quote_text
-from tdopf.model.arrays import ComplexArray, IndexArray, expand_counts
+from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Nodes
-from tdopf.model.conditions import get_device_names
+from tdopf.model.conditions import get_device_names, get_device_settings
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.loads import compute_port_powers, compute_port_voltages
 
+_REPLACED_CONTROLS = ("regcontrol", "capcontrol", *list_names(CLASSES, Treatment.REPLACED))
 _DISCONTINUOUS_MODELS = (3, 4, 6)
 _NEAR_EDGE_PU = 0.02
 _ROUND_UP = 1 + 1e-14  # Keeps a panel that is exactly at its cut-in power on.
@@ -41,21 +43,21 @@ def format_setpoint_script(
         names = [name.decode() for name in (*circuit.loads.name.tolist(), *circuit.ders.name.tolist())]
         lines = [
             f"! Feeder {feeder.name} is out of service. Run this script after the feeder's model.",
-            SOLVE_AS_WRITTEN,
+            *_format_imported_state(circuit),
         ]
         lines += [*(f"edit {quote_text(name)} enabled=no" for name in names), "batchedit vsource..* pu=0"]
-        return "\n".join([*lines, *_format_devices(circuit, solution), SOLVE_WITHOUT_CONTROLS]) + "\n"
+        return "\n".join([*lines, *_format_devices(circuit, solution.device_setting), SOLVE_WITHOUT_CONTROLS]) + "\n"
     load_names = [name.decode() for name in circuit.loads.name.tolist()]
     load_commands = list(
         map(format_power_command, load_names, conditions.load_kw.tolist(), conditions.load_kvar.tolist())
     )
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
-        SOLVE_AS_WRITTEN,
+        *_format_imported_state(circuit),
         "set controlmode=off loadmult=1 genmult=1",
         f"batchedit vsource..* pu={float(bus_voltage_pu * feeder.source_ratio)!r}",
         "! Taps and capacitor steps.",
-        *_format_devices(circuit, solution),
+        *_format_devices(circuit, solution.device_setting),
         "! Forecast loads.",
         *load_commands,
         *(f"edit {quote_text(name.decode())} enabled=no" for name in circuit.loads.name[circuit.loads.is_open]),
@@ -68,10 +70,27 @@ def format_setpoint_script(
     return "\n".join(lines) + "\n"
 
 
-def _format_devices(circuit: Circuit, solution: FeederSolution) -> Iterator[str]:
+def _format_imported_state(circuit: Circuit) -> Iterator[str]:
+    """Let switches and protection act as in the import: at the model's device settings, then at the imported ones.
+
+    The other controls are disabled first, because the engine aborts a script in which they do not settle.
+    """
+    if any(item.other_taps is None and item.tap_min == item.tap_max for item in circuit.regulators):
+        yield SOLVE_AS_WRITTEN  # Only the controls reproduce a tap that the stored model lacks.
+    yield from (f"batchedit {class_name}..* enabled=no" for class_name in _REPLACED_CONTROLS)
+    yield SOLVE_AS_WRITTEN
+    for regulator in circuit.regulators:
+        name = circuit.elements.name[regulator.element_index].decode()
+        yield from (format_tap_command(name, tap, winding) for winding, tap in regulator.other_taps or ())
+    if circuit.regulators or circuit.capacitors:
+        yield from _format_devices(circuit, get_device_settings(circuit))
+        yield SOLVE_AS_WRITTEN
+
+
+def _format_devices(circuit: Circuit, device_setting: FloatArray) -> Iterator[str]:
     settings = [
         (name.decode(), setting)
-        for name, setting in zip(get_device_names(circuit), solution.device_setting.tolist(), strict=True)
+        for name, setting in zip(get_device_names(circuit), device_setting.tolist(), strict=True)
     ]
     for name, tap in settings[: len(circuit.regulators)]:
         yield format_tap_command(name, tap)

@@ -23,8 +23,8 @@ def format_power_command(name: str, kw: float, kvar: float) -> str:
     return f"edit {quote_text(name)} kw={float(kw)!r} kvar={float(kvar)!r}"
 
 
-def format_tap_command(name: str, tap: float) -> str:
-    return f"edit {quote_text(name)} wdg=2 tap={float(tap)!r}"
+def format_tap_command(name: str, tap: float, winding: int = 2) -> str:
+    return f"edit {quote_text(name)} wdg={winding} tap={float(tap)!r}"
 
 
 def format_capacitor_commands(name: str, closed_step_count: int, step_count: int) -> list[str]:
