@@ -1,5 +1,7 @@
 """Outages, offers, model versions, ramp limits, studies, replays and discrete controls, on a real cluster."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -16,6 +18,7 @@ from testbed.service import (
     wait_for_result,
     write_grid,
 )
+from tests.support.opendss import write_storage_grid
 
 TAP_STEPS = {"transformer.substation": 0.01} | {f"transformer.reg{phase}": 0.00625 for phase in (1, 2, 3)}
 
@@ -155,6 +158,24 @@ def test_exported_inputs_reproduce_a_failure_that_the_ramp_limit_causes(cluster,
     assert run_tdopf(*solve)["status"] == "published"
     for state in ("initial-state", "first"):
         assert run_tdopf(*solve, "--initial-state", tmp_path / state, expected_status=1)["reason"] == failed.reason
+
+
+def test_storage_follows_the_interval_of_its_case(client, tmp_path):
+    def get_storage_kw(result):
+        return result.get_feeder_setpoints("f").ders[-1].p_kw
+
+    (tmp_path / "forecast.csv").write_bytes(table := b"element,scale\nbus.*,1\n")
+    client.add_grid(write_storage_grid(tmp_path, name="storage"))
+    client.update_policy("storage", interval_seconds=120)
+    first = publish_forecast(client, "storage", 0, table)
+    client.update_policy("storage", interval_seconds=900)
+    second = publish_forecast(client, "storage", 3, table)
+    replay = wait_for_result(client, client.replay_case("storage", format_interval(0)))
+    assert list(map(get_storage_kw, (first, second, replay))) == pytest.approx([600, 80, 600], abs=0.01)
+    exported_kw = re.search(r"kwhstored=\S+ kw=(\S+)", first.export_opendss("f"))[1]
+    assert float(exported_kw) == pytest.approx(600, abs=0.01)
+    first.download_files(tmp_path / "first")
+    run_tdopf("verify", tmp_path, tmp_path / "first", "--forecast", tmp_path / "forecast.csv")
 
 
 def test_discrete_controls_move_by_whole_limited_steps_unless_held(client, base, tmp_path):

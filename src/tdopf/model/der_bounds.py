@@ -27,15 +27,19 @@ class DerBounds(TypedDict):
     der_q_max_kvar: FloatArray
 
 
-def compute_der_bounds(ders: Ders, nominal_kw: FloatArray, stored_kwh: FloatArray) -> DerBounds:
+def compute_der_bounds(
+    ders: Ders, nominal_kw: FloatArray, stored_kwh: FloatArray, interval_hours: float = INTERVAL_HOURS
+) -> DerBounds:
     """Return the bounds when ``nominal_kw`` and ``stored_kwh`` replace the fields of ``ders`` with the same names."""
     rules, is_storage = ders.rules, ders.kind == DerKind.STORAGE
     is_on = nominal_kw >= rules.cut_in_kw
     efficiency = np.where(is_storage, 1.0, _compute_efficiency(ders, nominal_kw))
     available_kw = np.where(is_on, np.maximum(np.minimum(nominal_kw * efficiency, ders.p_cap_kw), 0.0), 0.0)
+    uses_fuel = (ders.kind == DerKind.GENERATOR) & (stored_kwh > 0)
+    available_kw = np.minimum(available_kw, np.where(uses_fuel, stored_kwh / interval_hours, np.inf))
     p_min_kw, q_factor = _apply_q_thresholds(ders, available_kw)
     q_factor *= is_on | rules.has_q_while_off
-    storage_min_kw, storage_max_kw = _compute_storage_bounds(ders, available_kw, stored_kwh)
+    storage_min_kw, storage_max_kw = _compute_storage_bounds(ders, available_kw, stored_kwh, interval_hours)
     is_reduced = q_factor < 1  # A limit of Q can be infinite.
     return DerBounds(
         der_nominal_kw=nominal_kw,
@@ -66,7 +70,7 @@ def _apply_q_thresholds(ders: Ders, available_kw: FloatArray) -> tuple[FloatArra
 
 
 def _compute_storage_bounds(
-    ders: Ders, available_kw: FloatArray, stored_kwh: FloatArray
+    ders: Ders, available_kw: FloatArray, stored_kwh: FloatArray, interval_hours: float
 ) -> tuple[FloatArray, FloatArray]:
     """Keep the stored energy between reserve and capacity. A unit that cannot supply its idling loss draws it."""
     idle_kw, max_dc_kw = ders.rules.idle_kw, MAX_STORAGE_DC_PU * ders.rating_kva
@@ -75,13 +79,13 @@ def _compute_storage_bounds(
         dc_kw = np.minimum(dc_kw, max_dc_kw)
         return np.divide(dc_kw, _compute_efficiency(ders, dc_kw), out=dc_kw, where=ders.kind == DerKind.STORAGE)
 
-    usable_kw = np.maximum(stored_kwh - ders.reserve_kwh, 0.0) * ders.discharge_efficiency / INTERVAL_HOURS
+    usable_kw = np.maximum(stored_kwh - ders.reserve_kwh, 0.0) * ders.discharge_efficiency / interval_hours
     discharge_dc_kw = np.minimum(usable_kw - idle_kw, max_dc_kw)
     p_max_kw = np.where(
         discharge_dc_kw >= 0,
         np.minimum(discharge_dc_kw * _compute_efficiency(ders, discharge_dc_kw), available_kw),
         -np.minimum(compute_drawn_kw(idle_kw), ders.p_cap_kw),
     )
-    room_kw = (ders.capacity_kwh - stored_kwh) / ders.charge_efficiency / INTERVAL_HOURS
+    room_kw = (ders.capacity_kwh - stored_kwh) / ders.charge_efficiency / interval_hours
     charge_kw = np.minimum(compute_drawn_kw(np.where(room_kw > 0, room_kw + idle_kw, 0.0)), available_kw)
     return np.minimum(0.0 - charge_kw, p_max_kw), p_max_kw

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.model.circuit import INTERVAL_HOURS
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
@@ -29,6 +30,7 @@ class FeederOverrides:
 
     columns: dict[str, FloatArray] = field(default_factory=dict)
     limit_rows: tuple[LimitRow, ...] = ()  # In ascending order of precedence.
+    interval_hours: float = INTERVAL_HOURS  # For how long a DER must sustain its setpoint.
 
     @property
     def in_service(self) -> bool:
@@ -73,7 +75,7 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     """Return the feeder's conditions under a forecast."""
     columns = overrides.columns.copy()
     previous_mva = columns.pop("previous_mva", None)
-    conditions = _override_conditions(feeder, columns, settings)
+    conditions = _override_conditions(feeder, columns, settings, overrides.interval_hours)
     if overrides.limit_rows:
         conditions = apply_limit_rows(feeder.circuit, conditions, overrides.limit_rows)
     if not overrides.in_service:
@@ -85,9 +87,11 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
 
 
-def _override_conditions(feeder: Feeder, columns: dict[str, FloatArray], settings: GridSettings) -> FeederConditions:
+def _override_conditions(
+    feeder: Feeder, columns: dict[str, FloatArray], settings: GridSettings, interval_hours: float
+) -> FeederConditions:
     own, circuit = feeder.conditions, feeder.circuit
-    if not columns:
+    if not columns and interval_hours == INTERVAL_HOURS:
         return own
     ders, load_count = circuit.ders, len(own.load_kw)
     load_columns = _slice_columns(columns, 0, load_count)
@@ -97,7 +101,7 @@ def _override_conditions(feeder: Feeder, columns: dict[str, FloatArray], setting
         own,
         load_kw=np.where(circuit.loads.is_open, 0.0, _override_power(own.load_kw, load_columns, "p_mw", 1e3)),
         load_kvar=np.where(circuit.loads.is_open, 0.0, _override_power(own.load_kvar, load_columns, "q_mvar", 1e3)),
-        **compute_der_bounds(ders, nominal_kw, stored_kwh),
+        **compute_der_bounds(ders, nominal_kw, stored_kwh, interval_hours),
         der_cost_per_mwh=override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")),
         der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),
         voltage_margin_pu=override_values(own.voltage_margin_pu, columns.get("voltage_margin_pu")).item(),

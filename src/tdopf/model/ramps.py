@@ -4,11 +4,14 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unloaded_islands
+from tdopf.model.transmission import TransmissionNetwork
+
+_LISTED_GENERATOR_COUNT = 8
 
 
 def apply_ramp_limits(
@@ -38,6 +41,24 @@ def apply_ramp_limits(
         transmission=replace(network, generators=ramped),
         generators_without_ramps=forecast.generators_without_ramps or generators,
     )
+
+
+def remove_ramp_limits(forecast: Forecast) -> TransmissionNetwork:
+    """Return the forecast's network with each generator's whole range."""
+    network = forecast.transmission
+    return replace(network, generators=forecast.generators_without_ramps or network.generators)
+
+
+def describe_missing_origins(forecast: Forecast, header: GridHeader, is_missing: BoolArray) -> list[str]:
+    """Return a warning if a ramp limit does not apply because the generator's origin ``is_missing``."""
+    if (ramp_mw := header.settings.generator_ramp_mw) is None:
+        return []
+    rows = np.flatnonzero(is_missing & np.isfinite(ramp_mw) & forecast.transmission.generators.in_service)
+    names = [f"gen.{row + 1}" for row in rows[:_LISTED_GENERATOR_COUNT]] + ["..."] * (
+        len(rows) > _LISTED_GENERATOR_COUNT
+    )
+    cause = "no generator of the last result matches, and the forecast has no measured_p_mw"
+    return [f"no ramp limit applies to {', '.join(names)}: {cause}"] if names else []
 
 
 def describe_ramp_limits(forecast: Forecast) -> str | None:

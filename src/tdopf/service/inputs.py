@@ -1,6 +1,7 @@
 """The decoded inputs of cases, cached. Decoding runs in threads, so that it never delays a reader of ``latest``."""
 
 from collections import defaultdict
+from dataclasses import replace
 
 from async_lru import alru_cache
 
@@ -10,6 +11,8 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
 from tdopf.cluster.inputs.loader import InputLoader, LoadedModel
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.formats.forecast.initial_state import read_interval_seconds
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.forecast import Forecast, apply_overrides
 from tdopf.model.grid import Feeder, FeederConditions
@@ -21,6 +24,7 @@ class InputCache:
         self._blobs = blobs
         self._inputs_by_grid: dict[str, InputLoader] = defaultdict(lambda: InputLoader(catalog, blobs, parsers))
         self._load_feeder_indices = alru_cache(maxsize=256)(self._read_feeder_indices)
+        self._load_interval_hours = alru_cache(maxsize=256)(self._read_interval_hours)
 
     async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
         return await self._inputs_by_grid[grid].load_model(model)
@@ -45,7 +49,12 @@ class InputCache:
         manifest = await self._catalog.read_model_manifest(case.model)
         feeder = decode_feeder(await self._blobs.get(manifest.feeders[feeder_index].blob))
         settings = (await self.load_model(case.grid, case.model)).header.settings
-        return feeder, apply_overrides(feeder, (await self.load_forecast(case)).feeders[feeder_index], settings)
+        overrides = (await self.load_forecast(case)).feeders[feeder_index]
+        overrides = replace(overrides, interval_hours=await self._load_interval_hours(case.initial_state))
+        return feeder, apply_overrides(feeder, overrides, settings)
+
+    async def _read_interval_hours(self, initial_state: BlobRef | None) -> float:
+        return read_interval_seconds(await self._blobs.get(initial_state) if initial_state else None) / 3600
 
     async def _read_feeder_indices(self, model: ModelVersion) -> dict[str, int]:
         manifest = await self._catalog.read_model_manifest(model)

@@ -93,9 +93,10 @@ def parse_forecast(
     header = index.header
     pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     table = parse_table(data, source, [*_NAME_COLUMNS, *_VALUE_COLUMNS_BY_VERSION[table_version]])
-    values, limit_rows = _resolve_values(table.data, index, source)
+    warnings = list(table.warnings)
+    values, limit_rows = _resolve_values(table.data, index, source, warnings)
     network, feeders = _override_network(values, index, source), _split_by_feeder(values, limit_rows, index)
-    network, warnings = add_generator_costs(network, header.settings.secondary_cost_scale), list(table.warnings)
+    network = add_generator_costs(network, header.settings.secondary_cost_scale)
     if "in_service" in values:
         feeder_buses = list_connected_buses(header, feeders)
         network = resolve_islands(network, source, feeder_buses)
@@ -115,7 +116,7 @@ def _describe_feeder_outages(names: tuple[str, ...], feeders: tuple[FeederOverri
 
 
 def _resolve_values(
-    table: pa.Table, index: GridIndex, source: str
+    table: pa.Table, index: GridIndex, source: str, warnings: list[str]
 ) -> tuple[dict[str, FloatArray], dict[int, tuple[LimitRow, ...]]]:
     """Return each column's value per target of ``index``, and the limit rows by feeder index."""
     problems = ProblemList(source)
@@ -130,7 +131,7 @@ def _resolve_values(
     problems.raise_if_any()
 
     values, selected_rows = gathering.result()
-    check_element_values(values, selected_rows, rows, index, problems)
+    warnings += [f"{source}: {text}" for text in check_element_values(values, selected_rows, rows, index, problems)]
     problems.raise_if_any()
     return values, limit_rows
 

@@ -1,7 +1,8 @@
 """The value columns of a forecast, and the rules that their cells must satisfy."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from numba import njit
@@ -25,6 +26,8 @@ _VOLTAGES = (ElementClass.LIMITS, ElementClass.BUS)
 _BRANCH_CLASSES = ("line", "transformer", "autotrans", "reactor", "capacitor")
 _MAX_MAGNITUDE = 1e9
 _POSITION_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
+_STORED_ENERGY_TOLERANCE = 0.05  # Of kWhRated. A reading further outside its range suggests a wrong unit or element.
+_LISTED_READING_COUNT = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +52,7 @@ VALUE_COLUMNS = {
     ),
     "cost_per_mwh": ValueColumn("offer", _SOURCES, non_negative_classes=()),
     "cost_per_mw2h": ValueColumn("offer", _SOURCES),
-    "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE,)),
+    "stored_kwh": ValueColumn("stored_kwh", (ElementClass.STORAGE,), non_negative_classes=()),
     "setting": ValueColumn("setting", _DEVICES, non_negative_classes=(), kind=ColumnKind.RATIO),
     "hold": ValueColumn("hold", _DEVICES, kind=ColumnKind.BOOLEAN),
     "voltage_min_pu": ValueColumn("voltage_min_pu", _VOLTAGES, kind=ColumnKind.RATIO, feeder_classes=("bus",)),
@@ -159,9 +162,12 @@ def check_element_values(
     rows: ResolvedRows,
     index: GridIndex,
     problems: ProblemList,
-) -> None:
-    """Check ``values``, which are per target, against each element's own range; round ``setting`` in place."""
-    feeder_names = index.header.feeder_names
+) -> list[str]:
+    """Check ``values``, which are per target, against each element's own range, and return the warnings.
+
+    It rounds ``setting`` and clamps ``stored_kwh`` in place.
+    """
+    feeder_names, warnings = index.header.feeder_names, []
 
     def describe_cell(name: str, target: int) -> str:
         feeder = feeder_names[np.searchsorted(index.sections[:, 0], target, "right") - 1]
@@ -170,11 +176,7 @@ def check_element_values(
         )
 
     if "stored_kwh" in values:
-        ders = index.list_targets(DER_SECTION)
-        problems.add_where(
-            values["stored_kwh"][ders] > index.capacity_kwh,
-            lambda k: f"{describe_cell('stored_kwh', int(ders[k]))}, above its {index.capacity_kwh[k]:g} kWh",
-        )
+        warnings = _clamp_stored_energy(values["stored_kwh"], index, partial(describe_cell, "stored_kwh"), problems)
     if "setting" in values:
         devices = index.list_targets(DEVICE_SECTION)
         whole = round_settings(values["setting"][devices], index.device_range)
@@ -202,6 +204,31 @@ def check_element_values(
             is_named & np.isinf(index.header.transmission.branches.rating_mva),
             lambda k: f"{rows.describe_row(int(branch_rows[k]))}: the branch has no rating to scale; give rating_mva",
         )
+    return warnings
+
+
+def _clamp_stored_energy(
+    stored_kwh: FloatArray, index: GridIndex, describe_target: Callable[[int], str], problems: ProblemList
+) -> list[str]:
+    """Clamp ``stored_kwh``, which is per target, to each unit's range; return the warnings."""
+    ders, capacity_kwh = index.list_targets(DER_SECTION), index.capacity_kwh
+    clamped_kwh = np.clip(stored_kwh[ders], 0.0, capacity_kwh)
+    excess_kwh = stored_kwh[ders] - clamped_kwh
+
+    def describe_reading(k: int) -> str:
+        side = f"above its {capacity_kwh[k]:g} kWh" if excess_kwh[k] > 0 else "below 0 kWh"
+        return f"{describe_target(int(ders[k]))}, {side}"
+
+    problems.add_where(
+        np.abs(excess_kwh) > _STORED_ENERGY_TOLERANCE * capacity_kwh,
+        lambda k: f"{describe_reading(k)} by more than {_STORED_ENERGY_TOLERANCE:.0%} of kWhRated",
+    )
+    clamped = np.flatnonzero(np.abs(excess_kwh) > 0).tolist()
+    warnings = [f"{describe_reading(k)}; it is clamped to that" for k in clamped[:_LISTED_READING_COUNT]]
+    if len(clamped) > _LISTED_READING_COUNT:
+        warnings.append(f"stored_kwh is clamped for {len(clamped) - _LISTED_READING_COUNT} more storage units")
+    stored_kwh[ders] = clamped_kwh
+    return warnings
 
 
 def check_bus_voltage_limits(buses: Buses, problems: ProblemList) -> None:

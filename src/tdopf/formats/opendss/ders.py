@@ -9,7 +9,7 @@ from tdopf.formats.opendss.branches import NodeMap
 from tdopf.formats.opendss.engine import Batch, Engine, Handle
 from tdopf.formats.opendss.injections import VARIABLE_STATUS, read_ports
 from tdopf.model.arrays import BoolArray, FloatArray, compute_offsets, encode_names
-from tdopf.model.circuit import INTERVAL_HOURS, DerKind, Ders
+from tdopf.model.circuit import DerKind, Ders
 from tdopf.model.der_rules import NO_CURVE, DerRules, create_neutral_rules, evaluate_curve
 
 DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "storage": DerKind.STORAGE}
@@ -57,13 +57,15 @@ def _read_generators(batch: Batch, generator_multiplier: float) -> _Fields:
     q_min, q_max = read_generator_q_limits(batch)
     rating_kva = read_generator_ratings(batch)
     fuel_kwh = read("fuelkwh") * (read("%fuel") - read("%reserve")) / 100
-    fuel_kw = np.where(batch.get_integers("usefuel") != 0, np.maximum(fuel_kwh, 0.0) / INTERVAL_HOURS, np.inf)
+    uses_fuel = batch.get_integers("usefuel") != 0
+    can_run = ~uses_fuel | (fuel_kwh > 0)
     return _NO_STORAGE | {
         "rating_kva": rating_kva,
-        "q_min_kvar": np.where(fuel_kw > 0, q_min, 0.0),
-        "q_max_kvar": np.where(fuel_kw > 0, q_max, 0.0),
+        "q_min_kvar": np.where(can_run, q_min, 0.0),
+        "q_max_kvar": np.where(can_run, q_max, 0.0),
         "nominal_kw": read("kw") * np.where(batch.get_integers("status") == VARIABLE_STATUS, generator_multiplier, 1),
-        "p_cap_kw": np.minimum(rating_kva, fuel_kw),
+        "p_cap_kw": np.where(can_run, rating_kva, 0.0),
+        "stored_kwh": np.maximum(fuel_kwh, 0.0) * uses_fuel,
         "rated_kw": read("kw"),
     }
 

@@ -1,0 +1,22 @@
+"""The identities of a result's generators, in the Parquet metadata of generators.parquet."""
+
+from collections.abc import Sequence
+
+import msgspec
+import pyarrow as pa
+
+from tdopf.model.generator_identity import GeneratorIdentity
+
+_METADATA_KEY = b"generator_identities/1"
+
+
+def encode_identities(identities: Sequence[GeneratorIdentity]) -> dict[bytes, bytes]:
+    return {_METADATA_KEY: msgspec.json.encode(identities)}
+
+
+def decode_identities(generators: pa.Table) -> list[GeneratorIdentity]:
+    """Return the identity of each row. A table without the metadata gives only the buses."""
+    if data := (generators.schema.metadata or {}).get(_METADATA_KEY):
+        identities = msgspec.json.decode(data, type=list[GeneratorIdentity])
+        return [identities[number - 1] for number in generators["gen"].to_pylist()]
+    return [GeneratorIdentity(bus) for bus in generators["bus"].to_pylist()]

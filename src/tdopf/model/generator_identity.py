@@ -1,0 +1,79 @@
+"""Finds the generators of one model version in another, whose rows may have been inserted, removed or reordered."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.grid import GridHeader
+
+NO_MATCH = -1
+_DIGEST_BYTES = 6
+
+
+class GeneratorIdentity(NamedTuple):
+    """An empty string is unknown. The digests are of the model's own values, without a forecast."""
+
+    bus: int
+    name: str = ""
+    limits_digest: str = ""
+    cost_digest: str = ""
+
+
+def list_generator_identities(header: GridHeader) -> list[GeneratorIdentity]:
+    generators = header.transmission.generators
+    buses = header.transmission.buses.number[generators.bus_index].tolist()
+    limits = np.column_stack([generators.p_min_mw, generators.p_max_mw, generators.q_min_mvar, generators.q_max_mvar])
+    # The width of cost_polynomial depends on the other rows, so its higher coefficients are summed.
+    polynomial = np.column_stack([generators.cost_polynomial[:, :3], generators.cost_polynomial[:, 3:].sum(axis=1)])
+    segments = np.column_stack([generators.segment_slope, generators.segment_intercept])
+    starts = np.searchsorted(generators.segment_generator, np.arange(len(buses) + 1)).tolist()
+    return [
+        GeneratorIdentity(
+            bus, name, _hash_values(limits[row]), _hash_values(polynomial[row], segments[starts[row] : starts[row + 1]])
+        )
+        for row, (bus, name) in enumerate(zip(buses, header.generator_names or [""] * len(buses), strict=True))
+    ]
+
+
+def _hash_values(*arrays: FloatArray) -> str:
+    return hashlib.blake2b(b"".join(array.tobytes() for array in arrays), digest_size=_DIGEST_BYTES).hexdigest()
+
+
+def match_generators(present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity]) -> IntegerArray:
+    """Return the index in ``previous`` of each of ``present``, or ``NO_MATCH``. docs/forecasts.md has the rules."""
+    if present == previous:
+        return np.arange(len(present))
+    index_by_name = {identity.name: index for index, identity in enumerate(previous) if identity.name}
+    matches = [index_by_name.get(identity.name, NO_MATCH) for identity in present]
+
+    def match_in_order(*fields: str, needs_equal_counts: bool = True) -> None:
+        get_key = attrgetter("bus", *fields)
+        candidates = _group_indices(previous, sorted(set(range(len(previous))) - set(matches)), get_key)
+        unmatched = [row for row, index in enumerate(matches) if index == NO_MATCH]
+        for key, rows in _group_indices(present, unmatched, get_key).items():
+            if needs_equal_counts and len(rows) != len(candidates[key]):
+                continue
+            for row, index in zip(rows, candidates[key], strict=False):
+                if not (present[row].name and previous[index].name):
+                    matches[row] = index
+
+    match_in_order("limits_digest", "cost_digest")
+    match_in_order("limits_digest")
+    match_in_order("cost_digest")
+    match_in_order()
+    match_in_order("limits_digest", "cost_digest", needs_equal_counts=False)
+    return np.array(matches, np.int64)
+
+
+def _group_indices(
+    identities: Sequence[GeneratorIdentity], indices: Iterable[int], get_key: Callable[[GeneratorIdentity], Hashable]
+) -> defaultdict[Hashable, list[int]]:
+    groups = defaultdict(list)
+    for index in indices:
+        groups[get_key(identities[index])].append(index)
+    return groups

@@ -1,0 +1,127 @@
+"""The initial state across model versions, and the length of the interval."""
+
+import json
+
+import pytest
+
+from tdopf.formats.forecast.initial_state import read_initial_state, set_interval_length
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.result.files import SUMMARY_FILE, decode_table
+from tdopf.local.solve import solve_grid
+from tdopf.local.verify import verify_result
+from tdopf.model.element_index import index_grid
+from tdopf.model.errors import InputError
+from tdopf.model.generator_identity import NO_MATCH, GeneratorIdentity, match_generators
+from tdopf.results.lifecycle import derive_initial_state
+from testbed.grids import write_grid_directory
+from tests.support.opendss import write_storage_grid
+
+# Name, Pmax and $/MWh.
+BASE, PEAKER, INSERTED = ("base", 400, 20), ("peaker", 400, 60), ("new", 400, 10)
+
+
+def read_ramped_grid(directory, generators, ramp_mw=10, has_names=True):
+    names, capacities, costs = zip(*generators, strict=True)
+    (directory / "case.m").write_text(
+        "mpc.version = '2';\nmpc.baseMVA = 100;\n"
+        "mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1.05 0.95; 2 1 300 20 0 0 1 1 0 115 1 1.05 0.95];\n"
+        "mpc.branch = [1 2 0 0.02 0 0 0 0 0 0 1 -60 60];\n"
+        f"mpc.gen = [{';'.join(f'1 0 0 100 -100 1 100 1 {mw} 0' for mw in capacities)}];\n"
+        f"mpc.gencost = [{';'.join(f'2 0 0 2 {cost} 0' for cost in costs)}];\n"
+        + has_names
+        * f"mpc.gen_name = {{{';'.join(map(repr, names))}}};\n"
+    )
+    (directory / "ramps.csv").write_text(f"element,ramp_mw\ngen.*,{ramp_mw}\n")
+    return read_grid_directory(write_grid_directory(directory, "case.m", generator_ramps="ramps.csv"), process_count=1)
+
+
+def solve_from_state(grid, initial_state, table=None):
+    forecast = table and parse_forecast(table, index_grid(grid))
+    files = solve_grid(grid, forecast, process_count=1, initial_state=initial_state)
+    assert verify_result(grid, forecast, files).passed
+    return files
+
+
+def derive_next_state(grid):
+    return derive_initial_state(grid.header.settings, solve_from_state(grid, None))
+
+
+def get_outputs_mw(files):
+    return decode_table(files["generators.parquet"])["p_mw"].to_pylist()
+
+
+@pytest.mark.parametrize("has_names", [True, False])
+@pytest.mark.parametrize(
+    ("generators", "expected_mw"),
+    [
+        ([INSERTED, BASE, PEAKER], [10, 290, 0]),
+        ([PEAKER, BASE], [0, 300]),
+        ([("base", 350, 70), PEAKER], [290, 10]),
+    ],
+    ids=["inserted", "reordered", "edited"],
+)
+def test_ramp_origin_follows_the_generator(tmp_path, has_names, generators, expected_mw):
+    state = derive_next_state(read_ramped_grid(tmp_path, [BASE, PEAKER], has_names=has_names))
+    files = solve_from_state(read_ramped_grid(tmp_path, generators, has_names=has_names), state)
+    assert get_outputs_mw(files) == pytest.approx(expected_mw, abs=1e-3)
+    warnings = [text.partition(":")[0] for text in json.loads(files[SUMMARY_FILE])["warnings"] if "ramp" in text]
+    assert warnings == ["no ramp limit applies to gen.1"] * (INSERTED in generators)
+
+
+@pytest.mark.parametrize(
+    ("previous", "present", "expected"),
+    [
+        ([(1, "a"), (1, "b")], [(7, "b"), (1, "c")], [1, NO_MATCH]),
+        ([(1,), (2,), (2,)], [(3, "a", "x"), (2, "b", "x"), (2, "c", "y"), (1, "d", "x")], [NO_MATCH, 1, 2, 0]),
+        ([(1, "", "x", "p")] * 2, [(1, "", "y", "q"), (1, "", "x", "p")], [0, 1]),
+        ([(1, "", "x", "p")], [(1, "", "y", "q"), (1, "", "z", "r")], [NO_MATCH, NO_MATCH]),
+        ([(1, "", "x", "p")], [(1, "", "x", "p")] * 2, [0, NO_MATCH]),
+    ],
+    ids=[
+        "renumbered_bus_and_replaced_unit",
+        "result_without_identities",
+        "edited_duplicate",
+        "ambiguous",
+        "duplicated",
+    ],
+)
+def test_generators_match_across_model_versions(previous, present, expected):
+    identities = ([GeneratorIdentity(*row) for row in rows] for rows in (present, previous))
+    assert match_generators(*identities).tolist() == expected
+
+
+def test_typed_state_can_name_a_generator_without_its_bus(tmp_path):
+    (tmp_path / "state.csv").write_text("element,p_mw\ngen.peaker,100\n")
+    files = solve_from_state(read_ramped_grid(tmp_path, [BASE, PEAKER]), read_initial_state(tmp_path / "state.csv"))
+    assert get_outputs_mw(files) == pytest.approx([210, 90], abs=1e-3)
+
+
+def test_ramp_limits_that_do_not_bind_leave_the_sharing_unchanged(tmp_path):
+    grid = read_ramped_grid(tmp_path, [("large", 500, 20), ("small", 100, 20)], ramp_mw=40)
+    files = solve_from_state(grid, derive_next_state(grid), b"element,measured_p_mw\ngen.large,220\ngen.small,80\n")
+    assert get_outputs_mw(files) == pytest.approx([250, 50], abs=0.1)
+
+
+@pytest.fixture(scope="module")
+def storage_grid(tmp_path_factory):
+    return read_grid_directory(write_storage_grid(tmp_path_factory.mktemp("storage")), process_count=1)
+
+
+@pytest.mark.parametrize("minutes", [2, 5, 15, 60])
+def test_stored_energy_and_fuel_last_for_the_interval(storage_grid, minutes):
+    files = solve_from_state(storage_grid, set_interval_length(set_interval_length(None, 1), 60 * minutes))
+    assert decode_table(files["ders.parquet"])["p_kw"].to_pylist() == pytest.approx([20 * 60 / minutes] * 2, abs=0.01)
+
+
+@pytest.mark.parametrize(("reading", "expected", "refused"), [(101, 100, 106), (-0.5, 0, -6)])
+def test_stored_energy_just_outside_its_range_is_clamped(storage_grid, reading, expected, refused):
+    def parse_reading(kwh):
+        return parse_forecast(f"feeder,element,stored_kwh\nf,storage.s,{kwh}\n".encode(), index_grid(storage_grid))
+
+    forecast = parse_reading(reading)
+    assert forecast.feeders[0].columns["stored_kwh"][-1] == expected
+    assert f"stored_kwh is {reading} in feeder f" in forecast.warnings[0]
+    assert not parse_reading(expected).warnings
+    with pytest.raises(InputError, match="by more than 5% of kWhRated"):
+        parse_reading(refused)
