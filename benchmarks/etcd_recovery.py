@@ -17,9 +17,9 @@ from msgspec import json
 from benchmarks.infrastructure import print_durations, time_operation
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.garbage import collect_garbage
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Put
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
@@ -143,7 +143,7 @@ def measure_many_cases(case_count):
         cluster.run(lambda context: add_cases(context, range(case_count)))
         measure_restart(cluster, "records in etcd")
         start = time.perf_counter()
-        cluster.run(lambda context: collect_garbage(context, Catalog(context.etcd, context.blobs), 5.0))
+        cluster.run(lambda context: collect_garbage(context, 5.0))
         print_durations("first collection", [time.perf_counter() - start])
         cluster.run(lambda context: measure_reads(context, case_count))
         cluster.run(compact_history)

@@ -5,8 +5,8 @@ import pytest
 
 from tdopf.api.errors import NotFoundError
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.garbage import collect_garbage
-from tdopf.cluster.catalog.references import iterate_case_blobs
+from tdopf.cluster.catalog.references import ReferenceWalker
+from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from tdopf.formats.matpower.reader import parse_matpower
@@ -91,9 +91,9 @@ def test_report_outlives_its_leader_a_worker_and_a_collection(cluster, client, g
 
     async def collect_and_read(context):
         catalog = Catalog(context.etcd, context.blobs)
-        await collect_garbage(context, catalog, 0)
+        await collect_garbage(context, 0)
         case = await catalog.get_case(grid, result.case.case_id)
-        assert case.contingencies in [ref async for ref in iterate_case_blobs(case, context.blobs.get)]
+        assert case.contingencies in await ReferenceWalker(context.blobs.get).list_case_blobs(case)
         return await catalog.read_contingency_report(case)
 
     assert result.read_contingency_file("violations") in cluster.run(collect_and_read)

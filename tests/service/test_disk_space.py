@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tdopf.api.types import NodeHealth
 from tdopf.cluster.catalog import case_sweep
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.supervisor import status
 from tdopf.service.health import _find_filling_disks
 from testbed.cluster import wait_until
@@ -87,7 +87,7 @@ def test_retention_frees_space_on_full_disks(cluster, client, grid, monkeypatch)
     wait_until(path.exists)
 
     def is_result_deleted():
-        cluster.run(lambda context: collect_garbage(context, Catalog(context.etcd, context.blobs), grace_seconds=0))
+        cluster.run(lambda context: collect_garbage(context, grace_seconds=0))
         return not path.exists()
 
     with fill_disks(cluster, "storage-0", "storage-1"):

@@ -8,7 +8,7 @@ import pytest
 from tdopf.api.errors import AccessDeniedError, ConflictError, InvalidRequestError, NotFoundError
 from tdopf.client import Client
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import GET_INVENTORY, GridVersion
 from testbed.cluster import wait_until
@@ -117,7 +117,7 @@ def test_deleted_grid_frees_its_data_and_its_name(cluster, client, grid, tmp_pat
         wait_until(lambda: not cluster.run(read_inventory))
 
     def is_result_collected():
-        cluster.run(lambda context: collect_garbage(context, Catalog(context.etcd, context.blobs), 0.5))
+        cluster.run(lambda context: collect_garbage(context, 0.5))
         nodes = cluster.get_node_names(Role.STORAGE)
         return not any(cluster.get_blob_path(name, record.latest.case.result).exists() for name in nodes)
 

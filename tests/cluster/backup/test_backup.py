@@ -5,13 +5,13 @@ import gzip
 import pytest
 
 from tdopf.client import Client
-from tdopf.cluster.backup import create, snapshot
+from tdopf.cluster.backup import create
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
-from tdopf.cluster.catalog import case_sweep, keys
+from tdopf.cluster.catalog import case_sweep, grid_snapshot, keys
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import ConflictError
-from tdopf.cluster.catalog.garbage import collect_garbage
+from tdopf.cluster.collection.collector import collect_garbage
 from testbed.cluster import start_cluster, wait_until
 from testbed.service import (
     FEEDER_ROWS,
@@ -28,6 +28,7 @@ from tests.support.stored_directory import GRID_NAME, read_contents
 
 # These describe the running processes, and are not needed in another cluster.
 TRANSIENT_PREFIXES = (keys.LEADERS, keys.ANNOUNCEMENTS, keys.PROGRESS, keys.HEALTH, keys.LAST_COLLECTION)
+TRANSIENT_PREFIXES += (keys.COLLECTION_REPORT, keys.COLLECTOR)
 
 
 def ignore_progress(completed_count, total_count):
@@ -35,7 +36,7 @@ def ignore_progress(completed_count, total_count):
 
 
 def run_collection(cluster):
-    return cluster.run(lambda context: collect_garbage(context, Catalog(context.etcd, context.blobs), 0))
+    return cluster.run(lambda context: collect_garbage(context, 0)).deleted_count
 
 
 def back_up(cluster, path):
@@ -71,8 +72,8 @@ def target(tmp_path_factory):
 
 
 def test_every_key_is_backed_up_or_transient(source, monkeypatch):
-    monkeypatch.setattr(snapshot, "_PAGE_SIZE", 1)
-    (grid,) = source.run(lambda context: snapshot.read_grid_snapshots(context.etcd))
+    monkeypatch.setattr(grid_snapshot, "_PAGE_SIZE", 1)
+    (grid,) = source.run(lambda context: grid_snapshot.read_grid_snapshots(context.etcd))
     items = source.run(lambda context: context.etcd.get_prefix(keys.ROOT)).items
     expected = {item.key for item in items if not (item.lease or item.key.startswith(TRANSIENT_PREFIXES))}
     assert {*grid.values, keys.GRIDS + GRID_NAME} == expected

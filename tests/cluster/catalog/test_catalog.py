@@ -13,11 +13,11 @@ from msgspec.structs import asdict, replace
 
 from tdopf.cluster.catalog import case_sweep, errors, keys, transitions
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.garbage import collect_garbage, collect_garbage_if_due
 from tdopf.cluster.catalog.grid_store import acquire_leadership
 from tdopf.cluster.catalog.manifests import Extent, ModelManifest, ResultManifest, StoredFile
 from tdopf.cluster.catalog.records import GridPolicy, Publication
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
+from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.model.case_status import CaseKind, CaseStatus
@@ -243,7 +243,7 @@ async def test_rolled_back_etcd_is_refused_until_the_loss_is_acknowledged(grid):
     await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
     await grid.etcd.put(old_record.key, old_record.value)
     grid.catalog = grid.create_catalog()
-    for operation in (grid.get_latest(), grid.submit_case(15), collect_garbage(grid.context, grid.catalog, 0.0)):
+    for operation in (grid.get_latest(), grid.submit_case(15), collect_garbage(grid.context, 0.0)):
         with pytest.raises(errors.MetadataBehindError):
             await operation
     await grid.catalog.acknowledge_metadata_loss(grid.name)
@@ -266,7 +266,7 @@ async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
     async def collect_under_policy(policy, expected_deleted):
         await grid.catalog.update_policy(grid.name, **asdict(policy))
         await asyncio.sleep(0.5)  # A put returns before its last replica has the blob.
-        await collect_garbage(grid.context, grid.catalog, 0.0)
+        await collect_garbage(grid.context, 0.0)
         await grid.catalog.update_policy(grid.name, **asdict(GridPolicy()))
         assert await grid.blobs.retain(expected_deleted) == expected_deleted
         assert await read_file(latest, "nodes.parquet") == b"desno"
@@ -281,22 +281,6 @@ async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
     with pytest.raises(errors.ExpiredError):
         await read_file(old, "summary.json")
     assert await grid.blobs.get((await grid.create_catalog().read_model_manifest(latest.model)).header)
-
-
-@run_with_grid
-async def test_collection_schedule_survives_restarts_and_waits_for_the_grace_period(grid):
-    async def collect_after_restart(interval_seconds, grace_seconds):
-        await collect_garbage_if_due(grid.context, grid.create_catalog(), interval_seconds, grace_seconds)
-        return await grid.etcd.get(keys.LAST_COLLECTION)
-
-    await grid.etcd.put(keys.LAST_COLLECTION, json.encode(time.time() - 7200))
-    initial = await grid.etcd.get(keys.LAST_COLLECTION)
-    refused = await grid.put_text("refused forecast")
-    await asyncio.sleep(0.5)  # A put returns before its last replica has the blob.
-    assert await collect_after_restart(86400, 0.0) == initial
-    assert await collect_after_restart(3600, 86400) == initial
-    assert await collect_after_restart(3600, 0.0) != initial
-    assert await grid.blobs.retain([refused]) == [refused]
 
 
 def use_small_archive_pages():
@@ -321,7 +305,7 @@ async def list_all_cases(grid, studies):
 async def collect_settled_garbage(grid):
     await asyncio.sleep(0.3)  # A put returns before its last replica has the blob.
     with use_small_archive_pages():
-        await collect_garbage(grid.context, grid.catalog, 0.0)
+        await collect_garbage(grid.context, 0.0)
 
 
 @run_with_grid

@@ -6,6 +6,7 @@ import pytest
 
 from tdopf.cluster.storage.digest import CHUNK_BYTES, compute_blob_ref
 from tdopf.cluster.storage.messages import PART_BYTES, REPAIR_BLOB, BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.sweep import DigestSet
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from testbed.cluster import start_cluster, wait_until, wait_until_async
 
@@ -179,16 +180,18 @@ async def test_replica_whose_writes_fail_acknowledges_nothing_and_recovers(clust
 async def test_garbage_collection_deletes_only_old_unreferenced_blobs(cluster, context):
     live, garbage, rewritten, retained = [(await put_everywhere(cluster, context, 100))[0] for _ in range(4)]
 
-    async def list_live_digests():
+    async def sweep_replicas(grace_seconds):
+        sweep, live_digests = await context.blobs.begin_sweep(grace_seconds), DigestSet()
         # These writers race with the collector, which has not seen their references.
         await context.blobs.put(rewritten)
         assert await context.blobs.retain([compute_blob_ref(retained)]) == []
-        return [compute_blob_ref(live).digest]
+        live_digests.add_blobs([compute_blob_ref(live)])
+        return await sweep.delete_unreferenced(live_digests)
 
     async def is_garbage_deleted():
-        await context.blobs.collect_garbage(list_live_digests, grace_seconds=0)
+        await sweep_replicas(0)
         return not list_holders(cluster, garbage)
 
-    assert await context.blobs.collect_garbage(list_live_digests, grace_seconds=3600) == 0
+    assert await sweep_replicas(3600) == 0
     await wait_until_async(is_garbage_deleted)
     assert all(len(list_holders(cluster, data)) >= 2 for data in (live, rewritten, retained))

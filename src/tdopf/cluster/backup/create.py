@@ -7,7 +7,8 @@ from datetime import UTC, datetime
 
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
-from tdopf.cluster.backup.snapshot import Snapshot, list_blobs, read_grid_snapshots
+from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
+from tdopf.cluster.catalog.grid_snapshot import read_grid_snapshots
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient

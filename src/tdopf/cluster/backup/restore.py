@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
-from tdopf.cluster.backup.snapshot import GridSnapshot, list_blobs
+from tdopf.cluster.backup.snapshot import list_blobs
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, Get, Operation, Put

@@ -21,6 +21,8 @@ ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot
 TOMBSTONES = ROOT + "tombstones/"  # {grid}: the incarnation that follows the deleted grid of this name
 TOKENS = ROOT + "tokens/"  # {read, submit or admin}: TokenRotation
 LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
+COLLECTION_REPORT = ROOT + "collection-report"  # CollectionReport
+COLLECTOR = ROOT + "collector"  # The name of the coordinator that is collecting garbage, under a lease
 RESTORATION = ROOT + "restoration"  # Exists, under a lease, while a backup is being restored
 
 STUDY_ID_PREFIX = "study-"

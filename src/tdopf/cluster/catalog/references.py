@@ -1,33 +1,81 @@
-"""The blobs that a catalog record needs. Garbage collection keeps exactly these, and a backup copies them.
+"""The blobs that a grid needs. Garbage collection keeps exactly these, and a backup copies them."""
 
-A manifest is yielded before it is read, so a caller learns of it even if it is lost.
-"""
-
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import suppress
 
 from msgspec import json
 
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, decode_index, decode_page
+from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.formats.result.files import NODES_FILE
 
 ReadBlob = Callable[[BlobRef], Awaitable[bytes]]
 
-
-async def iterate_case_blobs(case: CaseRecord, read_blob: ReadBlob) -> AsyncIterator[BlobRef]:
-    """Yield the unexpired blobs of ``case``, without those of its model."""
-    if not case.result_expired:
-        refs = (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
-        for ref in filter(None, refs):
-            yield ref
-    if case.result and not case.nodes_expired:
-        for ref in json.decode(await read_blob(case.result), type=ResultManifest).files[NODES_FILE].blobs:
-            yield ref
+_CONCURRENT_READS = 4
+_CASES_PER_BATCH = 1000
 
 
-async def iterate_model_blobs(model: ModelVersion, read_blob: ReadBlob) -> AsyncIterator[BlobRef]:
-    yield model.manifest
-    manifest = json.decode(await read_blob(model.manifest), type=ModelManifest)
-    for ref in (manifest.header, manifest.index, *(feeder.blob for feeder in manifest.feeders)):
-        yield ref
+class ReferenceWalker:
+    """Lists a lost manifest or archive blob without the blobs that it names. Any other read error is raised."""
+
+    def __init__(self, read_blob: ReadBlob) -> None:
+        self._read_blob = read_blob
+        self.lost_manifests: set[BlobRef] = set()
+        self.lost_archive_blobs: set[BlobRef] = set()
+
+    async def iterate_batches(self, grid: GridSnapshot) -> AsyncIterator[list[BlobRef]]:
+        """Yield every blob that ``grid`` needs at least once, in batches whose size does not grow with its history."""
+        record = grid.record
+        model_values = grid.select_values(keys.format_model_prefix(record.name))
+        models = {record.model, *(json.decode(value, type=ModelVersion) for value in model_values)}
+        index = ArchiveIndex()
+        for value in grid.select_values(keys.ARCHIVES):
+            if index_blob := json.decode(value, type=ArchiveRoot).index:
+                if data := await self._read_unless_lost(index_blob, self.lost_archive_blobs):
+                    index = decode_index(data)
+                yield [index_blob, *(page.blob for page in index.pages)]
+        if record.latest:
+            yield [record.latest.warm_state]
+        async for cases in self._iterate_cases(grid, index):
+            models.update(case.model for case in cases)
+            blob_lists = await map_concurrently(self.list_case_blobs, cases, _CONCURRENT_READS)
+            yield [ref for refs in blob_lists for ref in refs]
+        for manifest in {model.manifest for model in models | index.models}:
+            yield await self._list_model_blobs(manifest)
+
+    async def list_case_blobs(self, case: CaseRecord) -> list[BlobRef]:
+        """Return the unexpired blobs of ``case``, without those of its model."""
+        refs: list[BlobRef | None] = []
+        if not case.result_expired:
+            refs += (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
+        has_nodes = not case.nodes_expired
+        if case.result and has_nodes and (data := await self._read_unless_lost(case.result, self.lost_manifests)):
+            refs += json.decode(data, type=ResultManifest).files[NODES_FILE].blobs
+        return list(filter(None, refs))
+
+    async def _iterate_cases(self, grid: GridSnapshot, index: ArchiveIndex) -> AsyncIterator[Sequence[CaseRecord]]:
+        prefixes = (keys.format_list_prefix(grid.record.name, studies=studies) for studies in (False, True))
+        values = grid.select_values(*prefixes)
+        for offset in range(0, len(values), _CASES_PER_BATCH):
+            yield [json.decode(value, type=CaseRecord) for value in values[offset : offset + _CASES_PER_BATCH]]
+        for page in index.pages:
+            if page.has_unexpired_cases and (data := await self._read_unless_lost(page.blob, self.lost_archive_blobs)):
+                yield [case for case in decode_page(data).values() if isinstance(case, CaseRecord)]
+
+    async def _list_model_blobs(self, ref: BlobRef) -> list[BlobRef]:
+        if not (data := await self._read_unless_lost(ref, self.lost_manifests)):
+            return [ref]
+        manifest = json.decode(data, type=ModelManifest)
+        return [ref, manifest.header, manifest.index, *(feeder.blob for feeder in manifest.feeders)]
+
+    async def _read_unless_lost(self, ref: BlobRef, lost_blobs: set[BlobRef]) -> bytes | None:
+        with suppress(BlobNotFoundError):
+            return await self._read_blob(ref)
+        lost_blobs.add(ref)
+        return None

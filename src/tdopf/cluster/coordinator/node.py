@@ -9,12 +9,10 @@ from contextlib import suppress
 from msgspec import json
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.errors import CatalogError
-from tdopf.cluster.catalog.garbage import collect_garbage_if_due
+from tdopf.cluster.collection.schedule import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases
 from tdopf.cluster.coordinator.services import Services
-from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import StorageError
@@ -30,7 +28,6 @@ from tdopf.solver.warmup import load_kernels
 logger = logging.getLogger(__name__)
 
 _COLLECTION_POLL_SECONDS = 60.0
-_COLLECTION_RETRY_SECONDS = 600.0
 # Each grid that is being solved blocks one thread.
 _THREAD_COUNT = 64
 # The event loop and the solver threads hand the GIL to each other in every round; the default wait is 5 ms.
@@ -56,18 +53,14 @@ class _Coordinator:
                 revisions[grid] = item.mod_revision
 
     async def collect_garbage_periodically(self, context: NodeContext) -> None:
-        catalog = self._services.catalog
         while True:
             settings = self._services.get_settings()
             interval_seconds = settings.garbage_collection_interval_seconds
             await asyncio.sleep(min(interval_seconds, _COLLECTION_POLL_SECONDS))
-            # Concurrent collections are safe; this only spares the other coordinators the work.
-            if min(catalog.watched_grids, default=None) in self.led_grids:
-                try:
-                    await collect_garbage_if_due(context, catalog, interval_seconds, settings.garbage_grace_seconds)
-                except (CatalogError, EtcdError, StorageError) as error:
-                    logger.warning("garbage collection failed", extra={"error": repr(error)})
-                    await asyncio.sleep(min(interval_seconds, _COLLECTION_RETRY_SECONDS))
+            try:
+                await collect_garbage_if_due(context, interval_seconds, settings.garbage_grace_seconds)
+            except Exception as error:  # No failure of a collection ends this coordinator's terms.
+                logger.warning("cannot run a garbage collection", extra={"error": repr(error)})
 
     async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
         grids = self._services.catalog.watched_grids

@@ -1,7 +1,6 @@
 """Majority writes and verified, hedged reads of blobs. Every storage node is a replica of every blob."""
 
 import asyncio
-import logging
 import uuid
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
@@ -17,11 +16,11 @@ from tdopf.cluster.storage.messages import (
     NodeTime,
     StorageUnavailableError,
     compute_transfer_timeout,
-    get_bucket,
 )
 from tdopf.cluster.storage.reader import BlobReader
+from tdopf.cluster.storage.sweep import BlobSweep
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request, RpcError
+from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request
 from tdopf.cluster.transport.tasks import (
     AttemptsFailedError,
     BackgroundTasks,
@@ -29,13 +28,10 @@ from tdopf.cluster.transport.tasks import (
     map_concurrently,
 )
 
-logger = logging.getLogger(__name__)
-
 T = TypeVar("T")
 
 _QUERY_TIMEOUT_SECONDS = 3.0  # For requests that a node answers from memory.
 _MINORITY_TIMEOUT_SECONDS = 1.0  # For the remaining replies, once a majority has answered.
-_SWEEP_TIMEOUT_SECONDS = 60.0
 _CONCURRENT_TRANSFERS = 32
 
 
@@ -106,34 +102,26 @@ class BlobClient:
 
     async def measure_uptime(self) -> float:
         """Return for how many seconds a majority of the replicas has been running."""
-        calls = self._call_all(messages.READ_CLOCK, None, _QUERY_TIMEOUT_SECONDS)
-        clocks = await asyncio.gather(*calls, return_exceptions=True)
-        uptimes = sorted((clock.seconds if isinstance(clock, NodeTime) else 0.0 for clock in clocks), reverse=True)
-        return uptimes[compute_majority(len(calls)) - 1]
+        addresses = self._get_addresses()
+        clocks = await self._read_clocks(addresses)
+        uptimes = sorted((clocks[each].seconds if each in clocks else 0.0 for each in addresses), reverse=True)
+        return uptimes[compute_majority(len(addresses)) - 1]
 
-    async def collect_garbage(
-        self, list_live_digests: Callable[[], Awaitable[Iterable[str]]], *, grace_seconds: float = 3600.0
-    ) -> int:
-        """Delete unreferenced blobs from the reachable replicas, and return how many.
+    async def begin_sweep(self, grace_seconds: float) -> BlobSweep:
+        """Fix each replica's cutoff. Call this before listing the references.
 
-        A blob is safe if its reference is visible to ``list_live_digests`` within ``grace_seconds`` of its last ``put``
-        or ``retain``. Each replica's cutoff is read from its own monotonic clock before the references are listed, so
-        neither clock skew nor a pause of the caller shortens that period.
+        A blob is safe if its reference can be listed within ``grace_seconds`` of its last ``put`` or ``retain``. Each
+        cutoff is on the replica's own monotonic clock, so neither clock skew nor a pause of the caller shortens that.
         """
         addresses = self._get_addresses()
-        calls = [
-            self._rpc.call(address, messages.READ_CLOCK, None, timeout=_QUERY_TIMEOUT_SECONDS) for address in addresses
-        ]
-        clocks = await asyncio.gather(*calls, return_exceptions=True)
-        buckets: list[set[str]] = [set() for _ in range(messages.BUCKET_COUNT)]
-        for digest in await list_live_digests():
-            buckets[get_bucket(digest)].add(digest)
-        sweeps = [
-            self._sweep_replica(address, buckets, NodeTime(clock.process_id, clock.seconds - grace_seconds))
-            for address, clock in zip(addresses, clocks, strict=True)
-            if isinstance(clock, NodeTime)
-        ]
-        return len({digest for deleted in await asyncio.gather(*sweeps) for digest in deleted})
+        clocks = (await self._read_clocks(addresses)).items()
+        cutoffs = {address: NodeTime(clock.process_id, clock.seconds - grace_seconds) for address, clock in clocks}
+        return BlobSweep(self._rpc, addresses, cutoffs)
+
+    async def _read_clocks(self, addresses: Sequence[Address]) -> dict[Address, NodeTime]:
+        calls = [self._rpc.call(each, messages.READ_CLOCK, None, timeout=_QUERY_TIMEOUT_SECONDS) for each in addresses]
+        replies = zip(addresses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+        return {address: reply for address, reply in replies if isinstance(reply, NodeTime)}
 
     def _call_all(
         self,
@@ -167,16 +155,6 @@ class BlobClient:
 
         await map_concurrently(write_part, range(0, len(data), PART_BYTES), _CONCURRENT_TRANSFERS)
         await call(messages.COMPLETE_UPLOAD, messages.CompletionRequest(upload_id, await ref))
-
-    async def _sweep_replica(self, address: Address, buckets: list[set[str]], cutoff: NodeTime) -> list[str]:
-        deleted: list[str] = []
-        try:
-            for bucket, live_digests in enumerate(buckets):
-                request = messages.SweepRequest(bucket, live_digests, cutoff)
-                deleted += await self._rpc.call(address, messages.SWEEP_BUCKET, request, timeout=_SWEEP_TIMEOUT_SECONDS)
-        except RpcError as error:
-            logger.warning("garbage collection of a replica was interrupted", extra={"error": str(error)})
-        return deleted
 
 
 async def _gather_majority(calls: list[asyncio.Future[T]]) -> list[T]:

@@ -12,7 +12,7 @@ import shutil
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Set
+from collections.abc import Iterator, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +20,7 @@ from uuid import UUID
 
 from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, verify_blob, verify_chunks
 from tdopf.cluster.storage.messages import BUCKET_COUNT, get_bucket
+from tdopf.cluster.storage.tombstones import TombstoneStore
 from tdopf.filesystem.durability import TEMPORARY_SUFFIX, create_directory, sync_path, write_durably
 
 _FILE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)")
@@ -38,6 +39,8 @@ class BlobStore:
         self._bucket_directories = [directory / f"{bucket:02x}" for bucket in range(BUCKET_COUNT)]
         self._file_system_path = directory.parent
         self._upload_directory = directory / "uploads"
+        self._tombstones = TombstoneStore(directory / "tombstones-v1")
+        self.sweep_counts = [0] * BUCKET_COUNT  # Only a sweep changes a bucket's tombstones.
         self._min_free_bytes = min_free_bytes
         self._lock = threading.Lock()
         # When each blob was last written or retained, oldest first. Any other blob was last used no later than
@@ -145,15 +148,23 @@ class BlobStore:
 
     def sweep_bucket(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> list[str]:
         """Delete the blobs that are not live and were last used before ``cutoff_time``; return their digests."""
-        deleted = []
+        deletions = self._delete_unused_blobs(bucket, live_digests, cutoff_time)
+        deleted = self._tombstones.record_sweep(bucket, live_digests, deletions)
+        self.sweep_counts[bucket] += 1
+        return deleted
+
+    def list_tombstones(self, bucket: int) -> Set[str]:
+        """Return the digests that a recent sweep has deleted, and that no later one has found live."""
+        return self._tombstones.list_digests(bucket)
+
+    def _delete_unused_blobs(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> Iterator[str]:
         for ref in self.list_bucket(bucket):
             if ref.digest not in live_digests:
                 with self._lock, suppress(FileNotFoundError):
                     if self._use_times.get(ref.digest, self._default_use_time) < cutoff_time:
                         self.get_path(ref).unlink()
                         self._change_counts[bucket] += 1
-                        deleted.append(ref.digest)
-        return deleted
+                        yield ref.digest
 
     def _prepare_write(self, path: Path, size: int, uses_reserve: bool = False) -> None:
         with self._lock:

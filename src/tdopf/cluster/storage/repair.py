@@ -4,8 +4,9 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Callable, Iterable
+from itertools import chain
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.storage.capacity import GrowthEstimator
@@ -26,7 +27,7 @@ from tdopf.cluster.storage.messages import (
 )
 from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.method import Method, Reply, Request
 from tdopf.cluster.transport.tasks import map_concurrently, wait_for_event
 
 logger = logging.getLogger(__name__)
@@ -58,6 +59,8 @@ class Repairer:
         self._peer_blobs = BlobClient(get_peers, rpc)
         self._had_own_marks = marks.is_persisted
         self._is_requested = asyncio.Event()
+        # The state of each bucket in which the peers' additional blobs were all garbage, so it is not listed again.
+        self._complete_buckets: dict[int, object] = {}
         self.gate = BackgroundGate()
         self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
         self.summaries: list[BucketSummary] = []
@@ -94,9 +97,10 @@ class Repairer:
             try:
                 await asyncio.to_thread(self._store.remove_abandoned_uploads)
                 self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
-                replies = await asyncio.gather(*map(self._find_missing_blobs, self._get_peers()))
-                required_count = count_required_peers(len(replies) + 1, self._had_own_marks)
-                needs_more_peers = not self.has_copied_blobs and sum(replies) < required_count
+                peers = self._get_peers()
+                reply_count = await self._find_missing_blobs(peers)
+                required_count = count_required_peers(len(peers) + 1, self._had_own_marks)
+                needs_more_peers = not self.has_copied_blobs and reply_count < required_count
                 outcomes = []
                 if self.suspect_blobs:
                     await asyncio.sleep(_IN_TRANSIT_SECONDS)
@@ -123,17 +127,42 @@ class Repairer:
                     await asyncio.sleep(ref.size / bytes_per_second)
             await asyncio.sleep(interval_seconds)
 
-    async def _find_missing_blobs(self, peer: Address) -> bool:
-        """Add what only ``peer`` holds to ``suspect_blobs``, and return whether it answered."""
-        with suppress(RpcError):
-            checksums = await self._rpc.call(peer, GET_BUCKET_CHECKSUMS, None, timeout=REQUEST_TIMEOUT_SECONDS)
-            for bucket, (checksum, summary) in enumerate(zip(checksums, self.summaries, strict=True)):
-                if checksum not in (0, summary.checksum):
-                    refs = await self._rpc.call(peer, LIST_BUCKET, bucket, timeout=REQUEST_TIMEOUT_SECONDS)
-                    own_refs = await asyncio.to_thread(self._store.list_bucket, bucket)
-                    self.suspect_blobs.update(set(refs).difference(own_refs))
-            return True
-        return False
+    async def _find_missing_blobs(self, peers: list[Address]) -> int:
+        """Add what only ``peers`` hold to ``suspect_blobs``, and return how many of them answered throughout."""
+        checksums = await self._call_peers(peers, GET_BUCKET_CHECKSUMS, None)
+        for bucket, summary in enumerate(self.summaries):
+            differing = {
+                peer: values[bucket]
+                for peer, values in checksums.items()
+                if values[bucket] not in (0, summary.checksum)
+            }
+            state = (summary.checksum, self._store.sweep_counts[bucket], differing)
+            if not differing or self._complete_buckets.get(bucket) == state:
+                continue
+            listings = await self._call_peers(list(differing), LIST_BUCKET, bucket)
+            for peer in differing.keys() - listings.keys():
+                del checksums[peer]
+            majority = compute_majority(len(peers) + 1)
+            missing = await asyncio.to_thread(self._select_missing_blobs, bucket, listings.values(), majority)
+            self.suspect_blobs.update(missing)
+            if not missing and len(listings) == len(differing):
+                self._complete_buckets[bucket] = state
+        return len(checksums)
+
+    def _select_missing_blobs(self, bucket: int, listings: Iterable[list[BlobRef]], majority: int) -> list[BlobRef]:
+        """A blob with a tombstone is copied only if a majority holds it, as it does after any acknowledged write."""
+        holder_counts = Counter(chain.from_iterable(listings))
+        absent = holder_counts.keys() - self._store.list_bucket(bucket)
+        tombstones = self._store.list_tombstones(bucket)
+        return [ref for ref in absent if ref.digest not in tombstones or holder_counts[ref] >= majority]
+
+    async def _call_peers(
+        self, peers: list[Address], method: Method[Request, Reply], request: Request
+    ) -> dict[Address, Reply]:
+        """Return the replies of those ``peers`` that answer."""
+        calls = [self._rpc.call(peer, method, request, timeout=REQUEST_TIMEOUT_SECONDS) for peer in peers]
+        replies = zip(peers, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+        return {peer: reply for peer, reply in replies if not isinstance(reply, BaseException)}
 
     async def _fetch_blob(self, ref: BlobRef) -> bytes:
         """Fetch one part at a time, so that a pause takes effect within a large blob."""

@@ -1,0 +1,84 @@
+"""Starts a collection when one is due, on whichever coordinator obtains the collector's lease."""
+
+import asyncio
+import logging
+import os
+import sys
+from contextlib import suppress
+
+from msgspec import json
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.collection import process
+from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, read_collection_status
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.transport.tasks import run_until_first_completes
+
+logger = logging.getLogger(__name__)
+
+_LEASE_SECONDS = 10
+_RETRY_SECONDS = 600.0
+
+
+def is_collection_due(status: CollectionStatus, interval_seconds: float, now: float) -> bool:
+    """A collection that failed, or found a divergent member, is repeated sooner, so that health shows the repair."""
+    if status.report.error or status.report.divergent_members:
+        return abs(now - status.report.attempted_at) >= min(interval_seconds, _RETRY_SECONDS)
+    return abs(now - status.last_success_time) >= interval_seconds
+
+
+async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, grace_seconds: float) -> None:
+    etcd = context.etcd
+    status = await read_collection_status(etcd)
+    if not is_collection_due(status, interval_seconds, CLUSTER_CLOCK.get_time()) or await etcd.get(keys.RESTORATION):
+        return
+    # A storage node deletes nothing during the first grace period after its start.
+    if await context.blobs.measure_uptime() < grace_seconds:
+        return
+    lease = await etcd.grant_lease(_LEASE_SECONDS)
+    try:
+        claim, read = Put(keys.COLLECTOR, context.node.name.encode(), lease), Get(keys.COLLECTOR)
+        holder = (await etcd.transact([Compare.create_revision(keys.COLLECTOR, 0)], [claim, read], [read])).reads[0][0]
+        if holder.lease == lease and await read_collection_status(etcd) == status:
+            fence = Compare.create_revision(keys.COLLECTOR, holder.create_revision)
+            await run_until_first_completes(
+                _collect_and_report(context, grace_seconds, status.report, fence),
+                etcd.hold_lease(lease, _LEASE_SECONDS),
+            )
+    finally:
+        with suppress(EtcdError):  # The lease expires by itself.
+            await etcd.revoke_lease(lease, timeout=1.0)
+
+
+async def _collect_and_report(
+    context: NodeContext, grace_seconds: float, previous: CollectionReport, fence: Compare
+) -> None:
+    report = await _run_process(context, grace_seconds)
+    if isinstance(report, str):
+        report = replace(previous, attempted_at=CLUSTER_CLOCK.get_time(), error=report)
+    writes = [Put(keys.COLLECTION_REPORT, json.encode(report))]
+    if report.error:
+        logger.warning("garbage collection failed", extra={"error": report.error})
+    else:
+        logger.info("garbage collected", extra={"blob_count": report.deleted_count})
+        writes.append(Put(keys.LAST_COLLECTION, json.encode(report.attempted_at)))
+    await context.etcd.transact([fence], writes)
+
+
+async def _run_process(context: NodeContext, grace_seconds: float) -> CollectionReport | str:
+    arguments = map(str, (context.directory.path, context.node.name, os.getpid(), grace_seconds))
+    child = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-m", process.__name__, *arguments), stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        output, _ = await child.communicate()
+    finally:
+        with suppress(ProcessLookupError):
+            child.kill()
+        await child.wait()
+    if child.returncode:
+        return f"its process on {context.node.name} exited with status {child.returncode}"
+    return json.decode(output, type=CollectionReport | str)

@@ -1,0 +1,73 @@
+"""Deletes the unreferenced blobs of every reachable replica, one bucket at a time."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+from tdopf.cluster.config.schema import Address
+from tdopf.cluster.storage.digest import HASH_BYTES, BlobRef
+from tdopf.cluster.storage.messages import BUCKET_COUNT, LIST_BUCKET, SWEEP_BUCKET, NodeTime, SweepRequest, get_bucket
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.method import RpcError
+
+logger = logging.getLogger(__name__)
+
+_TIMEOUT_SECONDS = 60.0
+
+
+class DigestSet:
+    """Holds ``HASH_BYTES`` per digest, and creates strings for one bucket at a time."""
+
+    def __init__(self) -> None:
+        self._buckets = [bytearray() for _ in range(BUCKET_COUNT)]
+
+    def add_blobs(self, refs: Iterable[BlobRef]) -> None:
+        for ref in refs:
+            self._buckets[get_bucket(ref.digest)] += bytes.fromhex(ref.digest)
+
+    def decode_bucket(self, bucket: int) -> set[str]:
+        return set(self._buckets[bucket].hex(" ", HASH_BYTES).split())
+
+
+class BlobSweep:
+    """Created by ``BlobClient.begin_sweep``. ``cutoffs`` has an entry for each replica that is still answering."""
+
+    def __init__(self, rpc: RpcClient, addresses: Sequence[Address], cutoffs: dict[Address, NodeTime]) -> None:
+        self._rpc = rpc
+        self._addresses = addresses
+        self._cutoffs = cutoffs
+
+    async def delete_unreferenced(self, live_digests: DigestSet) -> int:
+        """Return the count of blobs that at least one replica has deleted."""
+        deleted_count = 0
+        for bucket in range(BUCKET_COUNT):
+            digests = live_digests.decode_bucket(bucket)
+            replies = await asyncio.gather(*(self._sweep_bucket(address, bucket, digests) for address in self._cutoffs))
+            deleted_count += len(set().union(*replies))
+        return deleted_count
+
+    async def find_missing_digests(self, live_digests: DigestSet) -> set[str]:
+        """Return the digests that every replica is known to lack."""
+        missing: set[str] = set()
+        if len(self._cutoffs) == len(self._addresses):
+            with suppress(RpcError):
+                for bucket in range(BUCKET_COUNT):
+                    missing |= await self._find_missing_in_bucket(bucket, live_digests.decode_bucket(bucket))
+        return missing
+
+    async def _find_missing_in_bucket(self, bucket: int, digests: set[str]) -> set[str]:
+        for address in self._addresses:
+            if digests:
+                refs = await self._rpc.call(address, LIST_BUCKET, bucket, timeout=_TIMEOUT_SECONDS)
+                digests.difference_update(ref.digest for ref in refs)
+        return digests
+
+    async def _sweep_bucket(self, address: Address, bucket: int, live_digests: set[str]) -> list[str]:
+        request = SweepRequest(bucket, live_digests, self._cutoffs[address])
+        try:
+            return await self._rpc.call(address, SWEEP_BUCKET, request, timeout=_TIMEOUT_SECONDS)
+        except RpcError as error:
+            logger.warning("garbage collection of a replica was interrupted", extra={"error": str(error)})
+            del self._cutoffs[address]
+            return []
