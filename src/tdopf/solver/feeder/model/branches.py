@@ -42,7 +42,7 @@ _PARALLEL_ADMITTANCE_PU = 1e2
 class BranchForm:
     """Terminals are the lines' from ends, then their to ends, then the admittance elements' nodes."""
 
-    node_bus: IndexArray  # Buses are numbered in depth-first order from the ideal source. Current nodes come last.
+    node_bus: IndexArray  # The ideal source is bus 0, and a bus follows its parent. Current nodes come last.
     bus_parent: IndexArray
     transfer: SparseMatrix
     impedance: SparseMatrix

@@ -6,6 +6,7 @@ from scipy.sparse import csgraph
 
 from tdopf.model.arrays import BoolArray, IndexArray
 from tdopf.solver.feeder.model.block_matrices import SparseMatrix
+from tdopf.solver.feeder.model.elimination_order import reorder_buses
 from tdopf.solver.feeder.model.wiring import Wiring
 
 _SMALLEST_ADMITTANCE = 1e-10
@@ -43,7 +44,9 @@ def find_spanning_tree(wiring: Wiring, nodal: SparseMatrix, is_stiff: BoolArray)
     ends = np.array([wiring.from_node, wiring.to_node])
     is_contracted = _find_stiff_rings(ends, is_stiff)
     while True:
-        node_bus, bus_parent = _find_preferred_tree(wiring, nodal, _merge_buses(wiring, is_contracted))
+        node_bus, bus_parent = _find_preferred_tree(
+            wiring, nodal, _merge_buses(wiring, is_contracted), ends[:, is_stiff]
+        )
         parent, child = np.take_along_axis(ends, np.argsort(node_bus[ends], axis=0), axis=0)
         is_checked = is_stiff & (node_bus[parent] != node_bus[child])
         one_parent = np.zeros_like(node_bus)
@@ -54,7 +57,9 @@ def find_spanning_tree(wiring: Wiring, nodal: SparseMatrix, is_stiff: BoolArray)
         is_contracted |= closes_loop
 
 
-def _find_preferred_tree(wiring: Wiring, nodal: SparseMatrix, node_bus: IndexArray) -> tuple[IndexArray, IndexArray]:
+def _find_preferred_tree(
+    wiring: Wiring, nodal: SparseMatrix, node_bus: IndexArray, stiff_ends: IndexArray
+) -> tuple[IndexArray, IndexArray]:
     """Return ``node_bus`` and ``bus_parent`` of the tree that prefers stages, many conductors and low impedance."""
     shape = (node_bus.max() + 1,) * 2
     by_node = sparse.csr_array((abs(nodal.data), (nodal.row, node_bus[nodal.col]))).tocoo()
@@ -63,10 +68,17 @@ def _find_preferred_tree(wiring: Wiring, nodal: SparseMatrix, node_bus: IndexArr
     preference = sparse.csr_array((conductor_weight, pairs), shape=shape)
     for first, second in wiring.list_ideal_branches():
         preference += sparse.csr_array(([1e9], (node_bus[first[:1]], node_bus[second[:1]])), shape=shape)
-    preference.data = 1 / preference.data
-    tree = csgraph.minimum_spanning_tree(preference)
+    tree = csgraph.minimum_spanning_tree(preference.power(-1))
     order, parent = csgraph.depth_first_order(tree, node_bus[wiring.source_nodes[0]], directed=False)
     # A bus with no path to the source, such as an isolated neutral, hangs from the source by an empty branch.
     order = np.append(order, np.setdiff1d(np.arange(shape[0]), order, assume_unique=True))
+    node_bus, parent = _renumber_buses(order, node_bus, np.where(parent < 0, order[0], parent))
+    earlier, later = np.sort(node_bus[np.hstack([stiff_ends, *wiring.list_ideal_branches()])], axis=0)
+    is_tied = np.isin(np.arange(shape[0]), later[(parent[later] == earlier) & (later > earlier)])
+    order, parent = reorder_buses(parent, preference[order][:, order], is_tied)
+    return _renumber_buses(order, node_bus, parent)
+
+
+def _renumber_buses(order: IndexArray, node_bus: IndexArray, parent: IndexArray) -> tuple[IndexArray, IndexArray]:
     rank = np.argsort(order).astype(np.int32)
-    return rank[node_bus], np.where(parent[order] < 0, 0, rank[np.maximum(parent[order], 0)])
+    return rank[node_bus], rank[parent[order]]
