@@ -11,6 +11,7 @@ from tdopf.filesystem.durability import write_durably
 # By minor version, the first patch with the fixes of stale linearizable reads, on which the order of `latest` depends.
 _FIRST_SUPPORTED_PATCHES = {(3, 5): 28, (3, 6): 9, (3, 7): 0}
 SUPPORTED_VERSIONS = "3.5.28 or later, 3.6.9 or later, or 3.7"
+INSTALL_ADVICE = f"install etcd {SUPPORTED_VERSIONS} on PATH, or set TDOPF_ETCD to its executable"
 _VERSION_FILE_NAME = "etcd-version"
 
 
@@ -41,12 +42,21 @@ class EtcdVersion(NamedTuple):
         return self.major == data_version.major and self.minor - data_version.minor in (0, 1)
 
 
+def compute_data_version(executable_version: EtcdVersion, cluster_version: EtcdVersion | None) -> EtcdVersion:
+    """A member's data keeps the cluster's version until every member runs a newer minor version."""
+    return cluster_version if cluster_version and cluster_version[:2] < executable_version[:2] else executable_version
+
+
 def record_data_version(data_directory: Path, version: EtcdVersion) -> None:
     write_durably(data_directory / _VERSION_FILE_NAME, f"{version}\n".encode())
 
 
+def has_version_record(data_directory: Path) -> bool:
+    return (data_directory / _VERSION_FILE_NAME).exists()
+
+
 def read_data_version(data_directory: Path) -> EtcdVersion | None:
-    """Return the version that last served from ``data_directory``, or None if it holds no data."""
+    """Return the version of the data in ``data_directory``, or None if it holds none."""
     record_path, database_path = data_directory / _VERSION_FILE_NAME, data_directory / "member" / "snap" / "db"
     with suppress(FileNotFoundError, ValueError):  # A corrupt record must not keep the member from rejoining.
         return EtcdVersion.parse(record_path.read_text())
