@@ -110,7 +110,8 @@ def test_loss_of_two_disks_resumes_only_with_the_option_that_accepts_it(tmp_path
 
 
 def test_four_of_five_hosts_resume_after_a_power_loss_and_outvote_an_old_disk(tmp_path):
-    with start_deployment(tmp_path, "abcde", roles=["etcd"], settings={"etcd": {"snapshot_count": 100}}) as cluster:
+    settings = {"etcd": {"snapshot_count": 100, "absent_member_timeout_seconds": 5}}
+    with start_deployment(tmp_path, "abcde", roles=["etcd"], settings=settings) as cluster:
         put_value(cluster, b"old")
         old_copy = cluster.get_host("b").copy_disk("etcd-1")
         for name in "de":

@@ -40,6 +40,8 @@ class Member:
 class Simulation:
     """Each step involves a random subset of the members, which stands for any partition or pause."""
 
+    recognizes_copies = False
+
     def __init__(self, seed, member_count, max_damaged_count, max_absent_count, assurance=Assurance.NONE):
         self.random = random.Random(seed)
         self.members = {str(index): Member() for index in range(member_count)}
@@ -125,7 +127,8 @@ class Simulation:
             member, disk = self.members[name], self.members[name].disk
             member.is_running = member.is_leader = member.has_evidence = False
             vote_term = max(disk.term - (not disk.has_voted), disk.position.term)
-            disks[name] = MemberDisk(disk.position if disk.log else None, vote_term=vote_term)
+            is_copy = self.recognizes_copies and member.is_damaged
+            disks[name] = MemberDisk(disk.position if disk.log else None, vote_term=vote_term, is_copy=is_copy)
         with suppress(RecoveryBlockedError):
             plan = plan_recovery(disks, absent_count, self.assurance)
             assert set(plan.values()) == {StartMode.RESUME}
@@ -146,6 +149,17 @@ def test_no_acknowledged_write_is_lost(member_count, max_damaged_count, max_abse
         partial_recovery_count += simulation.recovery_counts["some"]
     assert write_count > 400
     assert (partial_recovery_count > 0) == (member_count > 3 and max_absent_count > 0)
+
+
+@pytest.mark.parametrize("member_count", [5, 7])
+def test_any_minority_of_recognized_copies_loses_no_write_whoever_is_absent(member_count):
+    partial_recovery_count = 0
+    for seed in range(200):
+        simulation = Simulation(seed, member_count, member_count // 2, member_count // 2)
+        simulation.recognizes_copies = True
+        simulation.run(300)
+        partial_recovery_count += simulation.recovery_counts["some"]
+    assert partial_recovery_count > 0
 
 
 def test_simulation_finds_the_loss_that_a_false_assurance_causes():

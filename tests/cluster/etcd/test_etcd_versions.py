@@ -6,7 +6,7 @@ import pytest
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.etcd.binary import EtcdBinary, find_etcd
 from tdopf.cluster.etcd.process import build_common_options
-from tdopf.cluster.etcd.versions import EtcdVersion, read_data_version, record_data_version
+from tdopf.cluster.etcd.versions import EtcdVersion, compute_data_version, read_data_version, record_data_version
 from tdopf.model.errors import InputError
 from testbed.cluster import start_cluster, wait_until
 from tests.support.stored_directory import ARCHIVE_DIRECTORY
@@ -41,6 +41,12 @@ def test_setting_takes_precedence_but_never_downgrades(installed_versions, tmp_p
         monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / name / "etcd"))
         with pytest.raises(InputError, match=message):
             find_etcd()
+
+
+@pytest.mark.parametrize(("cluster_version", "expected"), [((3, 5, 0), False), ((3, 6, 0), True)])
+def test_member_skips_no_minor_version_of_its_cluster(cluster_version, expected):
+    data_version = compute_data_version(EtcdVersion(3, 6, 9), EtcdVersion(*cluster_version))
+    assert EtcdVersion(3, 7, 0).can_open(data_version) == expected
 
 
 def test_only_maintained_versions_with_linearizable_reads_are_supported():

@@ -1,4 +1,4 @@
-"""The start-up gate: the only way in which an etcd member is started. docs/recovery.md has the safety argument.
+"""The start-up gate: the only way in which an etcd member is started. docs/etcd-safety.md has the argument.
 
 An old copy of a data directory looks valid, and a member that votes from one can silently erase acknowledged writes.
 A stopped member therefore starts in one of three ways:
@@ -25,6 +25,7 @@ from tdopf.cluster.etcd.membership import (
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import GateRequest, MemberProbe, Survey, recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
+from tdopf.cluster.etcd.repair_plan import Repair
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.transport.method import RefusedError, RpcError
@@ -35,8 +36,6 @@ logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 0.05
 _RETRY_SECONDS = 0.25
-# A recovery of all members tolerates more damaged disks, so one that could start without some waits this long.
-_ABSENT_MEMBER_TIMEOUT_SECONDS = 5.0
 _CATCH_UP_TIMEOUT_SECONDS = 3600.0
 
 
@@ -123,7 +122,8 @@ class EtcdGate:
     async def _run_unprompted(self) -> int:
         if await self._member.has_current_disk():
             # A process that ends by itself may have damaged files, which a rejoin replaces.
-            if not (self._has_failed and await self._member.is_any_peer_serving()):
+            needs_rejoin = self._has_failed or self._member.requested_repair is Repair.REJOIN
+            if not (needs_rejoin and await self._member.is_any_peer_serving()):
                 return await self._run_voter(StartMode.RESUME)
         else:
             await self._wait_for_quorum()
@@ -136,10 +136,12 @@ class EtcdGate:
         try:
             while not await self._member.is_any_peer_serving():
                 survey = await survey_members(self._context.config, self._context.rpc)
+                settings = self._member.get_settings()
                 try:
-                    if survey.needs_recovery(time.monotonic() - start_time > self._member.get_recovery_timeout()):
+                    if survey.needs_recovery(time.monotonic() - start_time > settings.recovery_timeout_seconds):
                         survey.check_feasibility()
-                        if not survey.errors or time.monotonic() - blocked_time > _ABSENT_MEMBER_TIMEOUT_SECONDS:
+                        waited_seconds = time.monotonic() - blocked_time
+                        if not survey.errors or waited_seconds > settings.absent_member_timeout_seconds:
                             self._start_recovery(survey)
                     else:
                         blocked_time = time.monotonic()
@@ -169,14 +171,14 @@ class EtcdGate:
             peer_urls = await fetch_peer_urls(member.peers, member.config, members)
         binary = await (member.find_binary_for_join() if mode is StartMode.EMPTY else member.find_binary())
         if mode is not StartMode.RESUME:
-            member.discard_data(is_rejoining=False)
+            member.replace_directory(is_rejoining=False)
         log_path = self._context.directory.get_log_path(member.config.name)
         log_offset = log_path.stat().st_size if log_path.exists() else 0
         async with member.run_process(binary, peer_urls, bootstrap=mode is StartMode.BOOTSTRAP) as process:
             exit_status = await process.wait()
         # A copy from before a rejoin holds an identity that the cluster has removed; only etcd's log says so.
         if b"permanently removed" in log_path.read_bytes()[log_offset:]:
-            member.discard_data(is_rejoining=mode is StartMode.EMPTY)
+            member.replace_directory(is_rejoining=mode is StartMode.EMPTY)
         return exit_status
 
     async def _rejoin_cluster(self) -> int:
@@ -185,7 +187,7 @@ class EtcdGate:
         async with AsyncExitStack() as process_scope:
             async with lock_membership(member.peers, name), asyncio.timeout(_CATCH_UP_TIMEOUT_SECONDS):
                 self._recovery_id = None
-                member.discard_data(is_rejoining=True)
+                member.replace_directory(is_rejoining=True)
                 remove_durably(member.bootstrap_marker)
                 learner_id, peer_urls = await replace_with_learner(member.peers, member.config)
                 process = await process_scope.enter_async_context(member.run_process(binary, peer_urls))

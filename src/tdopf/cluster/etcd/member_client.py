@@ -9,6 +9,7 @@ import msgspec
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.messages import EtcdUnavailableError, Get, Json, KeyValue, decode_items
+from tdopf.cluster.etcd.repair_plan import StoreHash
 from tdopf.cluster.etcd.versions import EtcdVersion
 
 _TIMEOUT_SECONDS = 2.0
@@ -17,6 +18,8 @@ _TIMEOUT_SECONDS = 2.0
 class MemberStatus(NamedTuple):
     version: str
     applied_index: int
+    revision: int
+    is_leader: bool
 
 
 class MemberClient:
@@ -28,7 +31,14 @@ class MemberClient:
 
     async def read_status(self, address: Address) -> MemberStatus:
         status = await self._send_request(f"https://{address}/v3/maintenance/status", {})
-        return MemberStatus(status["version"], int(status.get("raftAppliedIndex", 0)))
+        header, applied_index = status["header"], int(status.get("raftAppliedIndex", 0))
+        is_leader = status.get("leader") == header["member_id"]
+        return MemberStatus(status["version"], applied_index, int(header["revision"]), is_leader)
+
+    async def read_store_hash(self, address: Address, revision: int) -> StoreHash:
+        url = f"https://{address}/v3/maintenance/hashkv"
+        response = await self._send_request(url, {"revision": revision})
+        return StoreHash(int(response.get("compact_revision", 0)), int(response.get("hash", 0)))
 
     async def read_cluster_version(self, peer_url: str) -> EtcdVersion | None:
         """Return the version that a joining member must be able to open; None before the first leader has set it.

@@ -29,6 +29,9 @@ class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     history_retention: str = "10m"
     snapshot_count: int = 10_000
     recovery_timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 15.0
+    # A recovery of all members tolerates more damaged disks, so one that could start without some waits this long.
+    absent_member_timeout_seconds: Annotated[float, msgspec.Meta(ge=0)] = 30.0
+    corruption_check_interval_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
 
 
 def get_data_directory(directory: ClusterDirectory, member_name: str) -> Path:

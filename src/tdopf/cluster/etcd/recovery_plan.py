@@ -1,4 +1,4 @@
-"""Which etcd members start after the quorum was lost, as pure functions. docs/recovery.md has the safety argument."""
+"""Which etcd members start after the quorum was lost, as pure functions. docs/etcd-safety.md has the argument."""
 
 import random
 from collections.abc import Mapping
@@ -30,6 +30,7 @@ class MemberDisk(msgspec.Struct, frozen=True):
     may_bootstrap: bool = False
     is_rejoining: bool = False  # It discarded its log only after a majority of the others held every write.
     vote_term: int = 0
+    is_copy: bool = False  # The directory is known to be a copy, so it may be an old one.
 
 
 class MemberActivity(msgspec.Struct, frozen=True):
@@ -73,8 +74,10 @@ def plan_recovery(
     ranking = sorted(logs, key=lambda name: (logs[name], disks[name].vote_term), reverse=True)
     started = ranking[: max(majority, sum(position == logs[ranking[0]] for position in logs.values()))]
     if absent_count and assurance < Assurance.DISKS_ARE_CURRENT:
-        if len(logs) == majority:
-            reason = f"the {len(logs)} reachable logs of {member_count} etcd members cannot outvote one old disk"
+        copies = [name for name in logs if disks[name].is_copy]
+        if len(logs) - max(len(copies), 1) < majority:
+            old_disks = f"the copied directories of {', '.join(copies)}" if copies else "one old disk"
+            reason = f"the {len(logs)} reachable logs of {member_count} etcd members cannot outvote {old_disks}"
             raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
         # An absent member may have won a term with a vote that an old disk has forgotten. That term must not be reused.
         if max(disks[name].vote_term for name in started) < max(disks[name].vote_term for name in logs):
