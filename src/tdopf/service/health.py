@@ -9,7 +9,7 @@ from tdopf.api.types import ClusterHealth, GridHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
-from tdopf.cluster.config.schema import Role
+from tdopf.cluster.config.schema import ClusterConfig, Role
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
@@ -58,6 +58,7 @@ class HealthProbe:
         )
         problems = (*_find_node_problems(nodes), *CLUSTER_CLOCK.find_problems(), *grid_problems)
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
+        warnings += _find_shared_hosts(self._context.config)
         return ClusterHealth(problems, nodes, grids, tuple(warnings))
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
@@ -82,6 +83,13 @@ def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:
             f"the nodes run {len(names_by_build)} builds of tdopf, such as {builds}. A coordinator uses only the "
             "workers of its own build: finish the upgrade"
         )
+
+
+def _find_shared_hosts(config: ClusterConfig) -> Iterator[str]:
+    for host in config.hosts if len(config.hosts) > 1 else ():
+        for role in (Role.ETCD, Role.STORAGE):
+            if len(names := [node.name for node in config.get_host_nodes(host.name) if node.role is role]) > 1:
+                yield f"host {host.name} runs the replicas {', '.join(names)}: separate them with `cluster move-node`"
 
 
 def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:

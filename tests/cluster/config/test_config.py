@@ -147,6 +147,12 @@ def test_only_a_higher_revision_is_adopted(directory):
         assert directory.read_config() == newer
 
 
+@pytest.mark.parametrize("role", ["etcd", "storage"])
+def test_replica_is_not_moved_to_the_host_of_another(role):
+    with pytest.raises(InputError, match=f"host b already runs {role}-1"):
+        layout.move_node(plan_hosts(), f"{role}-0", "b")
+
+
 def test_replicas_move_one_at_a_time_and_keep_their_count():
     config = plan_hosts()
     one_moved = layout.move_node(config, "storage-0", "d")

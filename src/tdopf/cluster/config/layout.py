@@ -163,6 +163,12 @@ def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterC
     node, host = config.get_node(node_name), config.get_host(host_name)
     if node.host == host_name:
         return config
+    replicas = [other.name for other in config.get_host_nodes(host_name) if other.role is node.role]
+    if replicas and node.role in (Role.ETCD, Role.STORAGE):
+        raise InputError(
+            f"host {host_name} already runs {replicas[0]}, so its loss would cost two replicas: "
+            f"move {node_name} to another host, or add one with `cluster add-host`"
+        )
     ports = iter([node.port]) if node.role is Role.GATEWAY else iterate_unused_ports(config, host, accept_any_port)
     domain = next((other.failure_domain for other in config.get_host_nodes(host_name)), host_name)
     return replace_nodes(config, [_create_node(node.name, node.role, host, domain, ports)])
