@@ -32,7 +32,7 @@ from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.transport.method import RemoteError, UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.cluster.transport.versions import BUILD_ID
-from tdopf.cluster.worker import replicas, scheduler, session
+from tdopf.cluster.worker import replicas, session
 from tdopf.cluster.worker.node import Worker
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
@@ -57,6 +57,12 @@ def run_in_virtual_time(coroutine):
     class VirtualLoop(asyncio.SelectorEventLoop):
         def time(self):
             return selector.now
+
+        def run_in_executor(self, executor, function, *arguments):
+            async def call_function():
+                return function(*arguments)
+
+            return self.create_task(call_function())
 
     callback_errors = []
     with asyncio.Runner(loop_factory=lambda: VirtualLoop(selector)) as runner:
@@ -106,8 +112,10 @@ class HashingSolver:
 
 
 def replace_numerics(monkeypatch):
-    monkeypatch.setattr(scheduler, "_SLICE_SECONDS", float("inf"))  # This and the CPU clock are real time.
-    monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=lambda: asyncio.get_running_loop().time()))
+    def get_time():
+        return asyncio.get_running_loop().time()
+
+    monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=get_time, process_time=get_time))
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
     monkeypatch.setattr(lifecycle, "apply_overrides", lambda *_: None)

@@ -31,6 +31,9 @@ class FakeMembership:
     def get_incarnation(self, worker):
         return worker
 
+    def record_assignment(self, worker, *, has_failed):
+        assert not has_failed
+
     def get_demoted_workers(self):
         return set()
 

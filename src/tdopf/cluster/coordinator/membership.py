@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 from weakref import WeakSet
 
-from tdopf.cluster.config.schema import Address, NodeConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.method import Method, Reply, Request, RpcError, UnavailableError
@@ -27,6 +27,8 @@ _SLOW_SOLVES_BEFORE_DEMOTION = 2
 # If a larger fraction of the workers is slow, or raises errors, the cause is not in the workers.
 _MAX_SLOW_FRACTION = 0.25
 _MAX_FAULTY_FRACTION = 0.5
+_FAILED_ASSIGNMENTS_BEFORE_DEMOTION = 3
+_ASSIGNMENT_DEMOTION_SECONDS = 60.0  # Short, because the cause may have been an outage of the storage nodes.
 
 
 class _Member:
@@ -34,6 +36,7 @@ class _Member:
         self.node = node
         self.incarnation: str | None = None
         self.build: str | None = None  # None while the node does not answer.
+        self.has_missed_heartbeat = False
         self.calls: dict[asyncio.Future[Any], None] = {}  # Used as an ordered set.
         self._checked_calls: set[asyncio.Future[Any]] = set()
         self.is_suspected = asyncio.Event()
@@ -58,6 +61,7 @@ class Membership:
         self._loop = asyncio.get_running_loop()
         self._members: dict[str, _Member] = {}
         self._slow_solve_counts: Counter[str] = Counter()
+        self._failed_assignment_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
         self.workers: dict[str, NodeConfig] = {}  # Every configured worker, reachable or not.
         self.reachable_workers: set[str] = set()  # A worker or relay of another build counts as unreachable.
@@ -68,6 +72,12 @@ class Membership:
         self.silent_domains: set[str] = set()
         self.silent_workers: frozenset[str] = frozenset()
         self.silence_listeners: dict[Callable[[], None], None] = {}  # An ordered set. Each is called after a change.
+        self.has_storage_majority = True  # False while too many storage nodes have missed their last heartbeat.
+        self._storage_majority_changed = asyncio.Event()
+
+    @property
+    def config(self) -> ClusterConfig:
+        return self._context.config
 
     async def monitor_nodes(self) -> None:
         """Run until cancelled: follow the configuration, and probe the nodes that take part in solves."""
@@ -135,6 +145,16 @@ class Membership:
         for listener in list(self.silence_listeners):
             listener()
 
+    def suspect_storage_nodes(self, domains: set[str]) -> None:
+        """Send the storage nodes of ``domains`` their next heartbeat early."""
+        for member in self._members.values() if domains else ():
+            if member.node.role is Role.STORAGE and member.node.failure_domain in domains:
+                member.is_suspected.set()
+
+    async def wait_for_storage_majority(self, *, is_reachable: bool) -> None:
+        while self.has_storage_majority != is_reachable:
+            await self._storage_majority_changed.wait()
+
     def find_better_coordinator(self) -> str | None:
         """Return a live coordinator whose build more workers run than this one, as happens during an upgrade."""
         members = [member for member in self._members.values() if member.build]
@@ -158,6 +178,20 @@ class Membership:
         """Demote the workers that raised an error that no other replica did."""
         for name in sorted(faulty_workers):
             self._demote_worker(name, "raised an error", demotion_seconds, _MAX_FAULTY_FRACTION)
+
+    def record_assignment(self, worker: str, *, has_failed: bool) -> None:
+        """Demote a worker that answers its heartbeats but repeatedly fails to load its feeders."""
+        self._failed_assignment_counts[worker] = self._failed_assignment_counts[worker] + 1 if has_failed else 0
+        if self._failed_assignment_counts[worker] >= _FAILED_ASSIGNMENTS_BEFORE_DEMOTION:
+            self._demote_worker(worker, "cannot load its feeders", _ASSIGNMENT_DEMOTION_SECONDS, _MAX_FAULTY_FRACTION)
+
+    def _update_storage_majority(self) -> None:
+        members = [self._members.get(node.name) for node in self.config.get_nodes(Role.STORAGE)]
+        reachable_count = sum(not (member and member.has_missed_heartbeat) for member in members)
+        if self.has_storage_majority != (reachable_count >= compute_majority(len(members))):
+            self.has_storage_majority = not self.has_storage_majority
+            self._storage_majority_changed.set()
+            self._storage_majority_changed.clear()
 
     def _demote_worker(self, name: str, reason: str, seconds: float, max_demoted_fraction: float) -> None:
         if len(self.get_demoted_workers() | {name}) <= max_demoted_fraction * len(self.workers):
@@ -188,6 +222,9 @@ class Membership:
                 member.build = None
                 self._mark_unreachable(member, str(error))
                 member.is_suspected.set()
+            member.has_missed_heartbeat = member.build is None
+            if member.node.role is Role.STORAGE:
+                self._update_storage_majority()
             interval = max(_HEARTBEAT_INTERVAL_SECONDS, len(self.workers) / _MAX_HEARTBEATS_PER_SECOND)
             await asyncio.sleep(interval / _EARLY_PROBES_PER_INTERVAL)
             await wait_for_event(member.is_suspected, interval)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import os
+import sys
 import uuid
 from contextlib import suppress
 from typing import Any
@@ -26,7 +27,9 @@ from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK, BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers
+from tdopf.cluster.worker.liveness import HangDetector
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.screening import ScreeningHandler
@@ -39,6 +42,7 @@ from tdopf.solver.warmup import load_kernels
 
 _BASE_NICENESS = 10
 _WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # The Linux scheduler's ratio between adjacent nice levels.
+_GIL_SWITCH_SECONDS = 0.001  # Bounds the event loop's wait for the scheduler's thread; the default is 5 ms.
 
 
 class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -62,6 +66,7 @@ class Worker:
         self._rpc = rpc
         self._blobs = blobs
         self._scheduler = Scheduler()
+        self._hang_detector = HangDetector()
         self._gate = BackgroundGate()
         self._grids: dict[str, _GridState] = {}
         self._incarnation = uuid.uuid4().hex
@@ -79,6 +84,9 @@ class Worker:
         }
 
     def get_details(self) -> dict[str, Any]:
+        """Answer a heartbeat, or refuse it while a computation hangs."""
+        if hang := self._hang_detector.find_hang(self._scheduler.get_running_item(), asyncio.get_running_loop().time()):
+            raise RefusedError(hang)
         feeder_count = sum(len(grid.replicas.assigned) for grid in self._grids.values())
         return {"incarnation": self._incarnation, "feeder_count": feeder_count}
 
@@ -146,5 +154,6 @@ def _lower_cpu_priority(context: NodeContext) -> None:
 
 async def run_worker(context: NodeContext) -> None:
     _lower_cpu_priority(context)
+    sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     worker = Worker(context.rpc, context.blobs)
     await context.serve(worker.get_handlers(), get_details=worker.get_details)

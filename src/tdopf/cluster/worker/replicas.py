@@ -73,7 +73,8 @@ class ReplicaStore:
             if missing := [ref for ref in batch if ref not in loaded]:
                 blobs = await self._blobs.get_many(missing)
                 models = await self._scheduler.map_items(priority, self._build_model, missing, blobs)
-                loaded.update(zip(missing, models, strict=True))
+                for ref, model in zip(missing, models, strict=True):
+                    loaded[ref] = self._models.setdefault(ref, model)
         return [loaded[ref] for ref in refs]
 
     def drop_unassigned_models(self) -> None:
@@ -92,13 +93,14 @@ class ReplicaStore:
         return {key: self.warm_starts.adopted[key] for key in keys if key in self.warm_starts.adopted}
 
     def _build_model(self, ref: BlobRef, data: bytes) -> LoadedFeeder:
-        if ref not in self._models:
-            feeder = decode_feeder(data)
-            try:
-                self._models[ref] = LoadedFeeder(feeder)
-            except Exception as error:
-                raise wrap_feeder_error(feeder.name, error) from error
-        return self._models[ref]
+        """This runs on the scheduler's thread, which must not change ``_models``."""
+        if model := self._models.get(ref):
+            return model
+        feeder = decode_feeder(data)
+        try:
+            return LoadedFeeder(feeder)
+        except Exception as error:
+            raise wrap_feeder_error(feeder.name, error) from error
 
     async def _preload_models(self, refs: list[BlobRef]) -> None:
         missing = [ref for ref in refs if ref not in self._models]

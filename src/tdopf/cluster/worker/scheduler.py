@@ -1,26 +1,30 @@
-"""Runs a worker's computation on its event loop, one feeder at a time, most urgent first.
+"""Runs a worker's computation on one thread, one feeder at a time, most urgent first.
 
-A worker is one core's worth of work. Without a second thread there are no locks and no hand-over of the GIL, and
-a priority request waits for at most one feeder of another grid.
+The event loop stays free to answer heartbeats, however long a feeder takes. Only this thread touches a feeder's
+solver, so there are no locks, and a priority request waits for at most one feeder of another grid.
 """
 
 import asyncio
-import heapq
+import bisect
 import itertools
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from enum import IntEnum
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
+
+from tdopf.cluster.worker.liveness import RunningItem
 
 Result = TypeVar("Result")
 
-# How long to compute before the event loop polls the sockets again.
-_SLICE_SECONDS = 0.002
-# The pause after a job, in which its caller can reply before the next job takes the event loop.
+# The pause after a job, in which its caller can reply, or add its next job before a less urgent one begins.
 _REPLY_SECONDS = 0.0002
 
 
 class Priority(IntEnum):
+    HANDOVER = -1  # Frees or passes on an ended attempt's solvers, before the next attempt uses them.
     FORECAST = 0
     FORECAST_HEDGE = 1
     STUDY = 2
@@ -38,9 +42,19 @@ class _Job(NamedTuple):
 
 class Scheduler:
     def __init__(self) -> None:
-        # Invariant: _run_slice is scheduled exactly when this heap is not empty.
+        # Sorted. Invariant: a job is running, or _start_job is scheduled, exactly when this list is not empty.
         self._jobs: list[_Job] = []
         self._sequence_numbers = itertools.count()
+        self._executor = ThreadPoolExecutor(1, "computation")
+        self._item_numbers = itertools.count()
+        # The running item's number, its thread's CPU clock, and that clock's value when the item began.
+        self._item_start: tuple[int, int, float] | None = None
+
+    def get_running_item(self) -> RunningItem | None:
+        if (item_start := self._item_start) is None:
+            return None
+        number, cpu_clock, start_seconds = item_start
+        return RunningItem(number, time.clock_gettime(cpu_clock) - start_seconds)
 
     def map_items(
         self, priority: Priority, function: Callable[..., Result], *iterables: Iterable[Any]
@@ -48,26 +62,39 @@ class Scheduler:
         """Return a future of ``list(map(function, *iterables))``. Jobs of equal ``priority`` run in order."""
         loop = asyncio.get_running_loop()
         if not self._jobs:
-            loop.call_soon(self._run_slice)
+            loop.call_soon(self._start_job)
         job = _Job(priority, next(self._sequence_numbers), map(function, *iterables), [], loop.create_future())
-        heapq.heappush(self._jobs, job)
+        bisect.insort(self._jobs, job)
         return job.future
 
-    def _run_slice(self) -> None:
-        slice_end = time.perf_counter() + _SLICE_SECONDS
+    def _start_job(self) -> None:
         job = self._jobs[0]
+        run = asyncio.get_running_loop().run_in_executor(self._executor, self._run_items, job)
+        run.add_done_callback(partial(self._finish_run, job))
+
+    def _run_items(self, job: _Job) -> bool:
+        """Compute until a more urgent job arrives, and return whether ``job`` is complete."""
+        cpu_clock = time.pthread_getcpuclockid(threading.get_ident())
         try:
-            while not job.future.cancelled() and time.perf_counter() < slice_end:
+            while self._jobs[0] is job and not job.future.cancelled():
+                self._item_start = (next(self._item_numbers), cpu_clock, time.clock_gettime(cpu_clock))
                 job.results.append(next(job.pending_results))
         except StopIteration:
-            job.future.set_result(job.results)
-        except Exception as error:
-            job.future.set_exception(error)
-        if job.future.done():
-            heapq.heappop(self._jobs)
-        if self._jobs:
-            loop = asyncio.get_running_loop()
-            if job.future.done():
-                loop.call_later(_REPLY_SECONDS, self._run_slice)
+            return True
+        finally:
+            self._item_start = None
+        return False
+
+    def _finish_run(self, job: _Job, run: asyncio.Future[bool]) -> None:
+        error = run.exception()
+        if not job.future.cancelled():
+            if error:
+                job.future.set_exception(error)
+            elif run.result():
+                job.future.set_result(job.results)
             else:
-                loop.call_soon(self._run_slice)
+                self._start_job()
+                return
+        self._jobs.remove(job)
+        if self._jobs:
+            asyncio.get_running_loop().call_later(_REPLY_SECONDS, self._start_job)

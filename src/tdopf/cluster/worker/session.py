@@ -71,10 +71,12 @@ class Session:
         self._replicas = replicas
         self._scheduler = scheduler
         self._blobs = blobs
+        self._loop = asyncio.get_running_loop()
         self._is_closed = False
         self._newest_round = self._newest_hedged_round = 0
         # The round of the newest request that is not a hedge, and the CPU clock at its arrival.
         self._own_round_start = (0, 0.0)
+        # Only the scheduler's thread changes these two, and their solvers.
         self._feeders: dict[int, _FeederState] = {}
         self._inherited: dict[int, _FeederState] = {}  # The previous leader's feeders, until they are set up again.
         self._uploads = BackgroundTasks()
@@ -88,7 +90,7 @@ class Session:
         if request.is_hedge:
             self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)
         else:
-            self._own_round_start = (request.tag.round_number, time.thread_time())
+            self._own_round_start = (request.tag.round_number, time.process_time())
         async with self._queues[priority]:
             if request.history:
                 await self._set_up_feeders(request, request.history, priority)
@@ -110,7 +112,7 @@ class Session:
 
     def get_cpu_seconds(self, round_number: int) -> float:
         own_round, started = self._own_round_start
-        return time.thread_time() - started if round_number == own_round else 0.0
+        return time.process_time() - started if round_number == own_round else 0.0
 
     def interrupt(self) -> None:
         """Make queued and later requests fail with ``FencedError``, but keep the feeders for a new leader."""
@@ -119,17 +121,23 @@ class Session:
     def inherit_feeders(self, previous: "Session") -> None:
         """Close ``previous``. If it solved the same case, its feeders may answer this session from their logs."""
         if (previous.tag.case_id, previous.tag.model_number) == (self.tag.case_id, self.tag.model_number):
-            self._inherited, previous._feeders = previous._feeders, {}
+            self._scheduler.map_items(Priority.HANDOVER, self._take_feeders, [previous])
         previous.close()
 
     def close(self) -> None:
         """Interrupt the session, and free its solvers."""
         self.interrupt()
+        self._scheduler.map_items(Priority.HANDOVER, Session._free_solvers, [self])
+        self._replicas.drop_unassigned_models()
+
+    def _take_feeders(self, previous: "Session") -> None:
+        self._inherited, previous._feeders = previous._feeders, {}
+
+    def _free_solvers(self) -> None:
         for state in (*self._feeders.values(), *self._inherited.values()):
             state.feeder.solver.end_case()
         self._feeders.clear()
         self._inherited.clear()
-        self._replicas.drop_unassigned_models()
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -231,7 +239,7 @@ class Session:
         result, node_part = state.feeder.finalize_case(float(row[0]), task.base_mva)
         if task.keeps_warm_start:
             warm_start = WarmStart(self.tag.solve_id, state.feeder.solver.get_warm_start())
-            self._replicas.warm_starts.propose_warm_start(state.setup.key, warm_start)
+            self._loop.call_soon_threadsafe(self._replicas.warm_starts.propose_warm_start, state.setup.key, warm_start)
         return result, node_part, state.cpu_seconds
 
 

@@ -275,7 +275,10 @@ class Replicator:
     ) -> None:
         if future.cancelled() or self._calls.get(worker) is not call:
             return
-        if error := future.exception():
+        error = future.exception()
+        if call.plan:
+            self._membership.record_assignment(worker, has_failed=error is not None)
+        if error:
             logger.warning("replication call failed", extra={"worker": worker, "error": str(error)})
             self._invalidate_inventory(worker)
             self._loop.call_later(_RETRY_SECONDS, self._remove_call, worker, call)

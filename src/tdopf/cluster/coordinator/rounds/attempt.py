@@ -54,6 +54,9 @@ from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.protocol import Reply
 
+# Encoding this many feeders' forecasts takes the event loop about 10 ms, after which it serves its sockets.
+_SETUPS_PER_BATCH = 512
+
 
 class AcceptedReply(NamedTuple):
     request: SendRequest
@@ -111,6 +114,8 @@ class Attempt:
         ]
         self._log = RequestLog(model.header.settings, self._setups, is_priority)
         self._round: _ActiveRound | None = None
+        self._is_closed = False
+        self._scattering: asyncio.Task[None] | None = None
         self._calls: dict[asyncio.Future[WorkReply], SendRequest] = {}
         self._contacted_workers = set(self.home_batches)
         # The workers that have not answered their own request of the newest round.
@@ -124,19 +129,16 @@ class Attempt:
 
     def scatter_setups(self) -> None:
         """Send each worker its feeders' forecasts without waiting, so that it prepares while the master does."""
-        tag, rows = RoundTag(self.tag, 0, 0.0, 0.0, ""), np.empty((len(self._setups), 0))
-        requests = [
-            (worker, self._log.build_request(worker, indices, tag, Prepare(), rows, is_hedge=False))
-            for worker, indices in self.home_batches.items()
-        ]
-        for call in send_requests(self._membership, requests, self._settings.use_relays):
-            # A worker that missed its setup refuses the first round, and is then sent it again.
-            call.add_done_callback(lambda finished: finished.exception())
+        self._scattering = self._loop.create_task(self._send_setups())
 
     async def run_round(
         self, task: Task, rows: FloatArray, batches: Mapping[str, IndexArray], rules: RoundRules
     ) -> list[AcceptedReply]:
         """Return replies that cover each feeder of ``batches`` exactly once. ``rows`` has a row for every feeder."""
+        if self._scattering:
+            await self._scattering
+            if self._is_closed:
+                raise asyncio.CancelledError
         started = self._loop.time()
         tag = self._create_tag(task, rows)
         operation = task.command.operation.name if isinstance(task, Exchange) else type(task).__name__.upper()
@@ -173,6 +175,9 @@ class Attempt:
 
     def close(self) -> None:
         """Abandon the running round, and let the workers free their iterates."""
+        self._is_closed = True
+        if self._scattering:
+            self._scattering.cancel()
         if self._round:
             self._round.finished.cancel()
         for call in self._calls:
@@ -180,6 +185,21 @@ class Attempt:
         for worker in sorted(self._contacted_workers):
             self._membership.call_node(worker, END_ATTEMPT, self.tag, WORK_TIMEOUT_SECONDS)
         self._contacted_workers.clear()
+
+    async def _send_setups(self) -> None:
+        tag, rows = RoundTag(self.tag, 0, 0.0, 0.0, ""), np.empty((len(self._setups), 0))
+        # The workers of one relay are adjacent, so that they share its messages.
+        shares = sorted(self.home_batches.items(), key=lambda share: self._membership.get_relay(share[0]) or "")
+        batch_size = max(_SETUPS_PER_BATCH * len(shares) // max(len(self._setups), 1), 1)
+        for start in range(0, len(shares), batch_size):
+            requests = [
+                (worker, self._log.build_request(worker, indices, tag, Prepare(), rows, is_hedge=False))
+                for worker, indices in shares[start : start + batch_size]
+            ]
+            for call in send_requests(self._membership, requests, self._settings.use_relays):
+                # A worker that missed its setup refuses the first round, and is then sent it again.
+                call.add_done_callback(lambda finished: finished.exception())
+            await asyncio.sleep(0)
 
     def _create_tag(self, task: Task, rows: FloatArray) -> RoundTag:
         barrier, penalty = (task.command.barrier, task.command.penalty) if isinstance(task, Exchange) else (0.0, 0.0)
