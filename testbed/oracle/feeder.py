@@ -68,7 +68,7 @@ class FeederModel:
 
         limits = circuit.voltage_limits
         port_voltage = self._build_port_matrix(limits.port) @ self.voltage
-        base = np.where(limits.is_line_to_line, np.sqrt(3), 1)
+        base = limits.nominal_pu
         self._limit_magnitudes(
             port_voltage, base, *np.broadcast_to(compute_voltage_bounds(conditions), (2, len(base))) ** 2
         )
@@ -130,7 +130,13 @@ class FeederModel:
         port_counts = np.diff(ders.offset)
         share = scale_rows(1 / port_counts, power)[np.repeat(np.arange(len(port_counts)), port_counts)]
         ports = self._build_port_matrix(ders.port)
-        voltage = ports @ self.voltage
+        sequence = np.exp(-2j * np.pi / 3 * np.arange(3))
+        blocks = [
+            np.outer(sequence, sequence.conj()) / 3 if is_balanced else np.eye(count)
+            for count, is_balanced in zip(port_counts, ders.is_balanced, strict=True)
+        ]
+        projector = _assemble_blocks(ders.offset, np.concatenate([[], *blocks], axis=None))
+        voltage = projector @ ports @ self.voltage
         real, imaginary = program.apply_function(_PORT_CURRENT, [voltage.real, voltage.imag, share.real, share.imag])
         return ports.T @ (real + 1j * imaginary)
 

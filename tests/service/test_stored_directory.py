@@ -48,7 +48,7 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         assert replay.compare_with(stored).objective_change == replay.summary.objective - stored.summary.objective
 
         assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
-        is_outdated = archive_path.name == "version-1.tar.xz"
+        is_outdated = archive_path.name in ("version-1.tar.xz", "version-2.tar.xz")
         assert count_warnings(client, f"grid {GRID_NAME} ") == is_outdated
         (etcd_version,) = {node.details["version"] for node in client.get_health().nodes if node.role == "etcd"}
         assert count_warnings(client, f"etcd {etcd_version} ") != EtcdVersion.parse(etcd_version).is_supported

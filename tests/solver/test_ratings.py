@@ -4,25 +4,15 @@ import json
 
 import numpy as np
 import pytest
-from dss import DSS
 
-from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.result.decoding import decode_feeder_solution
 from tdopf.formats.result.files import decode_table
 from tdopf.local.check import check_grid
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import InfeasibleError
-from testbed.grids import write_grid_directory
-from testbed.oracle.monolithic import resolve_forecast, solve_monolithic
-from tests.support.opendss import write_model
+from tests.support.engine_results import assert_monolithic_optimum, read_grid, replay_element
 from tests.support.solving import update_conditions
 
-BASE_MODEL = """\
-New Circuit.test basekv=12.47 mvasc3=200 mvasc1=200
-New Line.main bus1=sourcebus bus2=a r1=0.3 x1=0.6 r0=0.6 x0=1.8 length=1 units=km normamps=600
-New Load.a bus1=a.1 phases=1 kv=7.2 kw=300 kvar=100
-"""
 BANK = "New Transformer.t kvs=[12.47 0.48] kvas=[500 500] xhl=4 %loadloss=1 %imag=1 %noloadloss=0.3"
 REGULATOR = "New RegControl.t transformer=t winding=2 vreg=120 band=20 ptratio="
 PLANT = "\nNew Generator.g bus1=b kw=2000 maxkvar=0 minkvar=0"
@@ -36,7 +26,10 @@ CASES = {
         f"{BANK} buses=[a b] conns=[delta wye]{PLANT} kv=0.48\nNew Load.b bus1=b.2 phases=1 kv=0.277 kw=60",
         THREE_PHASE,
     ),
-    "grounded wye-delta": (f"{BANK} buses=[a b] conns=[wye delta]{PLANT} kv=0.48 conn=delta", THREE_PHASE),
+    "grounded wye-delta": (
+        f"{BANK} buses=[a b] conns=[wye delta] kvas=[500 600]{PLANT} kv=0.48 conn=delta",
+        {(0, phase): MV_AMPS for phase in range(3)},
+    ),
     "delta-delta": (f"{BANK} buses=[a b] conns=[delta delta]{PLANT} kv=0.48 conn=delta", THREE_PHASE),
     "parallel transformers": (
         f"{BANK} buses=[a b]\nNew Transformer.u like=t buses=[a b] xhl=6{PLANT} kv=0.48",
@@ -52,7 +45,7 @@ CASES = {
         {(0, 0): 55 / 7.2, (1, 0): 27.5 / 0.12, (2, 0): 27.5 / 0.12},
     ),
     "small tertiary": (
-        "New Transformer.t windings=3 buses=[a c b] conns=[wye wye delta] kvs=[12.47 4.16 0.48] kvas=[1500 1500 500] "
+        "New Transformer.t windings=3 buses=[a c b] conns=[delta wye delta] kvs=[12.47 4.16 0.48] kvas=[1500 1500 500] "
         f"xhl=6 xht=8 xlt=5{PLANT} kv=0.48 conn=delta",
         {(2, phase): LV_AMPS for phase in range(3)},
     ),
@@ -82,21 +75,9 @@ CASES = {
 }
 
 
-def read_grid(directory, commands, **settings):
-    model_path = write_model(directory, f"{commands}\nSet VoltageBases=[12.47 4.16 0.48 0.208]\nCalcV\n", BASE_MODEL)
-    write_grid_directory(directory, feeder_rows=[{"feeder": "f", "bus": 2, "model": model_path}], **settings)
-    return read_grid_directory(directory, process_count=1)
-
-
 def compute_engine_amps(directory, grid, files, element):
     """Return the element's [terminal, conductor] current magnitudes at the published setpoints."""
-    feeder, buses = grid.feeders[0], decode_table(files["buses.parquet"]).to_pydict()
-    bus_voltage_pu = buses["vm_pu"][buses["bus"].index(feeder.bus_number)]
-    setpoints = format_setpoint_script(feeder, feeder.conditions, decode_feeder_solution(feeder, files), bus_voltage_pu)
-    engine = DSS.NewContext()
-    engine.Text.Commands((directory / "master.dss").read_text() + setpoints)
-    engine.ActiveCircuit.SetActiveElement(element)
-    active = engine.ActiveCircuit.ActiveCktElement
+    active = replay_element(directory, grid, files, element).ActiveCktElement
     return abs(active.Currents.view(complex)).reshape(active.NumTerminals, -1)
 
 
@@ -116,9 +97,7 @@ def test_free_generator_loads_the_element_exactly_to_its_rating(tmp_path, case):
 
 @pytest.mark.parametrize("case", ["grounded wye-delta", "centre tap whose grounded half is loaded", "tap changer"])
 def test_optimum_matches_the_monolithic_one(tmp_path, case):
-    grid = read_grid(tmp_path, CASES[case][0])
-    objective = json.loads(solve_grid(grid, None, process_count=1)["summary.json"])["objective"]
-    assert objective == pytest.approx(solve_monolithic(*resolve_forecast(grid, None)).objective, rel=1e-6)
+    assert_monolithic_optimum(read_grid(tmp_path, CASES[case][0]))
 
 
 @pytest.mark.parametrize(

@@ -69,7 +69,7 @@ def test_power_mismatch_too_small_to_move_voltages_is_rejected(solved, field, li
 def test_voltage_limits(solved, name, limit, sign):
     feeder, solution, bus_voltage_pu = solved.get_feeder(name)
     limits = feeder.circuit.voltage_limits
-    magnitude = np.abs(compute_port_voltages(limits.port, solution.voltage_pu)) / np.sqrt(3) ** limits.is_line_to_line
+    magnitude = np.abs(compute_port_voltages(limits.port, solution.voltage_pu)) / limits.nominal_pu
     extreme = sign * np.max(sign * magnitude)
     accepted, binding = run_check(feeder, solution, bus_voltage_pu, **{f"{limit}_pu": extreme - sign * 5e-7})
     rejected, _ = run_check(feeder, solution, bus_voltage_pu, **{f"{limit}_pu": extreme - sign * 2e-6})

@@ -61,7 +61,7 @@ class Lines:
 
 @dataclass(frozen=True, slots=True)
 class RatedCurrents:
-    """The conductor currents of admittance elements that a rating limits, sorted by element.
+    """The conductor and coil currents of admittance elements that a rating limits, sorted by element.
 
     A current in amperes is its row of ``admittance`` times the voltages of its element's nodes. It is not a node's
     current, because a conductor may be grounded or share its node with another one.
@@ -72,6 +72,7 @@ class RatedCurrents:
     max_amps: FloatArray  # Before ampacity_scale.
     winding: IndexArray  # From 1; 0 if the element is not a transformer.
     is_default: BoolArray  # The model states no rating, so max_amps is the engine's default.
+    is_coil: BoolArray  # The current inside a delta winding, as opposed to that of a terminal.
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,7 +109,7 @@ class Loads:
 
 @dataclass(frozen=True, slots=True)
 class Ders:
-    """Controllable constant-power injections. A DER's ports share its power equally."""
+    """Controllable constant-power injections. A DER's ports share its power equally, unless it is balanced."""
 
     name: NameArray  # b"pvsystem.pv3"
     offset: IndexArray
@@ -127,14 +128,15 @@ class Ders:
     charge_efficiency: FloatArray
     discharge_efficiency: FloatArray
     rules: DerRules
+    is_balanced: BoolArray  # The currents of its three ports are of positive sequence only.
 
 
 @dataclass(frozen=True, slots=True)
 class VoltageLimits:
-    """The ports whose voltage magnitude is limited. A line-to-line magnitude is divided by sqrt(3) first."""
+    """The ports whose voltage magnitude, divided by ``nominal_pu``, is limited."""
 
     port: IndexArray  # [limit, 2]
-    is_line_to_line: BoolArray
+    nominal_pu: FloatArray  # 1 from phase to neutral, sqrt(3) line to line, 2 across a centre-tapped winding.
 
 
 @dataclass(frozen=True, slots=True)

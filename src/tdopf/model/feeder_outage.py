@@ -15,7 +15,7 @@ def build_open_feeder() -> Feeder:
     feeder = build_minimal_feeder()
     circuit, limits = feeder.circuit, feeder.circuit.voltage_limits
     impedance_loads = replace(circuit.loads, model=np.full_like(circuit.loads.model, 2))
-    no_limits = VoltageLimits(limits.port[:0], limits.is_line_to_line[:0])
+    no_limits = VoltageLimits(limits.port[:0], limits.nominal_pu[:0])
     return replace(
         feeder,
         circuit=replace(circuit, loads=impedance_loads, voltage_limits=no_limits),

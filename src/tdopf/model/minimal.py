@@ -30,7 +30,7 @@ def build_minimal_feeder() -> Feeder:
         source=Source(zero, np.ones(1, complex), np.ones((1, 1), complex)),
         lines=Lines(names, zero, indices, indices, matrices, matrices, floats, floats > 0),
         elements=AdmittanceElements(
-            names, zero, indices, matrices, RatedCurrents(indices, matrices, floats, indices, floats > 0)
+            names, zero, indices, matrices, RatedCurrents(indices, matrices, floats, indices, floats > 0, floats > 0)
         ),
         loads=Loads(
             np.array([b"load.a"]),
@@ -44,8 +44,8 @@ def build_minimal_feeder() -> Feeder:
             np.zeros((1, 7)),
             zero > 0,
         ),
-        ders=Ders(names, zero, port[:0], indices, *der_arrays, create_neutral_rules(0)),
-        voltage_limits=VoltageLimits(port, np.zeros(1, bool)),
+        ders=Ders(names, zero, port[:0], indices, *der_arrays, create_neutral_rules(0), floats > 0),
+        voltage_limits=VoltageLimits(port, one),
         regulators=(),
         capacitors=(),
     )

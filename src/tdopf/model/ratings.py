@@ -54,5 +54,6 @@ def _describe_model_rating(circuit: Circuit, rating_index: int) -> str:
         winding, is_default = rated.winding[index], rated.is_default[index]
     if winding:
         default = "; the model states no NormHkVA, so it is the engine's default of 110% of kVA"
-        return f"NormHkVA rates winding {winding} at {amps:.5g} A" + default * bool(is_default)
+        part = "each coil of delta winding" if rated.is_coil[index] else "winding"
+        return f"NormHkVA rates {part} {winding} at {amps:.5g} A" + default * bool(is_default)
     return f"normamps is {amps:.5g} A" + ", which is the engine's default, not a rating in the model" * bool(is_default)

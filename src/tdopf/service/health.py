@@ -97,7 +97,7 @@ def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:
         if grid.model.blob_format_version < MODEL_FORMAT_VERSION:
             yield (
                 f"grid {grid.name} was imported by an earlier tdopf version, so its model lacks limits such as "
-                "transformer ratings: add it again with `tdopf grid add`"
+                "those of load voltages and delta coils: add it again with `tdopf grid add`"
             )
 
 

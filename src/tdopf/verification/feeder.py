@@ -146,10 +146,11 @@ def _check_devices(
 def _check_equations(findings: Findings, circuit: Circuit, flow: PowerFlow, base_mva: float) -> None:
     nodes = Elements(circuit.nodes.name, "node.")
     findings.check_errors(nodes, "power_flow_voltage", flow.voltage_error_pu, TOLERANCE_PU, "pu")
-    # Line-to-line voltages are exact even where rounding leaves the voltages to ground undetermined.
-    port = circuit.voltage_limits.port
-    if len(port := port[port[:, 1] != GROUND]):
-        error = np.abs(compute_port_voltages(port, flow.correction_pu)) / np.sqrt(3)
+    # Voltages between nodes are exact even where rounding leaves the voltages to ground undetermined.
+    limits = circuit.voltage_limits
+    joins_nodes = limits.port[:, 1] != GROUND
+    if len(port := limits.port[joins_nodes]):
+        error = np.abs(compute_port_voltages(port, flow.correction_pu)) / limits.nominal_pu[joins_nodes]
         findings.check_errors(Elements(nodes.keys, "node.", port), "power_flow_voltage", error, TOLERANCE_PU, "pu")
     findings.check_errors(nodes, "p_balance", flow.mismatch_mva.real, TOLERANCE_PU * base_mva, "MW")
     findings.check_errors(nodes, "q_balance", flow.mismatch_mva.imag, TOLERANCE_PU * base_mva, "Mvar")
@@ -163,8 +164,7 @@ def _check_voltage_limits(
     recorder: ExcessRecorder | None,
 ) -> None:
     limits = circuit.voltage_limits
-    magnitude = np.abs(compute_port_voltages(limits.port, voltage_pu))
-    magnitude[limits.is_line_to_line] /= np.sqrt(3)
+    magnitude = np.abs(compute_port_voltages(limits.port, voltage_pu)) / limits.nominal_pu
     lower, upper = compute_voltage_bounds(conditions)
     ports = Elements(circuit.nodes.name, "node.", limits.port)
     bounds = recorder.record_voltages(ports, magnitude, lower, upper) if recorder else (lower, upper)

@@ -11,9 +11,10 @@ from dataclasses import dataclass
 import numpy as np
 from numba import njit
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import GROUND, Circuit
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.model.circuit import GROUND, Circuit, Ders
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.ders import POSITIVE_SEQUENCE, compute_der_port_kva, list_balanced_ports
 from tdopf.verification.load_edges import fit_edge_powers
 from tdopf.verification.loads import compute_port_voltages, evaluate_loads
 from tdopf.verification.passive_network import PassiveNetwork, list_admittance_entries
@@ -74,10 +75,34 @@ def _sum_port_currents(port: IndexArray, current: ComplexArray, node_count: int)
     return total[:node_count]
 
 
+def _find_uncoupled_ports(circuit: Circuit) -> BoolArray | slice:
+    """Select the ports of the loads and then the DERs whose current depends on their own voltage alone."""
+    ders = circuit.ders
+    if not ders.is_balanced.any():
+        return slice(None)
+    return np.append(np.ones(len(circuit.loads.port), np.bool_), ~ders.is_balanced.repeat(np.diff(ders.offset)))
+
+
+def _list_balanced_entries(ders: Ders) -> IndexArray:
+    """Return the row and the column node of each [balanced DER, port, end, port, end]."""
+    port = ders.port[list_balanced_ports(ders)]
+    return np.array(np.broadcast_arrays(port[:, :, :, None, None], port[:, None, None]), np.int32)
+
+
+def _differentiate_balanced_currents(ders: Ders, voltage: ComplexArray, power: ComplexArray) -> ComplexArray:
+    """Return the derivatives of the balanced DERs' currents, given the voltage and power of every DER port."""
+    balanced = list_balanced_ports(ders)
+    # A current is inversely proportional to the conjugate of its positive-sequence voltage.
+    gain = -power[balanced] / voltage[balanced] / (voltage[balanced] @ POSITIVE_SEQUENCE.T)
+    by_real = np.einsum("dp,pq,e,f->dpeqf", gain, POSITIVE_SEQUENCE, [1.0, -1.0], [1.0, -1.0]).conj()
+    return np.outer(by_real[(_list_balanced_entries(ders) != GROUND).all(axis=0)], [1, -1j])
+
+
 def analyze_jacobian(circuit: Circuit) -> SparsePattern:
     """Return the pattern of the power flow's Jacobian, which no forecast, setpoint or device setting changes."""
-    port = np.concatenate((circuit.loads.port, circuit.ders.port))
+    port = np.concatenate((circuit.loads.port, circuit.ders.port))[_find_uncoupled_ports(circuit)]
     port_entries = np.array([np.repeat(port, 2, axis=1).ravel(), np.tile(port, 2).ravel()], np.int32)
+    port_entries = np.hstack((port_entries, _list_balanced_entries(circuit.ders).reshape(2, -1)))
     port_entries = port_entries.compress((port_entries != GROUND).all(axis=0), axis=1)
     row, column = np.hstack((port_entries, list_admittance_entries(circuit)))
     return analyze_pattern(row, column, len(circuit.nodes.name), int(circuit.source.node[0]))
@@ -102,8 +127,7 @@ def solve_power_flow(
     current = network.compute_currents(voltage, source_voltage)
 
     loads = evaluate_loads(circuit.loads, load_kw, load_kvar, voltage)
-    port_counts = np.diff(circuit.ders.offset)
-    der_power = np.repeat((solution.der_p_kw + 1j * solution.der_q_kvar) / (-1e3 * port_counts), port_counts)
+    der_power = compute_der_port_kva(circuit.ders, solution) / -1e3
     port = np.concatenate((circuit.loads.port, circuit.ders.port))
     port_voltage = compute_port_voltages(port, voltage)
     power: ComplexArray = np.concatenate((loads.power, der_power))
@@ -118,7 +142,13 @@ def solve_power_flow(
         power[on_edge] += extra_power
         residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
 
-    derivatives = _differentiate_port_currents(port, port_voltage, power, np.concatenate((loads.slope, 0 * der_power)))
+    slope, uncoupled = np.concatenate((loads.slope, 0 * der_power)), _find_uncoupled_ports(circuit)
+    derivatives = _differentiate_port_currents(
+        port[uncoupled], port_voltage[uncoupled], power[uncoupled], slope[uncoupled]
+    )
+    if circuit.ders.is_balanced.any():
+        coupled = _differentiate_balanced_currents(circuit.ders, port_voltage[len(loads.power) :], der_power)
+        derivatives = np.vstack((derivatives, coupled))
     rounding = _sum_by_node(circuit.elements.node, np.spacing(1.0) * network.element_admittance_sum + 0j, node_count)
     correction, undetermined = solve_sparse(
         pattern or analyze_jacobian(circuit), derivatives, network.list_admittances(), np.array((-residual, rounding))

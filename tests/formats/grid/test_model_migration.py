@@ -12,6 +12,6 @@ def test_version_1_keeps_the_limit_of_a_line_and_gives_a_transformer_none():
         "current_max_pu": np.array([np.inf, np.inf, 0.8, 0.8]),
     }
     circuit = {"nodes": {"base_kv": np.array([8.0, 2.0, 2.0])}, "elements": elements}
-    rated = ADDED_FEEDER_FIELDS["circuit.elements"](circuit)["rated"]
-    assert (rated.element_index.tolist(), rated.max_amps.tolist()) == ([1, 1], [400, 400])
-    np.testing.assert_array_equal(rated.admittance, 500 * line.ravel())
+    rated = ADDED_FEEDER_FIELDS[2]["circuit.elements"](circuit)["rated"]
+    assert (rated["element_index"].tolist(), rated["max_amps"].tolist()) == ([1, 1], [400, 400])
+    np.testing.assert_array_equal(rated["admittance"], 500 * line.ravel())

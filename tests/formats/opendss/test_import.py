@@ -62,10 +62,9 @@ def test_fixture_equations_match_the_engine(name):
 def test_public_feeder_matches_the_engine(name, node_count, voltage_range, device_count):
     imported = import_in_process(PUBLIC_FEEDERS[name])
     limits = imported.circuit.voltage_limits
-    magnitude = np.abs(compute_port_voltages(limits.port, imported.voltage_pu)) / np.sqrt(
-        1 + 2 * limits.is_line_to_line
-    )
-    assert len(imported.circuit.nodes.name) == len(magnitude) == node_count
+    magnitude = np.abs(compute_port_voltages(limits.port, imported.voltage_pu)) / limits.nominal_pu
+    assert len(imported.circuit.nodes.name) == node_count <= len(magnitude)
+    magnitude = magnitude[:node_count]  # The buses' limits precede those of loads and DERs.
     assert (magnitude.min(), magnitude.max()) == pytest.approx(voltage_range, abs=6e-5)
     assert len(imported.conditions.device_setting) == device_count
     assert compute_voltage_error(imported) < 1e-6
@@ -135,8 +134,8 @@ def test_only_ungrounded_sections_have_line_to_line_limits():
     limits = circuit.voltage_limits
     buses = ("yd", "dd", "pump", "open_delta", "tertiary")
     expected = {f"{bus}.{first}-{bus}.{second}" for bus in buses for first, second in ("12", "13", "23")}
-    assert describe_ports(circuit, limits.port[limits.is_line_to_line]) == expected
-    assert {"house.1", "house.2", "dy.1"} <= describe_ports(circuit, limits.port[~limits.is_line_to_line])
+    assert describe_ports(circuit, limits.port[limits.nominal_pu == np.sqrt(3)]) == expected
+    assert {"house.1", "house.2", "dy.1"} <= describe_ports(circuit, limits.port[limits.nominal_pu == 1])
 
 
 def test_open_and_disabled_elements_are_omitted():
@@ -259,3 +258,13 @@ def test_power_flow_check_detects_a_misread_load():
     conditions = replace(imported.conditions, load_kw=imported.conditions.load_kw * [1, 1, 1.01, 1])
     solution = get_engine_solution(imported)
     assert "at node c.3" in find_power_flow_problem(imported.circuit, conditions, solution, imported.source_pu, True)
+
+
+def test_model_with_a_load_on_a_jump_is_checked_at_a_lower_source_voltage(tmp_path):
+    """Below vminpu the load draws less, which raises its voltage above vminpu."""
+    commands = """\
+Edit Vsource.source mvasc3=1e6 mvasc1=1e6
+Edit Line.main r1=0 r0=0 x1=8.55 x0=8.55 c1=0 c0=0
+Edit Load.a kw=0.001 kvar=900 model=4 cvrvars=-2 vminpu=0.945
+"""
+    assert 0.99 <= import_in_process(write_model(tmp_path, commands)).source_pu < 1

@@ -44,7 +44,7 @@ def assert_loadings_match(path):
     solution = FeederSolution(imported.voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
     flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, imported.source_pu)
     rated, loading = circuit.elements.rated, np.full(len(circuit.elements.name), -1.0)
-    is_first = rated.winding <= 1
+    is_first = (rated.winding <= 1) & ~rated.is_coil
     np.maximum.at(loading, rated.element_index[is_first], (abs(flow.rated_current_amps) / rated.max_amps)[is_first])
     lines = circuit.lines
     line_loading = np.maximum.reduceat(abs(flow.terminal_current_pu[: len(lines.from_node)]), lines.offset[:-1])

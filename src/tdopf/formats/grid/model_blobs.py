@@ -1,7 +1,7 @@
 """The stored form of a grid: one blob for the header and one for each feeder."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 from tdopf.formats.codec import decode_value, encode_value
@@ -10,7 +10,7 @@ from tdopf.model.grid import Feeder, Grid, GridHeader
 
 T = TypeVar("T")
 
-MODEL_FORMAT_VERSION = 2
+MODEL_FORMAT_VERSION = 3
 
 # A blob is its magic bytes, one version byte and a MessagePack value.
 _FEEDER_MAGIC = b"TDOPFFDR"
@@ -21,7 +21,9 @@ def _encode_blob(magic: bytes, value: object) -> bytes:
     return magic + bytes([MODEL_FORMAT_VERSION]) + encode_value(value)
 
 
-def _decode_blob(magic: bytes, data: bytes | memoryview, value_type: type[T], added_fields: AddedFields) -> T:
+def _decode_blob(
+    magic: bytes, data: bytes | memoryview, value_type: type[T], added_fields: Mapping[int, AddedFields]
+) -> T:
     view = memoryview(data)
     if len(view) <= len(magic) or view[: len(magic)] != magic:
         raise ValueError(f"the blob is not an encoded {value_type.__name__}")
@@ -31,7 +33,8 @@ def _decode_blob(magic: bytes, data: bytes | memoryview, value_type: type[T], ad
     if version == MODEL_FORMAT_VERSION:
         return decode_value(payload, value_type)
     fields = decode_value(payload, dict)
-    add_fields(fields, added_fields)
+    for next_version in range(version + 1, MODEL_FORMAT_VERSION + 1):
+        add_fields(fields, added_fields.get(next_version, {}))
     return decode_value(encode_value(fields), value_type)
 
 

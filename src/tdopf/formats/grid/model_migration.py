@@ -1,6 +1,6 @@
-"""The migration of version 1 model blobs. A migrated model keeps its meaning, so that its cases replay unchanged.
+"""The migration of earlier model blobs. A migrated model keeps its meaning, so that its cases replay unchanged.
 
-A field whose dataclass default means what version 1 meant needs no entry here.
+A field whose dataclass default means what the earlier version meant needs no entry here.
 """
 
 from collections.abc import Callable, Mapping
@@ -9,11 +9,10 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import expand_counts
-from tdopf.model.circuit import RatedCurrents
 from tdopf.model.der_rules import create_neutral_rules
 
 Fields = dict[str, Any]  # A decoded dataclass, with dictionaries for the dataclasses in it.
-# By the dotted path of each field that version 2 added or changed: a function from the version 1 fields of the
+# By the dotted path of each field that a version added or changed: a function from the previous version's fields of the
 # dataclass that holds it to its value.
 AddedFields = Mapping[str, Callable[[Fields], object]]
 
@@ -24,13 +23,13 @@ def _add_rated_currents(circuit: Fields) -> Fields:
     sizes, current_max_pu = np.diff(elements["offset"]), elements["current_max_pu"]
     owner, _ = expand_counts(sizes)
     base_amps, is_rated = 1e3 / circuit["nodes"]["base_kv"][elements["node"]], np.isfinite(current_max_pu)
-    rated = RatedCurrents(
-        element_index=owner[is_rated].astype(np.int32),
-        admittance=(elements["admittance"] * base_amps.repeat(sizes[owner]))[is_rated.repeat(sizes[owner])],
-        max_amps=(current_max_pu * base_amps)[is_rated],
-        winding=np.zeros(is_rated.sum(), np.int32),
-        is_default=np.zeros(is_rated.sum(), np.bool_),
-    )
+    rated = {
+        "element_index": owner[is_rated].astype(np.int32),
+        "admittance": (elements["admittance"] * base_amps.repeat(sizes[owner]))[is_rated.repeat(sizes[owner])],
+        "max_amps": (current_max_pu * base_amps)[is_rated],
+        "winding": np.zeros(is_rated.sum(), np.int32),
+        "is_default": np.zeros(is_rated.sum(), np.bool_),
+    }
     return elements | {"rated": rated}
 
 
@@ -43,7 +42,7 @@ def _add_der_conditions(feeder: Fields) -> Fields:
     return feeder["conditions"] | {f"der_{name}": ders[name] for name in names}
 
 
-ADDED_FEEDER_FIELDS: AddedFields = {
+_VERSION_2_FEEDER_FIELDS: AddedFields = {
     "conditions": _add_der_conditions,
     "circuit.ders.rules": lambda ders: create_neutral_rules(len(ders["name"])),
     "circuit.loads.is_open": lambda loads: np.zeros(len(loads["name"]), np.bool_),
@@ -51,7 +50,14 @@ ADDED_FEEDER_FIELDS: AddedFields = {
     "circuit.elements": _add_rated_currents,
     "circuit.regulators": _add_rated_terms,
 }
-ADDED_HEADER_FIELDS: AddedFields = {}
+_VERSION_3_FEEDER_FIELDS: AddedFields = {
+    "circuit.voltage_limits.nominal_pu": lambda limits: np.where(limits["is_line_to_line"], np.sqrt(3), 1.0),
+    "circuit.elements.rated.is_coil": lambda rated: np.zeros(len(rated["max_amps"]), np.bool_),
+    "circuit.ders.is_balanced": lambda ders: np.zeros(len(ders["name"]), np.bool_),
+}
+# By the version that added them.
+ADDED_FEEDER_FIELDS: Mapping[int, AddedFields] = {2: _VERSION_2_FEEDER_FIELDS, 3: _VERSION_3_FEEDER_FIELDS}
+ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {}
 
 
 def add_fields(fields: Fields, added_fields: AddedFields) -> None:

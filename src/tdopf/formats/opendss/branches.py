@@ -5,7 +5,15 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.formats.opendss.primitives import Primitives
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, compute_offsets, expand_counts
+from tdopf.model.arrays import (
+    BoolArray,
+    ComplexArray,
+    FloatArray,
+    IndexArray,
+    IntegerArray,
+    compute_offsets,
+    expand_counts,
+)
 from tdopf.model.circuit import GROUND, AdmittanceElements, Lines, Nodes, RatedCurrents
 
 
@@ -80,25 +88,53 @@ def build_elements(primitives: Primitives, node_map: NodeMap, is_selected: BoolA
     target = matrix_offset[owner[row]] + position[row] * count[owner[row]] + position[column]
     np.add.at(admittance, target, _convert_admittances(primitives, node_map.nodes.base_kv[node])[is_entry])
 
-    ratings = primitives.ratings
-    is_rated = np.isfinite(ratings.max_amps) & np.isin(element, kept_elements)
-    rated_element = np.searchsorted(kept_elements, element[is_rated]).astype(np.int32)
-    row_offset = compute_offsets(count[rated_element])
-    is_entry = is_rated[primitives.row] & is_kept[primitives.column]
-    row, column = primitives.row[is_entry], primitives.column[is_entry]
-    rated_admittance = np.zeros(row_offset[-1], np.complex128)
-    target = row_offset[np.cumsum(is_rated)[row] - 1] + position[conductor_to_merged[column]]
-    np.add.at(rated_admittance, target, 1000 * node_map.nodes.base_kv[node[column]] * primitives.siemens[is_entry])
+    column_position = np.where(is_kept, np.append(position, 0)[conductor_to_merged], GROUND)
     return AdmittanceElements(
         name=primitives.name[kept_elements],
         offset=compute_offsets(count),
         node=merged_node.astype(np.int32),
         admittance=admittance,
-        rated=RatedCurrents(
-            rated_element,
-            rated_admittance,
-            ratings.max_amps[is_rated],
-            ratings.winding[is_rated],
-            ratings.is_default[is_rated],
-        ),
+        rated=_build_rated_currents(primitives, node_map.nodes.base_kv[node], kept_elements, count, column_position),
+    )
+
+
+def _build_rated_currents(
+    primitives: Primitives,
+    base_kv: FloatArray,
+    kept_elements: IntegerArray,
+    node_count: IntegerArray,
+    position: IntegerArray,
+) -> RatedCurrents:
+    """Return each kept element's rated conductors, then its rated coils.
+
+    ``position`` is the index of each conductor's node among the ``node_count`` nodes of its element, or ``GROUND``.
+    """
+    ratings, coils, conductor_count = primitives.ratings, primitives.coils, len(primitives.element)
+    is_rated_coil = np.isfinite(coils.max_amps)
+    # The candidates are all conductors, then the rated coils. A coil belongs to the winding of its first conductor.
+    conductor = np.append(np.arange(conductor_count), coils.conductor[is_rated_coil, 0])
+    element, max_amps = primitives.element[conductor], np.append(ratings.max_amps, coils.max_amps[is_rated_coil])
+    coil, coil_column = expand_counts(primitives.conductor_count[element[conductor_count:]])
+    coil_row = conductor_count + coil
+    row = np.append(primitives.row, coil_row)
+    column = np.append(primitives.column, compute_offsets(primitives.conductor_count)[element[coil_row]] + coil_column)
+
+    is_rated = np.isfinite(max_amps) & np.isin(element, kept_elements)
+    rated = np.flatnonzero(is_rated)[np.argsort(element[is_rated], kind="stable")]
+    rated_element = np.searchsorted(kept_elements, element[rated]).astype(np.int32)
+    offset = compute_offsets(node_count[rated_element])
+    row_offset = np.zeros(len(conductor), np.int64)
+    row_offset[rated] = offset[:-1]
+    is_entry = is_rated[row] & (position[column] != GROUND)
+    row, column = row[is_entry], column[is_entry]
+    siemens = np.append(primitives.siemens, primitives.coil_siemens)[is_entry]
+    admittance = np.zeros(offset[-1], np.complex128)
+    np.add.at(admittance, row_offset[row] + position[column], 1000 * base_kv[column] * siemens)
+    return RatedCurrents(
+        element_index=rated_element,
+        admittance=admittance,
+        max_amps=max_amps[rated],
+        winding=ratings.winding[conductor[rated]],
+        is_default=ratings.is_default[conductor[rated]],
+        is_coil=rated >= conductor_count,
     )

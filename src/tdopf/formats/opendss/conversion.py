@@ -1,5 +1,6 @@
 """Conversion of a compiled model to a ``Circuit``, checked against the engine's own solution."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,33 +10,38 @@ from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
-from tdopf.formats.opendss.floating_neutrals import check_neutrals
+from tdopf.formats.opendss.floating_neutrals import check_ports
+from tdopf.formats.opendss.grounding import compute_floating_mode, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, read_loads, split_energised
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
-from tdopf.formats.opendss.reference import find_power_flow_problem, solve_no_load, solve_reference
+from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_problem, solve_no_load, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
-from tdopf.model.arrays import ComplexArray, IndexArray, encode_names, expand_counts
-from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source, VoltageLimits
+from tdopf.formats.opendss.voltage_limits import PhaseGeometry
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, encode_names, expand_counts
+from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU, get_device_settings
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.ders import compute_followed_voltages
 from tdopf.verification.loads import compute_port_voltages
 
 _MIN_LOAD_VOLTAGE_PU = 1e-12
 _MIN_DER_VOLTAGE_PU = 0.3
+# The engine cycles if a load lies on a jump of its model. Any other source voltage checks the conversion equally well.
+_SOURCE_SCALES = (1.0, 0.998, 0.996, 0.994, 0.992, 0.99)
 
 
 @dataclass(frozen=True, slots=True)
 class ImportedCircuit:
     circuit: Circuit
     conditions: FeederConditions  # With default limits, no costs and fixed devices.
-    # The engine's solution of the model as written.
+    # The engine's solution of the model as written, at the first of _SOURCE_SCALES that has one.
     source_pu: float
     voltage_pu: ComplexArray
     der_kva: ComplexArray  # Delivered power.
@@ -46,26 +52,37 @@ class ImportedCircuit:
 class _NodeData:
     node_map: NodeMap
     no_load_pu: ComplexArray
-    voltage_limits: VoltageLimits
-    ungrounded_section: IndexArray  # Per node; -1 in a grounded section.
+    geometry: PhaseGeometry
+    floating_mode_kv: FloatArray
+    compute_mode: Callable[[IndexArray], FloatArray]  # The floating mode that keeps the voltages of the given ports.
 
 
 def convert_script(script: Script, path: str) -> ImportedCircuit:
     """Compile, solve and convert the model whose entry file is ``path``. Call only in a subprocess."""
-    with compile_script(script, path) as engine:
-        if problems := find_model_problems(engine, script):
-            raise InputError(*problems)
-        return _convert_circuit(engine, script)
+    errors = []
+    for source_scale in _SOURCE_SCALES:
+        try:
+            with compile_script(script, path) as engine:
+                if problems := find_model_problems(engine, script):
+                    raise InputError(*problems)
+                return _convert_circuit(engine, script, source_scale)
+        except InputError as error:
+            if DIVERGENCE_PROBLEM not in str(error):
+                raise
+            errors.append(error)
+    raise errors[0]
 
 
-def _convert_circuit(engine: Engine, script: Script) -> ImportedCircuit:
-    status = solve_reference(engine, script)
+def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> ImportedCircuit:
+    status = solve_reference(engine, script, source_scale)
     source = engine.get_batch("vsource")
     injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
-    primitives = read_primitives([engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names)
+    primitives = read_primitives(
+        engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names
+    )
 
     node_data = _read_nodes(engine, primitives, source, injections)
     node_map = node_data.node_map
@@ -77,15 +94,19 @@ def _convert_circuit(engine: Engine, script: Script) -> ImportedCircuit:
     rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
     voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
     problems = _find_open_ports(load_data.loads, voltage_pu, _MIN_LOAD_VOLTAGE_PU)
-    if problems := problems + _find_open_ports(ders, node_data.no_load_pu, _MIN_DER_VOLTAGE_PU):
+    problems += _find_open_ports(ders, node_data.no_load_pu, _MIN_DER_VOLTAGE_PU)
+    if problems := problems + _find_reversed_ders(ders, node_data.no_load_pu):
         raise InputError(*problems, *warnings)
 
+    ports, port_warnings = check_ports(
+        load_data.loads, ders, node_data.geometry, node_data.floating_mode_kv, node_data.compute_mode
+    )
+    warnings += port_warnings
     lines, is_line = build_lines(primitives, node_map)
     elements = build_elements(primitives, node_map, ~is_line)
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
-    circuit = Circuit(*parts, node_data.voltage_limits, *read_devices(engine, node_map, elements))
+    circuit = Circuit(*parts, node_data.geometry.select_limits(ports), *read_devices(engine, node_map, elements))
     conditions = _create_conditions(circuit, load_data)
-    warnings += check_neutrals(circuit, node_data.ungrounded_section)
 
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
     source_pu = float(source.get_floats("pu")[0])
@@ -127,11 +148,16 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     nodes = Nodes(encode_names(names)[is_energised], energised_bus_index.astype(np.int32), base_kv[is_energised])
     index = np.append(np.where(is_energised, np.cumsum(is_energised) - 1, GROUND), GROUND).astype(np.int32)
     no_load_pu = no_load_kv[is_energised] / nodes.base_kv
-    is_grounded = topology.find_grounded_nodes(primitives, section, source_node)[is_energised]
-    voltage_limits = topology.select_voltage_limits(nodes.bus_index, no_load_pu, is_grounded)
-    return _NodeData(
-        NodeMap(nodes, index), no_load_pu, voltage_limits, np.where(is_grounded, -1, section[is_energised])
-    )
+    engine_node = np.append(np.flatnonzero(is_energised), GROUND)
+
+    def compute_mode(fixed_ports: IndexArray) -> FloatArray:
+        ports = np.vstack([list_ground_ports(source.get_nodes()), engine_node[fixed_ports]])
+        return compute_floating_mode(primitives, len(names), ports)[engine_node]
+
+    mode_kv = compute_mode(np.empty((0, 2), np.int32))
+    coil_voltage_pu = topology.compute_coil_voltages(primitives, section)[is_energised] / nodes.base_kv
+    geometry = PhaseGeometry(nodes.bus_index, section[is_energised], no_load_pu, mode_kv, coil_voltage_pu)
+    return _NodeData(NodeMap(nodes, index), no_load_pu, geometry, mode_kv, compute_mode)
 
 
 def _find_open_ports(elements: Loads | Ders, voltage_pu: ComplexArray, min_voltage_pu: float) -> list[str]:
@@ -140,6 +166,14 @@ def _find_open_ports(elements: Loads | Ders, voltage_pu: ComplexArray, min_volta
     return [
         f"{name.decode()}: a phase is de-energised; connect the element to energised phases only"
         for name in np.unique(elements.name[owner[is_open]])
+    ]
+
+
+def _find_reversed_ders(ders: Ders, no_load_pu: ComplexArray) -> list[str]:
+    is_low = np.abs(compute_followed_voltages(ders, no_load_pu))[ders.offset[:-1]] < _MIN_DER_VOLTAGE_PU
+    return [
+        f"{name.decode()}: balanced=yes needs a positive-sequence voltage; list the nodes of bus1 in phase order"
+        for name in ders.name[ders.is_balanced & is_low]
     ]
 
 

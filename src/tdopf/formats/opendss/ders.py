@@ -13,6 +13,7 @@ from tdopf.model.circuit import DerKind, Ders
 from tdopf.model.der_rules import NO_CURVE, DerRules, create_neutral_rules, evaluate_curve
 
 DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "storage": DerKind.STORAGE}
+INVERTER_GENERATOR_MODEL = 7
 
 # Per-DER fields of Ders and DerRules, by name.
 _Fields = dict[str, Any]
@@ -50,6 +51,14 @@ def read_generator_ratings(batch: Batch) -> FloatArray:
 def find_q_thresholds(batch: Batch) -> BoolArray:
     """Mark the inverters whose Q needs a minimum P."""
     return (batch.get_floats("%pminnovars") > 0) | (batch.get_floats("%pminkvarmax") > 0)
+
+
+def find_balanced_ders(batch: Batch) -> BoolArray:
+    """Mark the DERs on which ``Balanced=yes`` has an effect in the engine."""
+    is_balanced = (batch.get_integers("balanced") != 0) & (batch.get_integers("phases") == 3)
+    if batch.class_name == "generator":
+        is_balanced &= batch.get_integers("model") == INVERTER_GENERATOR_MODEL
+    return is_balanced
 
 
 def _read_generators(batch: Batch, generator_multiplier: float) -> _Fields:
@@ -123,7 +132,8 @@ def _read_class(engine: Engine, batch: Batch, curve_indices: dict[Handle, int]) 
     values = {field.name: getattr(neutral, field.name) for field in fields(DerRules)}
     del values["efficiency_curves"]
     if batch.class_name == "generator":
-        values |= _read_generators(batch, engine.get_generator_multiplier()) | {"accepts_setpoints": True}
+        values |= _read_generators(batch, engine.get_generator_multiplier())
+        values["accepts_setpoints"] = ~find_balanced_ders(batch)  # The constant-power model ignores Balanced.
     else:
         values |= _read_pv_systems(batch) if batch.class_name == "pvsystem" else _read_storage(batch)
         curves = batch.get_references("effcurve")
@@ -151,6 +161,7 @@ def read_ders(engine: Engine, batches: list[Batch], node_map: NodeMap, open_name
         offset=compute_offsets(np.concatenate([batch.get_integers("phases") for batch in batches])),
         port=np.concatenate([read_ports(batch, node_map) for batch in batches]),
         kind=np.concatenate([np.full(len(batch), DER_KINDS[batch.class_name], np.int32) for batch in batches]),
+        is_balanced=np.concatenate([find_balanced_ders(batch) for batch in batches]),
         rules=DerRules(**{field.name: values.pop(field.name) for field in fields(DerRules)}),
         **values,
     )

@@ -23,7 +23,7 @@ def select_controlled(engine: Engine, class_name: str) -> Batch:
     return Batch(class_name, [handle for handle in engine.get_batch(class_name).handles if handle in controlled])
 
 
-def _read_admittances(devices: dict[str, Batch], node_map: NodeMap) -> dict[str, ComplexArray]:
+def _read_admittances(engine: Engine, devices: dict[str, Batch], node_map: NodeMap) -> dict[str, ComplexArray]:
     """Return, for each device, the rows of its nodes and then those of its rated currents."""
     if not devices:
         return {}
@@ -31,7 +31,7 @@ def _read_admittances(devices: dict[str, Batch], node_map: NodeMap) -> dict[str,
         Batch(class_name, [device.handles[0] for device in devices.values() if device.class_name == class_name])
         for class_name in _DEVICE_CLASSES
     ]
-    primitives = read_primitives([batch for batch in batches if batch], frozenset(batches[1].get_names()))
+    primitives = read_primitives(engine, [batch for batch in batches if batch], frozenset(batches[1].get_names()))
     elements = build_elements(primitives, node_map, np.ones(len(devices), np.bool_))
     sizes = np.diff(elements.offset)
     rated_lengths = np.bincount(elements.rated.element_index, minlength=len(sizes)) * sizes
@@ -60,7 +60,7 @@ def _sample_admittances(engine: Engine, devices: dict[str, Batch], node_map: Nod
             for command in commands[name][sample_index]:
                 engine.run_command(command)
         engine.build_admittances()
-        for name, matrix in _read_admittances({name: devices[name] for name in names}, node_map).items():
+        for name, matrix in _read_admittances(engine, {name: devices[name] for name in names}, node_map).items():
             samples[name].append(matrix)
     return {name: np.array(matrices) for name, matrices in samples.items()}
 
@@ -105,7 +105,8 @@ def read_devices(
     controls = engine.get_batch("regcontrol")
     tap_windings = list(zip(controls.get_references("transformer"), controls.get_integers("tapwinding"), strict=True))
     imported = {
-        name: (_read_setting(devices[name]), rows) for name, rows in _read_admittances(devices, node_map).items()
+        name: (_read_setting(devices[name]), rows)
+        for name, rows in _read_admittances(engine, devices, node_map).items()
     }
     locked = _find_locked_devices(engine)
     regulators, capacitors = [], []

@@ -14,7 +14,7 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 
 Handle = Any  # A pointer to an engine object, valid until the engine is closed.
 
-WYE_CONNECTION = 0  # A value of the properties "conn" and "conns".
+WYE_CONNECTION, DELTA_CONNECTION = 0, 1  # Values of the properties "conn" and "conns".
 _WHOLE_MATRIX = 2
 _DTYPES = {"double": np.float64, "int32_t": np.int32}
 

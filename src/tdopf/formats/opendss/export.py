@@ -23,6 +23,7 @@ from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Nodes
 from tdopf.model.conditions import get_device_names, get_device_settings
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
+from tdopf.verification.ders import compute_der_port_kva
 from tdopf.verification.loads import compute_port_powers, compute_port_voltages
 
 _REPLACED_CONTROLS = ("regcontrol", "capcontrol", *list_names(CLASSES, Treatment.REPLACED))
@@ -139,7 +140,7 @@ def _format_ders(circuit: Circuit, conditions: FeederConditions, solution: Feede
     if is_replaced.any():
         counts = np.diff(ders.offset)
         generators = _name_generators(ders.name[is_replaced].tolist(), counts[is_replaced].tolist())
-        kva = np.repeat((solution.der_p_kw + 1j * solution.der_q_kvar) / counts, counts * is_replaced).astype(complex)
+        kva = compute_der_port_kva(ders, solution)[is_replaced.repeat(counts)]
         ports = ders.port[is_replaced.repeat(counts)]
         yield from _format_generators(generators, ports, kva, circuit.nodes, solution.voltage_pu)
 

@@ -1,43 +1,56 @@
 """Loads and DERs whose current returns through a neutral that no network element holds at a voltage.
 
-That neutral is ground in a section without a path to ground, or a node that only loads and DERs touch. Its voltage
-follows from the balance of their currents alone. At constant power the balance has a double root, or none.
+Its voltage follows from the balance of their currents alone. At constant power the balance has a double root, or none.
 """
+
+from collections.abc import Callable
 
 import numpy as np
 
+from tdopf.formats.opendss.grounding import find_floating_ports
 from tdopf.formats.opendss.import_warnings import format_warning
-from tdopf.model.arrays import IndexArray, expand_counts
-from tdopf.model.circuit import GROUND, Circuit, Ders, Loads
+from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU, PhaseGeometry
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, expand_counts
+from tdopf.model.circuit import Ders, Loads
 from tdopf.model.errors import InputError
 
-_NO_NEUTRAL = -1
 _CAUSE = "connected in wye to a floating neutral, as behind a delta winding; set conn=delta, or ground the neutral"
+_UNSUPPLIED = f"loads are on a conductor below {MIN_PHASE_VOLTAGE_PU} pu at no load, where no voltage limit applies"
 
 
-def _label_neutrals(circuit: Circuit, elements: Loads | Ders, ungrounded_section: IndexArray) -> np.ndarray:
-    """Return a label of each port's floating neutral, or ``_NO_NEUTRAL``."""
-    lines, node_count = circuit.lines, len(circuit.nodes.name)
-    is_connected = np.zeros(node_count, np.bool_)
-    is_connected[np.concatenate([lines.from_node, lines.to_node, circuit.elements.node, circuit.source.node])] = True
-    first, second = elements.port.T
-    at_ground = np.where(ungrounded_section[first] < 0, _NO_NEUTRAL, node_count + ungrounded_section[first])
-    return np.where(second == GROUND, at_ground, np.where(is_connected[second], _NO_NEUTRAL, second))
-
-
-def _list_names(elements: Loads | Ders, is_selected_port: np.ndarray) -> list[str]:
+def _list_names(elements: Loads | Ders, is_selected_port: BoolArray) -> list[str]:
     owner, _ = expand_counts(np.diff(elements.offset))
     return [name.decode() for name in elements.name[np.unique(owner[is_selected_port])]]
 
 
-def check_neutrals(circuit: Circuit, ungrounded_section: IndexArray) -> tuple[str, ...]:
-    """Refuse each DER whose floating neutral no load shares, and return a warning about the other elements with one.
+def check_ports(
+    loads: Loads,
+    ders: Ders,
+    geometry: PhaseGeometry,
+    mode_kv: FloatArray,
+    compute_mode: Callable[[IndexArray], FloatArray],
+) -> tuple[IndexArray, tuple[str, ...]]:
+    """Refuse each DER whose floating neutral no load shares. Return the ports to limit, and the warnings.
 
-    ``ungrounded_section`` labels each node's section, and is negative in a grounded one.
+    ``mode_kv`` is the network's floating mode, and ``compute_mode`` returns it with the given ports fixed.
     """
-    loads, ders = circuit.loads, circuit.ders
-    load_neutral, der_neutral = (_label_neutrals(circuit, elements, ungrounded_section) for elements in (loads, ders))
-    if unsupported := _list_names(ders, ~np.isin(der_neutral, [_NO_NEUTRAL, *load_neutral])):
-        raise InputError(*(f"{name} is {_CAUSE}" for name in unsupported))
-    names = _list_names(ders, der_neutral != _NO_NEUTRAL) + _list_names(loads, load_neutral != _NO_NEUTRAL)
-    return (format_warning(f"loads or DERs are {_CAUSE}", names),) if names else ()
+    counts = np.diff(loads.offset)
+    is_closed = ~loads.is_open.repeat(counts)
+    is_supplied = is_closed & geometry.find_supplied_ports(loads.port, loads.rated_voltage_pu.repeat(counts))
+    is_der_floating = find_floating_ports(mode_kv, ders.port)
+    # A balanced DER sends no current through its neutral.
+    needs_neutral = is_der_floating & ~ders.is_balanced.repeat(np.diff(ders.offset))
+    if needs_neutral.any():
+        is_undetermined = find_floating_ports(compute_mode(loads.port[is_closed]), ders.port)
+        if unsupported := _list_names(ders, needs_neutral & is_undetermined):
+            raise InputError(*(f"{name} is {_CAUSE}" for name in unsupported))
+    names_by_warning = {
+        f"loads or DERs are {_CAUSE}": _list_names(ders, needs_neutral)
+        + _list_names(loads, is_supplied & find_floating_ports(mode_kv, loads.port)),
+        _UNSUPPLIED: _list_names(loads, is_closed & ~is_supplied),
+    }
+    is_der_limited = geometry.find_supplied_ports(ders.port, 1.0) & (needs_neutral | ~is_der_floating)
+    return (
+        np.vstack([loads.port[is_supplied], ders.port[is_der_limited]]),
+        tuple(format_warning(warning, names) for warning, names in names_by_warning.items() if names),
+    )

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from dss_python_backend import lib
 
-from tdopf.formats.opendss.engine import Batch
+from tdopf.formats.opendss.engine import DELTA_CONNECTION, Batch
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND
 
@@ -13,7 +13,6 @@ TRANSFORMER_CLASSES = ("transformer", "autotrans")
 
 _DEFAULT_LINE_AMPS = 400.0
 _DEFAULT_LOADING = 1.1  # NormHkVA over kVA.
-_DELTA_CONNECTION = 1
 _LINE_CODE_EDIT_COUNT = 2  # Assigning a line code counts as edits of "ratings" and then of "normamps".
 
 
@@ -59,7 +58,7 @@ def _find_rated_series_elements(batch: Batch, element: IndexArray) -> BoolArray:
     if batch.class_name == "reactor":
         is_rated |= joins_buses & (batch.get_edit_order("kvar") > 0)
     is_grounded = np.bincount(element, batch.get_nodes() == GROUND, len(batch)) > 0
-    return is_rated & ~is_grounded & (batch.get_integers("conn") != _DELTA_CONNECTION)
+    return is_rated & ~is_grounded & (batch.get_integers("conn") != DELTA_CONNECTION)
 
 
 def _read_transformer_ratings(
@@ -69,7 +68,7 @@ def _read_transformer_ratings(
     winding_count, phase_count = batch.get_integers("windings"), batch.get_integers("phases")
     first_winding, (owner, _) = np.cumsum(winding_count) - winding_count, expand_counts(winding_count)
     kv, kva, phases = batch.get_float_arrays("kvs"), batch.get_float_arrays("kvas"), phase_count[owner]
-    is_polygon = (batch.get_integer_arrays("conns") == _DELTA_CONNECTION) & (phases > 3)
+    is_polygon = (batch.get_integer_arrays("conns") == DELTA_CONNECTION) & (phases > 3)
     kv_ratio = np.select([is_polygon, np.isin(phases, (2, 3))], [2 * np.sin(np.pi / phases), np.sqrt(3)], 1.0)
     loading = batch.get_floats("normhkva") / kva[first_winding]
     amps = loading[owner] * kva * kv_ratio / (phases * kv)

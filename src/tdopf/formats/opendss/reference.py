@@ -4,9 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.formats.opendss.ders import DER_KINDS
-from tdopf.formats.opendss.engine import Batch, Engine, is_terminal_open
+from tdopf.formats.opendss.ders import DER_KINDS, INVERTER_GENERATOR_MODEL, find_balanced_ders
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
+from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import run_command
 from tdopf.formats.opendss.setpoints import (
@@ -17,7 +18,7 @@ from tdopf.formats.opendss.setpoints import (
 )
 from tdopf.formats.opendss.syntax import quote_text
 from tdopf.model.arrays import ComplexArray, compute_offsets
-from tdopf.model.circuit import Circuit, Lines
+from tdopf.model.circuit import GROUND, Circuit, Lines
 from tdopf.model.errors import InputError
 from tdopf.model.grid import FeederConditions
 from tdopf.model.solution import FeederSolution
@@ -35,7 +36,7 @@ _ZERO_POWER = {
     "storage": "%idlingkw=0 kw=0 kvar=0",
 }
 
-_DIVERGENCE_PROBLEM = "the engine's power flow does not converge on the model as written"
+DIVERGENCE_PROBLEM = "the engine's power flow does not converge on the model as written"
 
 
 class ReferenceStatus(NamedTuple):
@@ -45,18 +46,27 @@ class ReferenceStatus(NamedTuple):
     closed_generator_names: tuple[str, ...]  # See generator_switches.py.
 
 
-def solve_reference(engine: Engine, script: Script) -> ReferenceStatus:
-    """Let the controls act, then solve tightly with the controls off and the DERs at constant power."""
+def solve_reference(engine: Engine, script: Script, source_scale: float = 1.0) -> ReferenceStatus:
+    """Let the controls act, then solve tightly with the controls off and the DERs at constant power.
+
+    ``source_scale`` multiplies the source voltage after the controls have acted.
+    """
     closed_names = list_closed_generators(engine, script)
     reset_switch_flags(engine, closed_names)
     has_settled = run_command(engine, SOLVE_AS_WRITTEN)
+    generators = engine.get_batch("generator")
+    balanced_names = generators.select_objects(find_balanced_ders(generators)).get_names()
     for class_name in DER_KINDS:
         if engine.get_batch(class_name):
             engine.run_command(format_constant_power(class_name))
+    for name in balanced_names:  # With the lowered vminpu, this model is at constant power too.
+        engine.run_command(f"edit {quote_text(name)} model={INVERTER_GENERATOR_MODEL}")
     if engine.get_batch("load") and engine.has_admittance_loads():
         engine.run_command(CONSTANT_IMPEDANCE_LOADS)
     open_names = _zero_open_elements(engine)
     reset_switch_flags(engine, [name for name in (*closed_names, *open_names) if name.startswith("generator.")])
+    if source_scale != 1:
+        engine.run_command(f"batchedit vsource..* pu={source_scale * engine.get_batch('vsource').get_floats('pu')[0]}")
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
     return ReferenceStatus(has_settled, engine.has_converged(), open_names, closed_names)
 
@@ -83,9 +93,31 @@ def _zero_open_elements(engine: Engine) -> tuple[str, ...]:
 
 
 def solve_no_load(engine: Engine) -> ComplexArray:
-    """Return the node volts without loads, DERs and shunts. This overwrites the engine's voltage bases."""
+    """Return the node volts without loads, DERs and shunt capacitors. This overwrites the engine's voltage bases.
+
+    The engine also omits a reactor within one bus, which may be what grounds a neutral, so lines stand in for those.
+    """
+    line_names: list[str] = []
+    reactors = engine.get_batch("reactor")
+    reactors = reactors.select_objects(reactors.get_integers("conn") == WYE_CONNECTION)
+    node_names = engine.get_node_names() if reactors else []
+    for reactor in map(reactors.select_object, range(len(reactors))):
+        nodes = reactor.get_nodes()
+        buses = {node_names[node].rpartition(".")[0] for node in nodes if node != GROUND}
+        diagonal = reactor.get_admittances()[:: len(nodes) + 1].reshape(2, -1)
+        for ends, siemens in zip(nodes.reshape(2, -1).T, diagonal.T, strict=True):
+            if len(buses) == 1 and np.abs(siemens).min() > OPEN_CONDUCTOR_SIEMENS:
+                first, second = (quote_text(f"{min(buses)}.0" if end == GROUND else node_names[end]) for end in ends)
+                ohms = complex(1 / siemens[0])
+                line_names.append(f"line.tdopf_no_load_{len(line_names)}")
+                engine.run_command(
+                    f"new {line_names[-1]} phases=1 bus1={first} bus2={second} r1={ohms.real} x1={ohms.imag} c1=0"
+                )
     engine.run_command("calcvoltagebases")
-    return engine.get_node_voltages()
+    volts = engine.get_node_voltages()
+    for name in line_names:
+        engine.run_command(f"disable {name}")
+    return volts
 
 
 def _estimate_engine_rounding(lines: Lines) -> float:
@@ -99,14 +131,14 @@ def find_power_flow_problem(
 ) -> str | None:
     """Return a problem unless the engine's ``solution`` is the power flow of ``circuit``."""
     if not np.isfinite(solution.voltage_pu).all():
-        return _DIVERGENCE_PROBLEM
+        return DIVERGENCE_PROBLEM
     flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
     node = flow.voltage_error_pu.argmax()
     tolerance = _MAX_VOLTAGE_DIFFERENCE_PU + _estimate_engine_rounding(circuit.lines)
     if flow.voltage_error_pu[node] <= tolerance:
         return None
     if not has_converged:
-        return _DIVERGENCE_PROBLEM
+        return DIVERGENCE_PROBLEM
     return (
         f"the model cannot be represented: at node {circuit.nodes.name[node].decode()}, its power flow differs from "
         f"the engine's by {flow.voltage_error_pu[node]:.1e} pu, above the limit of {tolerance:.0e} pu"

@@ -62,7 +62,7 @@ _WINDINGS = (
     "maxtap mintap numtaps %imag ppm_antifloat %rs xrconst leadlag "
 )
 _WINDINGS_NO_EFFECT = "normamps thermal n m flrise hsrise emerghkva sub subname bank wdgcurrents core rdcohms "
-_INVERTER = "phases bus1 conn kva effcurve %pminnovars %pminkvarmax kvarmax kvarmaxabs "
+_INVERTER = "phases bus1 conn kva effcurve %pminnovars %pminkvarmax kvarmax kvarmaxabs balanced "
 _INVERTER_REPLACED = "kv pf kvar model vminpu vmaxpu limitcurrent wattpriority pfpriority "
 _INVERTER_NO_EFFECT = (
     "%r %x yearly daily duty class userdata debugtrace kvdc kp pitol safevoltage safemode dynamiceq dynout amplimit "
@@ -74,7 +74,7 @@ PROPERTIES = {
         _ELEMENT + _INVERTER + "irradiance pmpp %pmpp temperature p-tcurve %cutin %cutout varfollowinverter",
         _INVERTER_REPLACED,
         _INVERTER_NO_EFFECT + "tyearly tdaily tduty dutystart",
-        refused="balanced controlmode usermodel",
+        refused="controlmode usermodel",
     ),
     "storage": _classify(
         _ELEMENT
@@ -82,15 +82,15 @@ PROPERTIES = {
         + "kwrated %kwrated kwhrated kwhstored %stored %reserve %effcharge %effdischarge %idlingkw",
         _INVERTER_REPLACED + "kw state %discharge %charge dispmode dischargetrigger chargetrigger timechargetrig",
         _INVERTER_NO_EFFECT + "%idlingkvar dynadata varfollowinverter",
-        refused="%cutin %cutout balanced controlmode dynadll usermodel",
+        refused="%cutin %cutout controlmode dynadll usermodel",
     ),
     "generator": _classify(
-        _ELEMENT + "phases bus1 conn kw kva mva maxkvar minkvar status usefuel fuelkwh %fuel %reserve refuel "
+        _ELEMENT + "phases bus1 conn kw kva mva maxkvar minkvar status usefuel fuelkwh %fuel %reserve refuel balanced "
         "pf kvar "  # They give the default maxkvar and minkvar.
         "yearly daily duty",  # A shape with UseActual sets kW.
         replaced="kv model vminpu vmaxpu dispmode dispvalue forceon vpu pvfactor",
         no_effect="class xd xdp xdpp xrdp h d userdata shaftdata dutystart debugtrace dynamiceq dynout spectrum",
-        refused="balanced shaftmodel usermodel",
+        refused="shaftmodel usermodel",
     ),
     "regcontrol": _classify(
         _ELEMENT + "transformer winding tapwinding maxtapchange tapnum",

@@ -34,7 +34,6 @@ _NON_NEGATIVE_PROPERTIES = {
         "kvarmaxabs",
     ),
 }
-_CURRENT_LIMITED_MODEL = 7
 _GRID_FOLLOWING_MODE = 0
 
 
@@ -123,14 +122,9 @@ def _find_invalid_values(engine: Engine) -> Iterator[str]:
 
 def _find_unsupported_ders(engine: Engine) -> Iterator[str]:
     for batch in map(engine.get_batch, DER_KINDS):
-        is_balanced = (batch.get_integers("balanced") != 0) & (batch.get_integers("phases") == 3)
-        if batch.class_name == "generator":
-            is_balanced &= batch.get_integers("model") == _CURRENT_LIMITED_MODEL
-        else:
+        if batch.class_name != "generator":
             is_following = batch.get_integers("controlmode") == _GRID_FOLLOWING_MODE
             yield from _describe_invalid(batch, is_following, "controlmode=gfm is not supported; use gfl")
-        problem = "balanced=yes is not supported, because a DER's phases share its power equally; use balanced=no"
-        yield from _describe_invalid(batch, ~is_balanced, problem)
     storage = engine.get_batch("storage")
     for name in ("%cutin", "%cutout"):
         percent = storage.get_floats(name)

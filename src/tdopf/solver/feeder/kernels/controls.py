@@ -1,6 +1,7 @@
 """Condensation of the controls into their clusters, and recovery of their steps."""
 
 from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.kernels.balanced_ders import add_balanced_der
 from tdopf.solver.feeder.kernels.layout import (
     BLOCK_A,
     BLOCK_D,
@@ -22,7 +23,7 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
     unpack_arrays,
 )
-from tdopf.solver.feeder.kernels.ports import add_port_current, get_port_value, read_port
+from tdopf.solver.feeder.kernels.ports import SMALLEST_SQUARED_VOLTAGE, add_port_current, get_port_value, read_port
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.prefetch import prefetch_range
@@ -140,12 +141,14 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
                 pivots[index, term] = get_bound_gradient(controls, terms, term, index) - by_circle
             cost += compute_control_cost(controls[index], control[index])
             pivots[index, RESIDUAL] += controls[index].linear_cost + 2 * controls[index].quadratic_cost * control[index]
-        for port_index in range(offset[der], offset[der + 1]):
+        is_balanced = network.is_der_balanced[der]
+        if is_balanced:
+            add_balanced_der(arrays, der)
+        for port_index in range(offset[der], offset[der] if is_balanced else offset[der + 1]):
             keep_loop_rolled()
             port = read_port(ports, port_index)
             voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
-            # The floor applies only to a first power-flow iterate in which the port has no voltage yet.
-            inverse = 1 / max(compute_dot(voltage, voltage), 1e-2)
+            inverse = 1 / max(compute_dot(voltage, voltage), SMALLEST_SQUARED_VOLTAGE)
             y = scale_complex(share * inverse, complex(-control[p], control[q]))
             admittance = (y, scale_complex(-2 * inverse, y), scale_complex(8 * inverse**2, y))
             add_port_current(blocks, port, voltage, multiplier, admittance)

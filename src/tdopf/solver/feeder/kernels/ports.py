@@ -7,6 +7,9 @@ from tdopf.solver.feeder.kernels.layout import BLOCK_A, BLOCK_P, BLOCK_RESIDUALS
 from tdopf.solver.linalg.compilation import compile_inline
 from tdopf.solver.linalg.primitives import add_complex, get_complex, mark_nonnegative, multiply_complex, scale_complex
 
+# A floor that applies only to a first power-flow iterate in which a DER's port has no voltage yet.
+SMALLEST_SQUARED_VOLTAGE = 1e-2
+
 
 class Port(NamedTuple):
     """A copy of a PORT record. LLVM would read the record's own fields again after every store to a block."""

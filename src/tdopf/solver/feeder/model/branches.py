@@ -8,7 +8,8 @@ With ``i`` the current that enters each node from its bus's parent, all as spars
 The weakest branch of each loop is left off the tree and becomes part of ``shunt``, as does a branch within one bus.
 
 A stiff line costs no accuracy, because its admittance never multiplies a rounded voltage. On the tree it remains an
-impedance. Otherwise its ends are one bus, which gets current nodes for it (see ``current_nodes``).
+impedance. Otherwise its ends are one bus, which gets current nodes for it (see ``current_nodes``). So does
+the bus of a stiff admittance to ground.
 """
 
 from dataclasses import dataclass
@@ -36,6 +37,7 @@ _ROUNDING_ERROR = 1e-10
 _STIFF_ADMITTANCE_PU = 1e4
 # This much of a stiff line's admittance stays in parallel with its current nodes, so that no pivot is zero.
 _PARALLEL_ADMITTANCE_PU = 1e2
+_BOND_DOMINANCE = 2.0  # A node's own admittance over the sum of its mutual ones is about 1 in a series element.
 
 
 @dataclass(frozen=True, slots=True)
@@ -137,15 +139,26 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
     on_tree = (bus_parent[last_bus] == first_bus)[element]
     at_child = on_tree & (bus != first_bus[element])
 
-    has_current_node = ~on_tree[:conductor_count] & (stiffness > _STIFF_ADMITTANCE_PU)
-    parallel_share = np.where(has_current_node, _PARALLEL_ADMITTANCE_PU / stiffness, 1.0)
-    admittance = (admittance * np.r_[parallel_share, np.ones(len(wiring.element_node))][:, None]).tocsr()
+    # A bond is a stiff admittance from an element's node to ground. Like a stiff conductor, it is a row of drop.
+    own = admittance.diagonal()[conductor_count:]
+    mutual = abs(admittance).sum(axis=1)[conductor_count:] - abs(own)
+    is_bond = abs(own) > np.maximum(_STIFF_ADMITTANCE_PU, _BOND_DOMINANCE * mutual)
+    is_stiff_chord = ~on_tree[:conductor_count] & (stiffness > _STIFF_ADMITTANCE_PU)
+    has_current_node = np.r_[is_stiff_chord, is_bond]
     if has_current_node.any():
-        line_drop = drop[:conductor_count] @ select_nodes(node, np.ones(len(node), bool), len(node_bus))
+        parallel_share = np.where(is_stiff_chord, _PARALLEL_ADMITTANCE_PU / stiffness, 1.0)
+        admittance = (admittance * np.r_[parallel_share, np.ones(len(own))][:, None]).tocsr()
+        bonds, bond_impedance = conductor_count + np.flatnonzero(is_bond), np.zeros_like(own)
+        admittance[bonds, bonds] = _PARALLEL_ADMITTANCE_PU
+        bond_impedance[is_bond] = 1 / (own[is_bond] - _PARALLEL_ADMITTANCE_PU)
         line_impedance = build_block_diagonal(line_sizes, wiring.impedance)
-        line_impedance = (line_impedance / (1 - has_current_node * parallel_share)[:, None]).tocsr()
-        added = create_current_nodes(has_current_node, last_bus[conductor_line], line_drop, line_impedance)
-        current = sparse.hstack([sparse.csr_array(line_drop.shape), added.current], "csr")
+        stiff_impedance = sparse.block_diag(
+            [line_impedance / (1 - is_stiff_chord * parallel_share)[:, None], sparse.diags_array(bond_impedance)], "csr"
+        )
+        node_drop = drop @ select_nodes(node, np.ones(len(node), bool), len(node_bus))
+        row_bus = np.r_[last_bus[conductor_line], node_bus[wiring.element_node]]
+        added = create_current_nodes(has_current_node, row_bus, node_drop, stiff_impedance)
+        current = sparse.hstack([sparse.csr_array(node_drop.shape), added.current], "csr")
         node_bus = np.r_[node_bus, added.bus]
     child_side, other_side = (select_nodes(node, selected, len(node_bus)) for selected in (at_child, ~at_child))
 
@@ -167,9 +180,18 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
     charging = sparse.block_diag([end_admittance, end_admittance * ratio[:, None] ** 2, padding], "csr")
     incidence = child_side + other_side
     shunt = incidence.T @ charging @ incidence - grounding
+    terminal_voltage_by_voltage, terminal_voltage_by_current = (
+        other_side + child_side @ transfer,
+        -child_side @ impedance,
+    )
     if has_current_node.any():
-        by_voltage += drop[:conductor_count].T @ current
-        shunt += current.T @ (drop[:conductor_count] @ incidence - line_impedance @ current)
+        by_voltage += drop.T @ current
+        shunt += current.T @ (drop @ incidence - stiff_impedance @ current)
+        # A bond's voltage is too small to be a difference of others, so it follows from the bond's current.
+        at_bond = np.r_[np.zeros(2 * conductor_count), is_bond][:, None]
+        bond_voltage = (drop.T @ stiff_impedance @ current) * at_bond
+        terminal_voltage_by_voltage = (terminal_voltage_by_voltage * (1 - at_bond) + bond_voltage).tocsr()
+        terminal_voltage_by_current = (terminal_voltage_by_current * (1 - at_bond)).tocsr()
     return BranchForm(
         node_bus=node_bus,
         bus_parent=bus_parent,
@@ -179,6 +201,6 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
         last_bus=last_bus,
         terminal_by_voltage=by_voltage + charging @ incidence,
         terminal_by_current=-by_child @ impedance,
-        terminal_voltage_by_voltage=other_side + child_side @ transfer,
-        terminal_voltage_by_current=-child_side @ impedance,
+        terminal_voltage_by_voltage=terminal_voltage_by_voltage,
+        terminal_voltage_by_current=terminal_voltage_by_current,
     )

@@ -233,8 +233,9 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         load_ports=build_ports(load_nodes),
         der_ports=build_ports(circuit.ders.port),
         der_offset=circuit.ders.offset.astype(np.int32),
+        is_der_balanced=circuit.ders.is_balanced,
         voltage_ports=build_ports(limits.port[voltage_order]),
-        voltage_scale=np.where(limits.is_line_to_line[voltage_order], 1 / 3, 1.0),
+        voltage_scale=limits.nominal_pu[voltage_order] ** -2.0,
         load_order=sort_by_chunk("load", load_nodes, load_nodes[:, 1] != GROUND),
         der_order=sort_by_chunk("der", der_nodes, der_nodes[:, 1] != GROUND),
     )

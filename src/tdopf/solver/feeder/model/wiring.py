@@ -44,6 +44,18 @@ class Meter:
     by_current: ComplexArray
 
 
+@dataclass(frozen=True, slots=True)
+class DeltaLoop:
+    """An extra conductor that takes a regulated delta's circulating current through its stage, which scales it.
+
+    The second node's balance holds the conductor at zero voltage, so the feeder is unchanged, and the second node's
+    voltage equals the scaled current.
+    """
+
+    nodes: IndexArray  # At the regulated bus: the conductor's node, and the second node.
+    by_voltage: ComplexArray  # From the transformer's node voltages to the unscaled current, over a coil's rating.
+
+
 @dataclass(slots=True)
 class Wiring:
     """The circuit's nodes come first. The source impedance is the last line, from the nodes of the ideal source."""
@@ -177,15 +189,32 @@ def _list_bank_ports(
     return np.array(ports)
 
 
+def _add_delta_loop(wiring: Wiring, circuit: Circuit, regulator: Regulator, bus: int) -> DeltaLoop | None:
+    """Add the nodes of a loop to ``bus``, if a current can circulate in the regulated winding."""
+    rated, (rated_index, rows) = circuit.elements.rated, wiring.get_rated_rows(regulator.element_index)
+    coil_rows = rows[rated.is_coil[rated_index] & (rated.winding[rated_index] == _REGULATED_WINDING)]
+    if abs(coil_rows.sum(axis=0)).max() <= _RANK_TOLERANCE * abs(coil_rows).sum():
+        return None
+    nodes = np.arange(len(wiring.node_bus), len(wiring.node_bus) + 2, dtype=np.int32)
+    wiring.node_bus = np.append(wiring.node_bus, [bus, bus])
+    wiring.add_element(nodes, np.array([[1, -1], [-1, 0]], np.complex128))
+    return DeltaLoop(nodes, coil_rows.mean(axis=0))
+
+
 def _add_regulator_stages(
     wiring: Wiring, circuit: Circuit, buses: tuple[int, int], bank: dict[int, Regulator], device_setting: FloatArray
 ) -> None:
     """Put one stage per regulator between the bus of winding 2 and every element that joins ``buses``."""
+    loops = {
+        index: loop
+        for index, regulator in bank.items()
+        if (loop := _add_delta_loop(wiring, circuit, regulator, buses[0]))
+    }
     bus_nodes = np.flatnonzero(wiring.node_bus == buses[0]).astype(np.int32)
     terminals = _find_terminals(wiring, *buses)
     owner, first, second = _list_bank_ports(wiring, circuit, buses[0], terminals).T
     incidence = (first[:, None] == bus_nodes) * 1.0 - (second[:, None] == bus_nodes)
-    outer_nodes, shunts, metered = bus_nodes, [], []
+    outer_nodes, shunts, metered, loop_sources = bus_nodes, [], [], []
     for index, regulator in bank.items():
         own_ports = incidence * (owner == index)[:, None]
         projector = np.linalg.pinv(incidence) @ own_ports
@@ -210,8 +239,15 @@ def _add_regulator_stages(
         ]
         # The transposed projector selects this winding's share of the bank's currents.
         share = projector.T @ selection.T @ scaled
-        by_current = (rows[is_metered] - by_voltage) @ np.linalg.pinv(share, _RANK_TOLERANCE) @ projector.T
-        metered.append((rated_index[is_metered], by_voltage @ selection, by_current))
+        by_terminals, by_bus_voltage = rows[is_metered] - by_voltage, by_voltage @ selection
+        if loop := loops.get(index):
+            is_coil = circuit.elements.rated.is_coil[rated_index[is_metered]]
+            conductor, sensor = np.searchsorted(bus_nodes, loop.nodes)
+            by_terminals[is_coil] -= loop.by_voltage
+            by_bus_voltage[is_coil, sensor], projector[conductor, conductor] = 1, 1
+            loop_sources.append((nodes, conductor, loop.by_voltage))
+        by_current = by_terminals @ np.linalg.pinv(share, _RANK_TOLERANCE) @ projector.T
+        metered.append((rated_index[is_metered], by_bus_voltage, by_current))
         rows[is_metered] = 0
         if outer_nodes is bus_nodes:
             outer_nodes = stage_nodes = wiring.add_bus(len(bus_nodes))
@@ -226,6 +262,9 @@ def _add_regulator_stages(
         nodes[mask] = outer_nodes[np.searchsorted(bus_nodes, nodes[mask])]
     for nodes, shunt in shunts:
         wiring.add_element(nodes, shunt)
+    for nodes, conductor, row in loop_sources:
+        coupling = np.pad(row[None], ((len(row), 0), (0, 1)))
+        wiring.add_element(np.append(nodes, outer_nodes[conductor]), coupling + coupling.T)
 
 
 def _add_capacitor_stage(wiring: Wiring, index: int, capacitor: SwitchedCapacitor, step_count: int) -> None:

@@ -1,0 +1,86 @@
+"""Which voltages are limited, and the nominal value of each."""
+
+from itertools import combinations
+
+import numpy as np
+
+from tdopf.formats.opendss.grounding import find_floating_ports, list_ground_ports
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
+from tdopf.model.circuit import VoltageLimits
+
+# At no load a phase is near 1 pu. A neutral or an open conductor is near 0, or 0.5 if back-fed between two phases.
+MIN_PHASE_VOLTAGE_PU = 0.7
+_MAX_WYE_VOLTAGE_PU = 1.4  # Between a phase-to-neutral voltage and a line-to-line or high-leg one.
+_NOMINAL_VOLTAGES_PU = np.array([np.sqrt(3) / 2, 1.0, 1.5, np.sqrt(3), 2.0])
+_RATING_TOLERANCE = 0.01
+
+
+class PhaseGeometry:
+    """The role of each node in its section, from the no-load voltages. Node arrays have a last entry for ``GROUND``."""
+
+    def __init__(
+        self,
+        bus_index: IndexArray,
+        section: IndexArray,
+        no_load_pu: ComplexArray,
+        floating_mode_kv: FloatArray,
+        coil_voltage_pu: FloatArray,
+    ) -> None:
+        """``coil_voltage_pu`` is the highest rating of a coil in each node's section."""
+        self._no_load_pu = np.append(no_load_pu, 0)
+        self._is_floating = find_floating_ports(floating_mode_kv, list_ground_ports(np.arange(len(floating_mode_kv))))
+        magnitude, is_grounded = np.abs(no_load_pu), ~self._is_floating[:-1]
+        is_phase = magnitude > MIN_PHASE_VOLTAGE_PU
+        # A 240 V coil may have the base of its 120 V halves.
+        line_pu = np.where(np.isclose(coil_voltage_pu, 2, _RATING_TOLERANCE), 2, np.sqrt(3))
+
+        # A delta that is grounded at a corner, or at the centre of a coil, has a phase far above 1 pu.
+        is_high = is_grounded & (np.minimum(magnitude, coil_voltage_pu) > _MAX_WYE_VOLTAGE_PU)
+        is_in_delta = is_grounded & np.isin(section, section[is_high])
+        is_half = is_in_delta & is_phase & ~is_high
+        is_high_leg = is_high & np.isin(section, section[is_half])
+        to_ground_pu = np.select([is_high_leg, is_high, is_half], np.outer([np.sqrt(3) / 2, 1, 0.5], line_pu), is_phase)
+        self._nominal_phasor = np.append(to_ground_pu * np.exp(1j * np.angle(no_load_pu)), 0)
+        self._line_pu = line_pu
+
+        pairs = np.vstack([self._list_phase_pairs(bus_index, mask) for mask in (~is_grounded, is_in_delta & is_phase)])
+        self._bus_ports = np.vstack([list_ground_ports(np.flatnonzero(is_grounded & is_phase)), pairs])
+        self._is_phase = np.append(is_phase, False)
+        self._is_phase[pairs] = True
+
+    def _list_phase_pairs(self, bus_index: IndexArray, is_selected: BoolArray) -> IndexArray:
+        nodes_by_bus: dict[int, list[int]] = {}
+        for node in np.flatnonzero(is_selected).tolist():
+            nodes_by_bus.setdefault(bus_index[node], []).append(node)
+        pairs = [
+            (first, second)
+            for nodes in nodes_by_bus.values()
+            for first, second in combinations(nodes, 2)
+            if abs(self._no_load_pu[first] - self._no_load_pu[second]) > MIN_PHASE_VOLTAGE_PU * np.sqrt(3)
+        ]
+        return np.array(pairs, np.int32).reshape(-1, 2)
+
+    def find_supplied_ports(self, port: IndexArray, rated_voltage_pu: FloatArray | float) -> BoolArray:
+        """Mark the ports from a phase to another phase or to a neutral, as opposed to an open conductor.
+
+        Only the port's ``rated_voltage_pu`` distinguishes a floating neutral from an open conductor.
+        """
+        is_phase = self._is_phase[port]
+        has_floating_end = (self._is_floating[port] & ~is_phase).any(axis=1)
+        return is_phase.any(axis=1) & (~has_floating_end | (rated_voltage_pu < _MAX_WYE_VOLTAGE_PU))
+
+    def select_limits(self, supplied_ports: IndexArray) -> VoltageLimits:
+        """Limit each bus's phases, to ground or else line to line, and each distinct port of ``supplied_ports``."""
+        is_reversed = ~self._is_phase[supplied_ports[:, :1]]
+        port = np.vstack([self._bus_ports, np.where(is_reversed, supplied_ports[:, ::-1], supplied_ports)])
+        joins_phases = self._is_phase[port[:, 1]]
+        port[joins_phases] = np.sort(port[joins_phases])
+        distinct = np.sort(np.unique(port @ np.array([len(self._is_phase), 1]), return_index=True)[1])
+        port, joins_phases = port[distinct], joins_phases[distinct]
+        nominal_pu = np.where(
+            self._is_floating[port].any(axis=1),
+            np.where(joins_phases, self._line_pu[port[:, 0]], 1.0),
+            np.abs(self._nominal_phasor[port] @ [1, -1]),
+        )
+        nearest = np.abs(nominal_pu[:, None] - _NOMINAL_VOLTAGES_PU).argmin(axis=1)
+        return VoltageLimits(port, _NOMINAL_VOLTAGES_PU[nearest])
