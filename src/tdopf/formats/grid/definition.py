@@ -8,18 +8,20 @@ from typing import TypeVar
 
 import numpy as np
 
+from tdopf.formats.bus_branch.bus_numbers import BUS_NUMBER_COLUMNS
+from tdopf.formats.bus_branch.costs import GENERATOR_COST_COLUMNS, apply_generator_costs
+from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
 from tdopf.formats.file_tree import FileTree
 from tdopf.formats.grid import tables as grid_tables
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_configuration
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
 from tdopf.formats.grid.tables import Record
+from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes
 from tdopf.formats.grid.voltage_levels import VOLTAGE_LEVEL_COLUMNS, read_voltage_levels
 from tdopf.formats.matpower.names import read_names
 from tdopf.formats.matpower.reader import ImportedNetwork, convert_case
 from tdopf.formats.matpower.script import evaluate_case
-from tdopf.formats.powsybl import reader as powsybl
-from tdopf.formats.powsybl.types import ConvertedCase, ElementName
 from tdopf.formats.tables.reader import Column, Table, parse_table
 from tdopf.formats.text import decode_text
 from tdopf.model.emergency_limits import EmergencyLimits
@@ -27,14 +29,14 @@ from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel
 from tdopf.model.grid import GridHeader, GridSettings
 from tdopf.model.identifiers import list_generator_aliases, select_usable_names
-from tdopf.model.islands import describe_unserved_load
+from tdopf.model.islands import describe_unserved_load, resolve_islands
 from tdopf.model.transmission import TransmissionNetwork
 
 T = TypeVar("T")
 
 MAX_LISTED_PROBLEMS = 1000
 _NAMED_MATRICES = ("gen", "branch")
-_POWSYBL_KEYS = ("generator_costs", "bus_numbers", "transmission_voltage_limits_pu")
+_RAW_AND_CGMES_KEYS = ("generator_costs", "bus_numbers", "transmission_voltage_limits_pu")
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +86,7 @@ class _DefinitionReader:
         self._warnings: list[str] = []
         self._generator_names: tuple[str, ...] = ()
         self._branch_names: tuple[str, ...] = ()
+        self._labels: dict[str, tuple[str, ...]] = dict.fromkeys(_NAMED_MATRICES, ())
 
     def read_definition(self) -> GridDefinition:
         configuration = self._configuration
@@ -132,6 +135,8 @@ class _DefinitionReader:
             feeder_bus_numbers=tuple(parameters.bus_number for parameters, _ in models),
             generator_names=self._generator_names,
             branch_names=self._branch_names,
+            generator_labels=self._labels["gen"],
+            branch_labels=self._labels["branch"],
         )
         feeder_settings = replace(settings, generator_ramp_mw=None)
         feeders = tuple(
@@ -180,29 +185,31 @@ class _DefinitionReader:
     def _import_network(self, path: str) -> tuple[ImportedNetwork, dict[str, list[str]]]:
         """Also return the names of the rows of ``gen`` and ``branch``."""
         configuration = self._configuration
-        if powsybl.get_model_format(path) is None:
-            if keys := [key for key in _POWSYBL_KEYS if getattr(configuration, key) is not None]:
+        if not is_raw_or_cgmes(path):
+            if keys := [key for key in _RAW_AND_CGMES_KEYS if getattr(configuration, key) is not None]:
                 raise InputError(f"{self._configuration_path}: {keys[0]} is only for a RAW or CGMES model")
             fields = evaluate_case(decode_text(self._tree.read_bytes(path)), path)
             imported = convert_case(fields, path)
             return imported, {matrix: read_names(fields, matrix, path, self._warnings) for matrix in _NAMED_MATRICES}
         if configuration.generator_costs is None:
             raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
-        costs = self._read_table(configuration.generator_costs, powsybl.GENERATOR_COST_COLUMNS)
-        case = self.convert_model()
-        names = {
-            matrix: [name.id for name in case.names if name.element.startswith(f"{matrix}.")]
-            for matrix in _NAMED_MATRICES
-        }
-        return powsybl.build_network(case, costs, path), names
+        costs = self._read_table(configuration.generator_costs, GENERATOR_COST_COLUMNS)
+        model = self.convert_model()
+        network, names = resolve_islands(apply_generator_costs(model, costs), path), {}
+        for matrix in _NAMED_MATRICES:
+            rows = model.select_names(matrix)
+            names[matrix] = [row.id for row in rows]
+            # Free-text names often repeat, so that is no cause for a warning.
+            self._labels[matrix] = select_usable_names([row.name for row in rows], path, warnings=[])
+        return ImportedNetwork(network, tuple(f"{path}: {warning}" for warning in model.warnings)), names
 
-    def convert_model(self) -> ConvertedCase:
+    def convert_model(self) -> ConvertedModel:
         configuration, numbers = self._configuration, None
         path = self._add_source(configuration.transmission)
         if configuration.bus_numbers is not None:
-            numbers = self._read_table(configuration.bus_numbers, powsybl.BUS_NUMBER_COLUMNS)
+            numbers = self._read_table(configuration.bus_numbers, BUS_NUMBER_COLUMNS)
         limits_pu = configuration.transmission_voltage_limits_pu
-        return powsybl.convert_file(self._tree.read_bytes(path), path, numbers, limits_pu)
+        return convert_model_file(self._tree.read_bytes(path), path, numbers, limits_pu)
 
     def _read_feeder_rows(self) -> dict[str, Record]:
         """Return the rows by a description of their origin."""
@@ -275,7 +282,7 @@ class _DefinitionReader:
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)
                 generator_count = len(network.generators.bus_index)
-                aliases = list_generator_aliases(network, self._generator_names)
+                aliases = list_generator_aliases(network, self._generator_names, self._labels["gen"])
                 values["generator_ramp_mw"] = grid_tables.read_generator_ramps(
                     table, generator_count, aliases, self._problems
                 )

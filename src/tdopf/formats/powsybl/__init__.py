@@ -1,1 +1,1 @@
-"""PSS/E RAW and CGMES transmission models, read by the optional library pypowsybl."""
+"""CGMES models, which pypowsybl reads."""

@@ -1,4 +1,4 @@
-"""Lines, transformers and boundary lines of a pypowsybl network, as rows of MATPOWER's ``branch``."""
+"""Lines, transformers and boundary lines of a pypowsybl network."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -6,11 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.formats.powsybl.buses import BASE_MVA, Bus, BusTable
-from tdopf.formats.powsybl.raw_records import SwitchingDevice
+from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus
+from tdopf.formats.powsybl.buses import BusTable
 
-SMALLEST_REACTANCE_PU = 1e-5  # Replaces a zero impedance.
-_ZERO_IMPEDANCE_PU = 1e-7  # A winding of a star equivalent can cancel to a rounding error.
 _UNLIMITED_VALUE = 1e300
 
 
@@ -26,43 +24,45 @@ class TwoPort:
     ratio: float = 1.0  # The voltage at the pi section over that at the first end.
     angle_deg: float = 0.0
 
-    @property
-    def base_ohms(self) -> float:
-        return self.ends[1].base_kv ** 2 / BASE_MVA
-
-    @property
-    def has_zero_impedance(self) -> bool:
-        return abs(self.impedance) < _ZERO_IMPEDANCE_PU * self.base_ohms
-
-    def convert_to_row(self, limits: dict[tuple[str, str], list[tuple[str, float]]]) -> list[float]:
-        """Return the row, and add to the buses the shunt admittance that the row cannot hold."""
-        (first, second), in_service = self.ends, all(self.is_connected)
-        charging = min(shunt.imag for shunt in self.shunts)
-        for end, (bus, gain) in enumerate(zip(self.ends, (self.ratio**2, 1.0), strict=True)):
+    def convert_to_branch(self, limits: dict[tuple[str, str], list[tuple[str, float]]]) -> Branch:
+        """Return the branch. If only one end is connected, add the admittance at that end to its bus instead."""
+        first, second = self.ends
+        in_service, base_ohms = all(self.is_connected) and first is not second, second.base_kv**2 / BASE_MVA
+        mva_per_siemens = ((self.ratio * first.base_kv) ** 2, second.base_kv**2)
+        can_close = first is not second
+        for end, bus in enumerate(self.ends):
             near, far = self.shunts[end], self.shunts[1 - end]
-            if self.is_connected[end]:
-                open_end_admittance = far / (1 + far * self.impedance)
-                bus.shunt_siemens += gain * (near - 1j * charging if in_service else near + open_end_admittance)
-        impedance_pu = 1j * SMALLEST_REACTANCE_PU if self.has_zero_impedance else self.impedance / self.base_ohms
+            if self.is_connected[end] and not in_service and (near or far):
+                bus.shunt_mva += mva_per_siemens[end] * (near + far / (1 + far * self.impedance))
+                can_close = False  # Its admittance would count twice.
+        charging = max(min(shunt.imag for shunt in self.shunts), 0.0)
+        from_shunt, to_shunt = ((self.shunts[end] - 1j * charging) * mva_per_siemens[end] / BASE_MVA for end in (0, 1))
         ratings = [
             value * (np.sqrt(3) * bus.base_kv / 1e3 if limit_type == "CURRENT" else 1.0)
             for side, bus in (("NONE", first), ("ONE", first), ("TWO", second))
             for limit_type, value in limits.get((self.element.Index, side), [])
         ]
-        return [
-            *(first.number, second.number, impedance_pu.real, impedance_pu.imag, 2 * charging * self.base_ohms),
-            *(min(ratings, default=0.0), 0, 0, second.base_kv / (self.ratio * first.base_kv), 0.0 - self.angle_deg),
-            in_service and first is not second,
-        ]
+        return Branch(
+            self.element.Index,
+            self.element.name,
+            self.ends,
+            in_service,
+            impedance_pu=self.impedance / base_ohms,
+            rating_mva=min(ratings, default=0.0),
+            charging_pu=2 * charging * base_ohms,
+            end_shunts_pu=(from_shunt, to_shunt),
+            tap_ratio=second.base_kv / (self.ratio * first.base_kv),
+            shift_deg=0.0 - self.angle_deg,
+            can_close=can_close,
+        )
 
 
-def convert_switching_device(device: SwitchingDevice, buses: BusTable) -> list[float]:
-    first, second = (buses.get_bus_by_id(bus_id).number for bus_id in device.bus_ids)
-    reactance_pu = max(device.reactance_per_mva * BASE_MVA, SMALLEST_REACTANCE_PU)
-    return [first, second, 0, reactance_pu, 0, device.rating_mva, 0, 0, 0, 0, device.is_closed and first != second]
+def list_branches(network: Any, buses: BusTable) -> list[Branch]:
+    limits = _read_permanent_limits(network)
+    return [two_port.convert_to_branch(limits) for two_port in _list_two_ports(network, buses)]
 
 
-def read_permanent_limits(network: Any) -> dict[tuple[str, str], list[tuple[str, float]]]:
+def _read_permanent_limits(network: Any) -> dict[tuple[str, str], list[tuple[str, float]]]:
     """Return the type and value of the selected permanent limits, by element and side."""
     limits: dict[tuple[str, str], list[tuple[str, float]]] = {}
     for limit in network.get_loading_limits().reset_index().itertuples():
@@ -71,13 +71,13 @@ def read_permanent_limits(network: Any) -> dict[tuple[str, str], list[tuple[str,
     return limits
 
 
-def list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:
+def _list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:
     """Yield the lines, the transformers at their present taps, then the boundary lines, each to a bus of its own."""
 
     def get_ends(element: Any) -> tuple[tuple[Bus, Bus], tuple[bool, bool]]:
         return (buses.get_bus(element, "1"), buses.get_bus(element, "2")), (
-            bool(element.bus1_id),
-            bool(element.bus2_id),
+            buses.is_connected(element, "1"),
+            buses.is_connected(element, "2"),
         )
 
     for line in network.get_lines(all_attributes=True).itertuples():
@@ -90,7 +90,7 @@ def list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:
 
     generation = network.get_boundary_lines_generation()[["target_p", "target_q"]].fillna(0.0)
     for line in network.get_boundary_lines(all_attributes=True).itertuples():
-        bus, is_connected = buses.get_bus(line), bool(line.bus_id)
+        bus, is_connected = buses.get_bus(line), buses.is_connected(line)
         boundary = buses.add_internal_bus(line.tie_line_id or line.Index, bus.base_kv)
         if is_connected and not line.paired:
             supply = complex(*generation.loc[line.Index]) if line.Index in generation.index else 0j

@@ -1,92 +1,57 @@
-"""Conversion of a RAW or CGMES model to the matrices of a MATPOWER case. It runs in a child process."""
+"""Conversion of a CGMES model to a transmission network. It runs in a child process."""
 
-import io
 import logging
+from operator import attrgetter
 from typing import Any
 
-import numpy as np
-
-from tdopf.formats.powsybl import injections
-from tdopf.formats.powsybl.branches import (
-    SMALLEST_REACTANCE_PU,
-    convert_switching_device,
-    list_two_ports,
-    read_permanent_limits,
-)
-from tdopf.formats.powsybl.buses import BASE_MVA, BusTable
-from tdopf.formats.powsybl.raw_records import RawSupplement, read_supplement
-from tdopf.formats.powsybl.types import ConversionTask, ConvertedCase, ElementName, ModelFormat
+from tdopf.formats.bus_branch.elements import Elements
+from tdopf.formats.bus_branch.network import ConversionTask, ConvertedModel, convert_elements
+from tdopf.formats.powsybl import checks, injections
+from tdopf.formats.powsybl.archive import flatten_archive, read_archive
+from tdopf.formats.powsybl.branches import list_branches
+from tdopf.formats.powsybl.buses import BusTable
 from tdopf.model.errors import InputError
 
 _QUOTED_LENGTH = 300
+# With subnetworks, a model could not refer to the common data of another modelling authority.
+_IMPORT_PARAMETERS = {"iidm.import.cgmes.cgm-with-subnetworks": "false"}
 
 
-def convert_model(task: ConversionTask) -> ConvertedCase:
+def convert_model(task: ConversionTask) -> ConvertedModel:
     logging.getLogger("powsybl").setLevel(logging.ERROR)  # Its import warns about an extra that is not used here.
     import pypowsybl
 
-    text = task.data.decode("utf-8-sig", errors="replace") if task.model_format is ModelFormat.RAW else None
+    archive = read_archive(task.data)
+    checks.check_archive(archive)
     try:
-        if text is None:
-            network = pypowsybl.network.load_from_binary_buffer(io.BytesIO(task.data))
-        else:
-            parameters = {"psse.import.ignore-node-breaker-topology": "true"}  # Keeps the file's bus numbers.
-            network = pypowsybl.network.load_from_string("case.raw", text, parameters)
+        network = pypowsybl.network.load_from_binary_buffer(flatten_archive(task.data), _IMPORT_PARAMETERS)
     except pypowsybl.PyPowsyblError as error:
-        expected = "a zip archive of CGMES files" if text is None else "PSS/E RAW version 32, 33 or 35"
-        raise InputError(f"pypowsybl cannot read it as {expected}: {str(error)[:_QUOTED_LENGTH]}") from error
-    return convert_network(network, task, RawSupplement() if text is None else read_supplement(text))
+        raise InputError(f"pypowsybl cannot read it as CGMES: {str(error)[:_QUOTED_LENGTH]}") from error
+    checks.check_imported_equipment(archive, network)
+    model = convert_network(network, task, archive.out_of_service_ids)
+    model.warnings.extend(archive.warnings)
+    return model
 
 
-def convert_network(network: Any, task: ConversionTask, supplement: RawSupplement) -> ConvertedCase:
-    """Convert a pypowsybl ``network``, which this modifies."""
+def convert_network(
+    network: Any, task: ConversionTask, out_of_service_ids: frozenset[str] = frozenset()
+) -> ConvertedModel:
+    """Convert a pypowsybl ``network``, which this modifies. CGMES has no order, so rows are sorted by identifier."""
     from pypowsybl.network import replace_3_windings_transformers_with_3_2_windings_transformers
 
-    _refuse_unsupported_elements(network)
+    if switch_ids := sorted(out_of_service_ids.intersection(network.get_switches().index)):
+        network.update_switches(id=switch_ids, open=[True] * len(switch_ids))
+    checks.check_supported_elements(network)
     level_ids = set(network.get_voltage_levels().index)
     replace_3_windings_transformers_with_3_2_windings_transformers(network)
-    buses = BusTable(network, task, set(network.get_voltage_levels().index) - level_ids, supplement)
-    return _build_case(network, buses, supplement, sorts_rows=task.model_format is ModelFormat.CGMES)
-
-
-def _refuse_unsupported_elements(network: Any) -> None:
-    tables = {
-        "voltage angle limits": network.get_voltage_angle_limits(),
-        "connected grounds": network.get_grounds().query("connected"),
-        "converters of a detailed DC network": network.get_voltage_source_converters(),
-    }
-    if problems := [f"{name} are not supported: {table.index[0]}" for name, table in tables.items() if len(table)]:
-        raise InputError(*problems)
-
-
-def _build_case(network: Any, buses: BusTable, supplement: RawSupplement, *, sorts_rows: bool) -> ConvertedCase:
-    """``sorts_rows`` orders the elements by identifier, for a format that has no order of its own."""
-
-    def order_rows(rows: Any) -> list[injections.Row]:
-        return sorted(rows, key=lambda row: row[0].Index) if sorts_rows else list(rows)
+    out_of_service_ids |= {f"{identifier}-Leg{leg}" for identifier in out_of_service_ids for leg in (1, 2, 3)}
+    star_level_ids = set(network.get_voltage_levels().index) - level_ids
+    buses = BusTable(network, task.default_voltage_limits_pu, star_level_ids, out_of_service_ids)
 
     injections.add_fixed_injections(network, buses)
-    two_ports, limits = list(list_two_ports(network, buses)), read_permanent_limits(network)
-    generators = order_rows(injections.list_generators(network, buses))
-    tables = {
-        "gen": generators + order_rows(injections.list_compensators(network, buses)),
-        "branch": order_rows((two_port.element, two_port.convert_to_row(limits)) for two_port in two_ports)
-        + [(device, convert_switching_device(device, buses)) for device in supplement.switching_devices],
-        "dcline": order_rows(injections.list_dc_lines(network, buses)),
-    }
-    ordered_buses = sorted(buses.buses.values(), key=lambda bus: bus.number)
-    fields = {"baseMVA": np.full((1, 1), BASE_MVA), "bus": np.array([bus.build_row() for bus in ordered_buses], float)}
-    names = [ElementName(f"bus.{bus.number}", *map(str.strip, alias)) for bus in ordered_buses for alias in bus.aliases]
-    for field, rows in tables.items():
-        fields[field] = np.array([values for _, values in rows], float) if rows else np.empty((0, 0))
-        names += [
-            ElementName(f"{field}.{index + 1}", element.Index.strip(), element.name.strip())
-            for index, (element, _) in enumerate(rows)
-        ]
-    warnings = []
-    if shorted := [two_port.element.Index for two_port in two_ports if two_port.has_zero_impedance]:
-        warnings.append(
-            f"{len(shorted)} branch(es) of zero impedance get a reactance of {SMALLEST_REACTANCE_PU:g} pu; "
-            f"the first is {shorted[0]}"
-        )
-    return ConvertedCase(fields, names, len(generators), warnings)
+    get_id = attrgetter("id")
+    generators = sorted(injections.list_generators(network, buses), key=get_id)
+    generators += sorted(injections.list_compensators(network, buses), key=get_id)
+    branches = sorted(list_branches(network, buses), key=get_id)
+    dc_lines = sorted(injections.list_dc_lines(network, buses), key=get_id)
+    return convert_elements(Elements(list(buses.buses.values()), generators, branches, dc_lines, []), task.bus_numbers)

@@ -1,0 +1,79 @@
+"""Transmission elements with their identifiers. The fields mean what they do in ``model.transmission``."""
+
+import math
+from dataclasses import dataclass, field
+
+BASE_MVA = 100.0
+INTERNAL_VOLTAGE_LIMITS_PU = (0.5, 1.5)  # For a bus that is no equipment, such as a transformer's star point.
+
+Interval = tuple[float, float]
+
+
+@dataclass(slots=True, eq=False)
+class Element:
+    id: str
+    name: str
+    line_number: int | None = field(default=None, kw_only=True)
+
+    def format_problem(self, problem: str) -> str:
+        location = "" if self.line_number is None else f"line {self.line_number}: "
+        return f"{location}{type(self).__name__.lower()} {self.id.strip()!r}: {problem}"
+
+
+@dataclass(slots=True, eq=False)
+class Bus(Element):
+    base_kv: float
+    voltage_limits_pu: Interval
+    number: int | None = None  # None if the model has no number for it.
+    in_service: bool = True
+    is_reference: bool = False
+    load_mva: complex = 0j
+    shunt_mva: complex = 0j  # G + jB, at 1 pu.
+    aliases: list[tuple[str, str]] = field(default_factory=list)  # The identifier and name of each further part.
+
+    def list_names(self) -> list[tuple[str, str]]:
+        return [(self.id, self.name), *self.aliases]
+
+
+@dataclass(slots=True, eq=False)
+class Generator(Element):
+    bus: Bus
+    in_service: bool
+    p_limits_mw: Interval
+    q_limits_mvar: Interval
+    capability_curve: tuple[float, ...] = (0.0,) * 6
+    q_per_p: float = math.nan
+    requires_cost: bool = True  # Otherwise it has no cost, unless a row of the cost table names it.
+
+
+@dataclass(slots=True, eq=False)
+class Branch(Element):
+    ends: tuple[Bus, Bus]
+    in_service: bool
+    impedance_pu: complex
+    rating_mva: float  # 0 for no limit.
+    charging_pu: float = 0.0
+    end_shunts_pu: tuple[complex, complex] = (0j, 0j)
+    tap_ratio: float = 1.0
+    shift_deg: float = 0.0
+    can_close: bool = True  # False for an open branch that would be misrepresented in service.
+
+
+@dataclass(slots=True, eq=False)
+class DcLine(Element):
+    """A line that is held at its schedule."""
+
+    ends: tuple[Bus, Bus]
+    in_service: bool
+    taken_mw: float = 0.0
+    delivered_mw: float = 0.0
+    q_limits_mvar: tuple[Interval, Interval] = ((0.0, 0.0), (0.0, 0.0))
+
+
+@dataclass(frozen=True, slots=True)
+class Elements:
+    buses: list[Bus]
+    generators: list[Generator]
+    branches: list[Branch]
+    dc_lines: list[DcLine]
+    warnings: list[str]

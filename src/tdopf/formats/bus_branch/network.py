@@ -1,0 +1,216 @@
+"""Validation of elements, and their conversion to the arrays of a transmission network."""
+
+import cmath
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from tdopf.formats.bus_branch.bus_numbers import assign_bus_numbers
+from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus, DcLine, Element, Elements, Generator, Interval
+from tdopf.model.arrays import IndexArray
+from tdopf.model.capability import compute_active_power_range
+from tdopf.model.errors import InputError
+from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork
+
+_SMALLEST_REACTANCE_PU = 1e-5  # Replaces a zero impedance.
+_ZERO_IMPEDANCE_PU = 1e-7  # A winding of a star equivalent can cancel to a rounding error.
+
+
+@dataclass(frozen=True, slots=True)
+class ConversionTask:
+    data: bytes
+    bus_numbers: dict[str, int]  # By normalized identifier or name.
+    default_voltage_limits_pu: Interval
+
+
+@dataclass(frozen=True, slots=True)
+class ElementName:
+    element: str  # Such as gen.7.
+    id: str
+    name: str
+
+
+@dataclass(frozen=True, slots=True)
+class ConvertedModel:
+    network: TransmissionNetwork  # Its costs are zero, and its islands are not resolved.
+    names: list[ElementName]
+    requires_cost: list[bool]  # Per generator.
+    warnings: list[str]
+
+    def select_names(self, class_name: str) -> list[ElementName]:
+        return [name for name in self.names if name.element.startswith(f"{class_name}.")]
+
+
+def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> ConvertedModel:
+    """Convert ``elements``, which this modifies; raise ``InputError`` with every invalid element."""
+    numbers = assign_bus_numbers(elements.buses, bus_numbers)
+    for generator in elements.generators:
+        generator.in_service &= generator.bus.in_service
+    links: list[Branch | DcLine] = [*elements.branches, *elements.dc_lines]
+    for link in links:
+        link.in_service &= link.ends[0].in_service and link.ends[1].in_service
+    if problems := list(_list_problems(elements)):
+        raise InputError(*problems)
+
+    bus_index = {bus: index for index, bus in enumerate(numbers)}
+    network = TransmissionNetwork(
+        BASE_MVA,
+        _build_buses(numbers),
+        _build_generators(elements.generators, bus_index),
+        _build_branches(elements.branches, bus_index, elements.warnings),
+        dc_lines=_build_dc_lines(elements.dc_lines, bus_index),
+    )
+    names = [
+        ElementName(f"bus.{number}", identifier.strip(), name.strip())
+        for bus, number in numbers.items()
+        for identifier, name in bus.list_names()
+    ]
+    for class_name, rows in (
+        ("gen", elements.generators),
+        ("branch", elements.branches),
+        ("dcline", elements.dc_lines),
+    ):
+        names += _list_row_names(class_name, rows)
+    return ConvertedModel(network, names, [item.requires_cost for item in elements.generators], elements.warnings)
+
+
+def _list_row_names(class_name: str, rows: Sequence[Element]) -> list[ElementName]:
+    return [ElementName(f"{class_name}.{row}", item.id.strip(), item.name.strip()) for row, item in enumerate(rows, 1)]
+
+
+def _list_problems(elements: Elements) -> Iterator[str]:
+    """Check the elements in service. The others are checked when a forecast returns them to service."""
+    for bus in elements.buses:
+        yield from _check_finite(bus, {"load": bus.load_mva, "shunt": bus.shunt_mva, "base voltage": bus.base_kv})
+        if bus.in_service:
+            yield from _check_interval(bus, "voltage", bus.voltage_limits_pu, "pu")
+    for generator in elements.generators:
+        if generator.in_service:
+            yield from _check_interval(generator, "active power", generator.p_limits_mw, "MW")
+            yield from _check_interval(generator, "reactive power", generator.q_limits_mvar, "Mvar")
+    for branch in elements.branches:
+        yield from _check_finite(branch, {"shunt admittance": branch.charging_pu + sum(branch.end_shunts_pu)})
+        if branch.in_service:
+            yield from _check_finite(branch, {"impedance": branch.impedance_pu, "phase shift": branch.shift_deg})
+            if not 0 < branch.tap_ratio < math.inf:
+                yield branch.format_problem(f"its ratio is {branch.tap_ratio:g}; expected a positive number")
+            if not branch.rating_mva >= 0:
+                yield branch.format_problem(f"its rating is {branch.rating_mva:g} MVA; expected at least 0")
+    for line in elements.dc_lines:
+        if line.in_service:
+            yield from _check_finite(line, {"scheduled power": line.taken_mw, "delivered power": line.delivered_mw})
+            for limits in line.q_limits_mvar:
+                yield from _check_interval(line, "reactive power", limits, "Mvar")
+            if line.ends[0] is line.ends[1]:
+                yield line.format_problem("both ends are on the same bus")
+
+
+def _check_finite(element: Element, values: dict[str, complex]) -> Iterator[str]:
+    for quantity, value in values.items():
+        if not cmath.isfinite(value):
+            yield element.format_problem(f"its {quantity} is {value:g}; expected a finite number")
+
+
+def _check_interval(element: Element, quantity: str, limits: Interval, unit: str) -> Iterator[str]:
+    lowest, highest = limits
+    if not highest - lowest >= 0:
+        yield element.format_problem(f"its minimum {quantity} {lowest:g} {unit} exceeds its maximum {highest:g} {unit}")
+
+
+def _collect_field(elements: Sequence[Element], field: str, dtype: type = float) -> np.ndarray:
+    return np.array([getattr(element, field) for element in elements], dtype)
+
+
+def _find_end_indices(links: Sequence[Branch | DcLine], end: int, bus_index: dict[Bus, int]) -> IndexArray:
+    return np.array([bus_index[link.ends[end]] for link in links], np.int32)
+
+
+def _build_buses(numbers: dict[Bus, int]) -> Buses:
+    buses = list(numbers)
+    load, shunt = _collect_field(buses, "load_mva", complex), _collect_field(buses, "shunt_mva", complex)
+    lowest, highest = _collect_field(buses, "voltage_limits_pu").reshape(-1, 2).T.copy()
+    return Buses(
+        number=np.array(list(numbers.values()), np.int64),
+        in_service=_collect_field(buses, "in_service", bool),
+        is_reference=_collect_field(buses, "is_reference", bool),
+        load_mw=load.real.copy(),
+        load_mvar=load.imag.copy(),
+        shunt_mw=shunt.real.copy(),
+        shunt_mvar=shunt.imag.copy(),
+        base_kv=_collect_field(buses, "base_kv"),
+        voltage_min_pu=lowest,
+        voltage_max_pu=highest,
+    )
+
+
+def _build_generators(items: list[Generator], bus_index: dict[Bus, int]) -> Generators:
+    if not items:
+        raise InputError("the model has no generator")
+    p_min, p_max = _collect_field(items, "p_limits_mw").T.copy()
+    q_min, q_max = _collect_field(items, "q_limits_mvar").T.copy()
+    curve, q_per_p = _collect_field(items, "capability_curve"), _collect_field(items, "q_per_p")
+    generators = Generators(
+        bus_index=np.array([bus_index[item.bus] for item in items], np.int32),
+        in_service=_collect_field(items, "in_service", bool),
+        p_min_mw=p_min,
+        p_max_mw=p_max,
+        q_min_mvar=q_min,
+        q_max_mvar=q_max,
+        cost_polynomial=np.zeros((len(items), 3)),
+        segment_generator=np.empty(0, np.int32),
+        segment_slope=np.empty(0),
+        segment_intercept=np.empty(0),
+        capability_curve=curve if curve.any() else None,
+        q_per_p=None if np.isnan(q_per_p).all() else q_per_p,
+    )
+    lowest, highest = compute_active_power_range(generators)
+    if len(rows := np.flatnonzero(generators.in_service & ~(lowest <= highest))):
+        problem = "no output within its limits is on or inside its capability curve"
+        raise InputError(*(items[row].format_problem(problem) for row in rows))
+    return generators
+
+
+def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: list[str]) -> Branches:
+    impedance = _collect_field(items, "impedance_pu", complex)
+    if len(shorted := np.flatnonzero(np.abs(impedance) < _ZERO_IMPEDANCE_PU)):
+        impedance[shorted] = 1j * _SMALLEST_REACTANCE_PU
+        warnings.append(
+            f"{len(shorted)} branch(es) of zero impedance get a reactance of {_SMALLEST_REACTANCE_PU:g} pu; "
+            f"the first is {items[shorted[0]].id.strip()}"
+        )
+    impedance[~_collect_field(items, "can_close", bool)] = 0  # A forecast cannot close a branch of zero impedance.
+    rating, end_shunts = _collect_field(items, "rating_mva"), _collect_field(items, "end_shunts_pu", complex)
+    return Branches(
+        from_index=_find_end_indices(items, 0, bus_index),
+        to_index=_find_end_indices(items, 1, bus_index),
+        in_service=_collect_field(items, "in_service", bool),
+        resistance_pu=impedance.real.copy(),
+        reactance_pu=impedance.imag.copy(),
+        charging_pu=_collect_field(items, "charging_pu"),
+        tap_ratio=_collect_field(items, "tap_ratio"),
+        shift_deg=_collect_field(items, "shift_deg"),
+        rating_mva=np.where(rating == 0, np.inf, rating),
+        angle_min_deg=np.full(len(items), -np.inf),
+        angle_max_deg=np.full(len(items), np.inf),
+        end_shunt_pu=end_shunts if end_shunts.any() else None,
+    )
+
+
+def _build_dc_lines(items: list[DcLine], bus_index: dict[Bus, int]) -> DcLines | None:
+    if not any(item.in_service for item in items):
+        return None
+    q_limits = _collect_field(items, "q_limits_mvar")
+    return DcLines(
+        from_index=_find_end_indices(items, 0, bus_index),
+        to_index=_find_end_indices(items, 1, bus_index),
+        in_service=_collect_field(items, "in_service", bool),
+        p_min_mw=_collect_field(items, "taken_mw"),
+        p_max_mw=_collect_field(items, "taken_mw"),
+        q_min_mvar=q_limits[:, :, 0].copy(),
+        q_max_mvar=q_limits[:, :, 1].copy(),
+        loss_mw=_collect_field(items, "taken_mw") - _collect_field(items, "delivered_mw"),
+        loss_per_mw=np.zeros(len(items)),
+        cost=CostCurves(np.zeros((len(items), 3)), np.empty(0, np.int32), np.empty(0), np.empty(0)),
+    )

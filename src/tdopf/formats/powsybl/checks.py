@@ -1,0 +1,120 @@
+"""Checks for the parts of a CGMES model that pypowsybl would omit or replace by a default, without an error."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from tdopf.formats.powsybl.archive import Archive, CimObject
+from tdopf.model.errors import InputError
+
+_NODE_PROPERTIES = ("Terminal.TopologicalNode", "Terminal.ConnectivityNode")
+_BOUNDARY_REFERENCES = (*_NODE_PROPERTIES, "VoltageLevel.BaseVoltage")
+# By class: a property that only the SSH profile gives.
+_STEADY_STATE_PROPERTIES = {
+    class_name: name
+    for name, class_names in {
+        "EnergyConsumer.p": "EnergyConsumer ConformLoad NonConformLoad StationSupply",
+        "RotatingMachine.p": "SynchronousMachine AsynchronousMachine",
+        "EquivalentInjection.p": "EquivalentInjection",
+        "ExternalNetworkInjection.p": "ExternalNetworkInjection",
+        "EnergySource.activePower": "EnergySource",
+    }.items()
+    for class_name in class_names.split()
+}
+_EXPONENTS = ("pVoltageExponent", "qVoltageExponent")
+_VOLTAGE_DEPENDENT_SHARES = ("pConstantCurrent", "qConstantCurrent", "pConstantImpedance", "qConstantImpedance")
+_CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
+
+
+def check_archive(archive: Archive) -> None:
+    """Raise ``InputError`` for a missing profile, or for a load that depends on its voltage."""
+    if problems := list(_list_missing_profiles(archive)) or list(_list_voltage_dependent_loads(archive)):
+        raise InputError(*problems)
+
+
+def _list_missing_profiles(archive: Archive) -> Iterator[str]:
+    """Find them from the objects, because the headers do not show that one of several models lacks a profile."""
+    objects = archive.objects
+    terminals = [terminal for group in archive.group_terminals().values() for terminal in group]
+    if not terminals:
+        yield "the EQ (equipment) profile is missing: no XML file in the archive defines equipment"
+    evidence = {
+        "EQ (equipment) profile": [
+            f"{item.format_label()} has no equipment"
+            for item in objects.values()
+            if terminals and item.class_name == "Terminal" and "Terminal.ConductingEquipment" not in item.properties
+        ],
+        "TP (topology) profile": [
+            f"{terminal.format_label()} has no node"
+            for terminal in terminals
+            if not _get_node_id(terminal) and terminal.id not in archive.boundary_ids
+        ],
+        "SSH (steady state hypothesis) profile": [
+            f"{item.format_label()} has no {name}"
+            for item in objects.values()
+            if (name := _STEADY_STATE_PROPERTIES.get(item.class_name)) and name not in item.properties
+        ],
+        "boundary set (EQ_BD, TP_BD)": [
+            f"{item.format_label()} refers to the undefined {name.partition('.')[2]} {target!r}"
+            for item in objects.values()
+            for name in _BOUNDARY_REFERENCES
+            if (target := item.properties.get(name)) and target not in objects
+        ],
+    }
+    for profile, findings in evidence.items():
+        if findings:
+            yield f"the {profile} is missing or incomplete for {len(findings)} object(s): {findings[0]}"
+
+
+def _get_node_id(terminal: CimObject) -> str:
+    return next(filter(None, map(terminal.properties.get, _NODE_PROPERTIES)), "")
+
+
+def _list_connected_equipment(archive: Archive) -> Iterator[tuple[CimObject, list[CimObject]]]:
+    for identifier, terminals in archive.group_terminals().items():
+        is_connected = any(terminal.properties.get("ACDCTerminal.connected") != "false" for terminal in terminals)
+        if is_connected and identifier not in archive.out_of_service_ids:
+            yield archive.objects.get(identifier, CimObject(identifier, "undefined equipment")), terminals
+
+
+def _list_voltage_dependent_loads(archive: Archive) -> Iterator[str]:
+    for load, _ in _list_connected_equipment(archive):
+        if response := archive.objects.get(load.properties.get("EnergyConsumer.LoadResponse", "")):
+            values = {name.partition(".")[2]: value for name, value in response.properties.items()}
+            names = _EXPONENTS if values.get("exponentModel") == "true" else _VOLTAGE_DEPENDENT_SHARES
+            if used := [f"{name} = {values[name]}" for name in names if not _is_zero(values.get(name) or "0")]:
+                yield f"{load.format_label()}: voltage-dependent loads are not supported: {', '.join(used)}"
+
+
+def _is_zero(text: str) -> bool:
+    try:
+        return float(text) == 0
+    except ValueError:
+        return False
+
+
+def check_imported_equipment(archive: Archive, network: Any) -> None:
+    """Raise ``InputError`` for connected equipment that is not in pypowsybl's ``network``."""
+    imported_ids = {*network.get_identifiables().index, *network.get_aliases()["alias"]}
+    problems = []
+    for item, terminals in _list_connected_equipment(archive):
+        node_ids = set(map(_get_node_id, terminals))
+        is_internal_switch = "Switch.open" in item.properties and len(node_ids) == 1
+        # An injection at a boundary point becomes part of the line to that point.
+        is_exchange = item.class_name == "EquivalentInjection" and any(
+            terminals[0].properties.get(name) in archive.boundary_ids for name in _NODE_PROPERTIES
+        )
+        is_without_effect = item.class_name in _CLASSES_WITHOUT_EFFECT or item.properties.get("Switch.open") == "true"
+        if not (item.id in imported_ids or is_internal_switch or is_exchange or is_without_effect):
+            problems.append(f"{item.format_label()}: this class, or its data or connection, is not supported")
+    if problems:
+        raise InputError(*problems)
+
+
+def check_supported_elements(network: Any) -> None:
+    tables = {
+        "voltage angle limits": network.get_voltage_angle_limits(),
+        "connected grounds": network.get_grounds().query("connected"),
+        "converters of a detailed DC network": network.get_voltage_source_converters(),
+    }
+    if problems := [f"{name} are not supported: {table.index[0]}" for name, table in tables.items() if len(table)]:
+        raise InputError(*problems)
