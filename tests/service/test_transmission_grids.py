@@ -93,9 +93,9 @@ def test_dc_line_is_published_verified_and_exported(client, tmp_path):
 
 @pytest.mark.parametrize("suffix", ["raw", "zip"])
 def test_raw_and_cgmes_models_are_added_and_solved_with_a_feeder(cluster, client, tmp_path, suffix):
-    powsybl, path, settings = pytest.importorskip("pypowsybl.network"), RAW_TRANSMISSION, {}
+    path, settings = RAW_TRANSMISSION, {}
     if suffix == "zip":
-        powsybl.load(RAW_TRANSMISSION).save(path := tmp_path / "model.zip", "CGMES")
+        pytest.importorskip("pypowsybl.network").load(RAW_TRANSMISSION).save(path := tmp_path / "model.zip", "CGMES")
         (tmp_path / "buses.csv").write_text("id,bus\nEAST,30\n")
         settings["bus_numbers"] = "buses.csv"
     (tmp_path / "costs.csv").write_text("generator,cost_per_mwh\n*,20\n")

@@ -167,7 +167,8 @@ def isolate_unloaded_bus(network):
 
 def reduce_to_one_bus(network):
     def select_rows(table, rows):
-        return replace(table, **{field.name: getattr(table, field.name)[rows] for field in fields(table)})
+        columns = {field.name: getattr(table, field.name) for field in fields(table)}
+        return replace(table, **{name: values[rows] for name, values in columns.items() if values is not None})
 
     network = update_rows(network, "generators", ..., bus_index=0, p_min_mw=0)
     return replace(network, buses=select_rows(network.buses, [0]), branches=select_rows(network.branches, []))

@@ -82,15 +82,13 @@ def _apply_power_factor(record: Record, generator: Generator, mode: int) -> None
     if not 0 < abs(power_factor) <= 1:
         raise record.create_field_error("WPF", "expected a nonzero power factor from -1 to 1")
     q_per_p = math.sqrt(1 - power_factor**2) / power_factor
-    largest_mw = max(map(abs, generator.p_limits_mw))
-    largest_mvar = abs(q_per_p) * largest_mw
-    generator.q_limits_mvar = (-largest_mvar, largest_mvar)
-    if largest_mvar and mode == _FIXED_POWER_FACTOR:
+    generator.q_limits_mvar = (-math.inf, math.inf) if q_per_p else (0.0, 0.0)  # A forecast may exceed PT.
+    if q_per_p and mode == _FIXED_POWER_FACTOR:
         generator.q_per_p = q_per_p
-    elif largest_mvar:
+    elif q_per_p:
         # The region |Q| <= q_per_p * |P| is convex only for one sign of P, so a generating unit does not consume.
-        end_mw = largest_mw if generator.p_limits_mw[1] > 0 else -largest_mw
-        generator.capability_curve = (0.0, end_mw, 0.0, 0.0, -largest_mvar, largest_mvar)
+        end_mw = -1.0 if generator.p_limits_mw[1] < 0 else 1.0
+        generator.capability_curve = (0.0, end_mw, 0.0, 0.0, -abs(q_per_p), abs(q_per_p))
 
 
 def convert_facts_device(record: Record, context: Context) -> Generator | None:

@@ -68,7 +68,7 @@ def _list_specifications(version: int) -> dict[str, str]:
         "VSC DC": f"NAME MDC=1 RDC {_OWNERS}",
         "voltage-source converter": "IBUS TYPE [MODE] DCSET [ACSET] ALOSS=0 BLOSS=0 MINLOSS=0 SMAX=0 IMAX=0 [PWF] "
         f"MAXQ=9999 MINQ=-9999 [VSREG] {node} [RMPCT] {last_node}",
-        "multi-terminal DC": "NAME NCONV NDCBS NDCLN MDC=0 [VCONV VCMOD VCONVN]",
+        "multi-terminal DC": "[NAME] NCONV NDCBS NDCLN MDC=0 [VCONV VCMOD VCONVN]",
         "multi-section line": "[I J ID MET DUM1 DUM2 DUM3 DUM4 DUM5 DUM6 DUM7 DUM8 DUM9]",
         "zone": "[I ZONAME]",
         "inter-area transfer": "[ARFROM ARTO TRID PTRAN]",
@@ -79,8 +79,8 @@ def _list_specifications(version: int) -> dict[str, str]:
         f"[RMPCT RMIDNT] BINIT=0 [{blocks}] {last_node}",
         "induction machine": "I ID=1 STATUS=1 [SCODE DCODE AREA ZONE OWNER TCODE BCODE MBASE RATEKV PCODE PSET "
         "H A B D E RA XA XM R1 X1 R2 X2 X3 E1 SE1 E2 SE2 IA1 IA2 XAMULT]",
-        "substation": "IS [NAME LATI LONG SRG]",
-        "substation node": "NI [NAME] I STATUS=1 [VM VA]",
+        "substation": "[IS NAME LATI LONG SRG]",
+        "substation node": "NI [NAME I] STATUS=1 [VM VA]",
         "substation switch": "NI NJ [CKT NAME TYPE] STATUS=1 [NSTAT X RATE1 RATE2 RATE3]",
         "substation terminal": "I NI TYPE KEY1 KEY2 KEY3",  # The keys are the equipment's other buses, then its ID.
     }

@@ -18,7 +18,7 @@ _QUOTED_LENGTH = 40
 
 def split_fields(line: str) -> list[str]:
     """Return the fields of ``line`` without their quotes, up to the last that is not empty."""
-    matches = _FIELD.findall(CONTROL_CHARACTER.sub(" ", line).strip())
+    matches = _FIELD.findall(CONTROL_CHARACTER.sub(" ", line).replace("\N{NO-BREAK SPACE}", " ").strip())
     fields = [plain or single.replace("''", "'") or double for single, double, plain in matches]
     while fields and not fields[-1]:
         fields.pop()
