@@ -44,6 +44,25 @@ positions with margins of 0.00007 to 0.0022 pu.
 not exact. On 24 further seeds it lost 2 of 101 cases: one has no whole positions, and the exact program had solved the
 other. Such a case ends as `did not converge`, without naming the feeder.
 
+## Moves that cost more than holding
+
+A substation's tap and its bus's voltage are substitutes. The relaxed cost of a move is below its real cost, so the relaxed solution
+moves both, and at the new voltage the trial of holding is infeasible. One feeder took three tap steps for 3,219.00 $/h, where
+enumeration finds 3,215.10. No feeder can see that by itself, so the master now saves the converged solution, solves with all devices held,
+searches again from there, and keeps the cheapest.
+
+| Random grids of 1 to 3 feeders, 96 per row | Costlier than holding: before | After | Mean iterations: before | After |
+|---|---|---|---|---|
+| Development seeds; held run from a barrier of 3e-3 | 10 of 81 | 1 | 19.2 | 26.7 |
+| The same from `rounded_barrier`, 3e-4 | 10 of 81 | 0 | 19.2 | 26.6 |
+| Unseen seeds, final design | 28 of 86 | 0 | 17.4 | 25.7 |
+
+The first design searched again only if holding had won. It left the example at 3,219.00: holding costs 3,221.97, and one capacitor step from there gives 3,215.10.
+
+On 40 afternoon intervals of the real day, holding won 5 of 38 comparisons with 24 feeders and 1 of 40 with 200, each time by
+at most 2e-6 of the cost, and a comparison took 5 to 22 iterations. That would miss the iteration targets, so
+`holding_feeder_limit` is 32. Not tried: a relaxed cost that is linear in the steps, which would remove the cause at every size.
+
 ## Open
 
 A repeated forecast takes 12 iterations with devices against 8 without, because the solve returns to a barrier of 3e-3

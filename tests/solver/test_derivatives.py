@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from tdopf.solver.feeder.devices import DeviceMoves
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.reply import build_reply
 from tdopf.solver.feeder.subproblem import Subproblem
@@ -37,7 +38,7 @@ def compute_exact_reply(formulation, conditions, parameters):
     subproblem.regularization = 0.0
     subproblem.restore_linearization()
     assert max(subproblem.residuals.primal, subproblem.residuals.dual) < 1e-7
-    return np.array(build_reply(subproblem, PENALTY))
+    return np.array(build_reply(subproblem, PENALTY, DeviceMoves()))
 
 
 @pytest.fixture(scope="module", params=[*FEEDER_FIXTURES, "regulators+devices", "open_delta+devices"])

@@ -110,6 +110,35 @@ def test_total_cost_is_never_above_that_of_holding(grid, name, scale):
         assert (count_device_steps(grid, held, optimized) > 0) == (scale < 1)
 
 
+def read_tap_changer_grid(directory, seed):
+    """Return a grid in which the substation's tap and the transmission voltage can substitute for each other."""
+    rng = np.random.default_rng(seed)
+    (directory / "f.dss").write_text(f"""New Circuit.f basekv=115
+        New Transformer.t buses=[sourcebus a] conns=[delta wye] kvs=[115 12.47] kvas=[10000 10000] xhl=7
+        New RegControl.t transformer=t winding=2 vreg={rng.uniform(121, 125):.1f} band=2 ptratio=60
+        New Line.l bus1=a bus2=b r1=0.3 x1=0.4 length={rng.uniform(2, 5):.2f} normamps=600
+        New Load.b bus1=b kv=12.47 kw=5000 kvar=1750 model={rng.choice([1, 5])}
+        New Generator.g bus1=b kv=12.47 kw=400 minkvar=-100 maxkvar=150
+        New Capacitor.c bus1=b kv=12.47 numsteps=2 kvar=[300 300] states=[1 0]
+        New CapControl.c capacitor=c element=line.l type=voltage onsetting=60 offsetting=160
+        Set VoltageBases=[115 12.47]
+        CalcVoltageBases""")
+    rows = {
+        "feeder_rows": [{"feeder": "f", "bus": 2, "model": "f.dss", "voltage_min_pu": rng.uniform(0.97, 1.0)}],
+        "der_cost_rows": [{"feeder": "f", "element": "generator.g", "cost_per_mwh": 90}],
+    }
+    return read_grid_directory(
+        write_grid_directory(directory, **rows, optimize_discrete_controls=True), process_count=1
+    )
+
+
+@pytest.mark.parametrize("seed", [0, 2, 13, 18, 20])
+def test_moves_never_cost_more_than_holding_at_another_bus_voltage(tmp_path, seed):
+    grid = read_tap_changer_grid(tmp_path, seed)
+    held, optimized = (solve_grid(grid, create_forecast(grid, hold=np.full(2, x)), process_count=1) for x in (1.0, 0.0))
+    assert compute_total_cost(optimized) <= (1 + 1e-7) * compute_total_cost(held)
+
+
 def test_each_step_adds_its_operation_cost(grid):
     grid = enable_discrete_controls(set_secondary_cost_scale(select_feeder(grid, "regulators"), 0.1))
     own = grid.feeders[0].conditions

@@ -1,6 +1,7 @@
 """A subproblem's regulators and capacitors: their allowed whole positions, and fixing them there."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -48,6 +49,24 @@ def hold_devices(subproblem: Subproblem, devices: Sequence[Device], conditions: 
     for index, device in enumerate(devices):
         device_range = DeviceRange(device, conditions)
         fix_device(subproblem, index, device_range.values[device_range.present])
+
+
+class DeviceMoves(NamedTuple):
+    device_count: float = 0.0
+    operation_cost: float = 0.0  # Scaled.
+
+
+def measure_device_moves(
+    subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions
+) -> DeviceMoves:
+    """Compare the fixed devices' positions with those of ``hold_devices``."""
+    device_count, step_count = 0, 0.0
+    for device, value in zip(devices, subproblem.iterate.control[subproblem.first_ratio :].tolist(), strict=True):
+        device_range = DeviceRange(device, conditions)
+        position = device_range.list_nearest_positions(value)[0]
+        device_count += position != device_range.present
+        step_count += device_range.step_counts[position] - device_range.step_counts[device_range.present]
+    return DeviceMoves(device_count, subproblem.price_scale * conditions.device_operation_cost * step_count)
 
 
 def find_held_devices(devices: Sequence[Device], conditions: FeederConditions, policy: DevicePolicy) -> BoolArray:

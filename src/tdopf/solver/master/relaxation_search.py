@@ -14,7 +14,7 @@ from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.diagnosis import explain_infeasibility, find_causes
 from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.loop import Observer
-from tdopf.solver.protocol import Reply
+from tdopf.solver.protocol import Action, Reply
 
 
 class RelaxationSearch:
@@ -104,7 +104,7 @@ class RelaxationSearch:
         """Move every device to a whole position, and return the feeders that this leaves outside their limits."""
         iterate = self._iterate
         has_devices = iterate.replies[:, Reply.RELAXED_DEVICE_COUNT] > 0
-        iterate.recenter(iterate.barrier, rounds_devices=True)
+        iterate.recenter(iterate.barrier, Action.ROUND)
         is_violated = iterate.replies[:, Reply.VIOLATION] > self._options.feasibility_tolerance
         return np.flatnonzero(has_devices & is_violated).tolist()
 

@@ -1,5 +1,6 @@
 """The master's warm start: its stored form, and the barrier from which it continues."""
 
+import zlib
 from dataclasses import replace
 
 import numpy as np
@@ -9,20 +10,29 @@ from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
 from tdopf.solver.transmission.start import export_iterate, import_iterate
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
+
+
+def _compute_header(problem: MasterProblem) -> list[int]:
+    """Return the format's version, and a checksum of the buses of every row, since the iterate is stored by row."""
+    network, branches = problem.network, problem.network.branches
+    columns = (network.buses.number, network.generators.bus_index, branches.from_index, branches.to_index)
+    return [_FORMAT_VERSION, zlib.crc32(np.concatenate(columns, dtype="<i8").tobytes())]
 
 
 def encode_warm_start(problem: MasterProblem, master: MasterIterate) -> bytes:
-    return np.append([_FORMAT_VERSION, problem.cost_scale], export_iterate(problem, master)).tobytes()
+    return np.append([*_compute_header(problem), problem.cost_scale], export_iterate(problem, master)).tobytes()
 
 
 def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterate | None:
     """Return the stored iterate at the cost scale of ``problem``, or None if it is of another format or network."""
     stored = np.frombuffer(warm_start)
-    warm = import_iterate(problem, stored[2:], problem.options.warm_barrier) if stored[0] == _FORMAT_VERSION else None
+    if stored[:2].tolist() != _compute_header(problem):
+        return None
+    warm = import_iterate(problem, stored[3:], problem.options.warm_barrier)
     if warm is None:
         return None
-    ratio = problem.cost_scale / stored[1]
+    ratio = problem.cost_scale / stored[2]
     return replace(warm, y=ratio * warm.y, z=ratio * warm.z)
 
 
