@@ -162,6 +162,34 @@ def test_rotated_token_overlaps_with_the_earlier_one_on_every_gateway(cluster, c
             assert (revoked.get("/v1/health").status_code, current.get("/v1/health").status_code) == (401, 200)
 
 
+@pytest.mark.parametrize("copy", ["absent", "damaged", "outdated"])
+def test_revoked_token_stays_revoked_on_a_gateway_that_starts_without_a_quorum(cluster, client, copy):
+    def read_statuses():
+        with open_http(cluster, cluster.tokens.submit) as revoked, open_http(cluster, token) as current:
+            return tuple(session.get("/v1/grids/-/results/-").status_code for session in (revoked, current))
+
+    copy_path = cluster.directory.get_node_directory("gateway-0") / "token-rotations.json"
+    token = client.rotate_token("submit", overlap_seconds=0)
+    wait_until(lambda: get_statuses(cluster, cluster.tokens.submit) == {401})
+    expected = read_statuses()
+    assert expected[1] not in (401, 503)
+    for name in ("gateway-0", "etcd-0", "etcd-1"):
+        cluster.stop_node(name)
+    if copy == "absent":
+        copy_path.unlink()
+    else:
+        copy_path.write_text("{}" if copy == "outdated" else "{")
+    cluster.start_node("gateway-0")
+    try:
+        # The stopped members may answer from their directories, and so complete a majority.
+        assert read_statuses() in [expected, *([] if copy == "outdated" else [(503, 503), (503, expected[1])])]
+    finally:
+        for name in ("etcd-0", "etcd-1"):
+            cluster.start_node(name, wait=False)
+        cluster.wait_until_ready()
+    wait_until(lambda: read_statuses() == expected)
+
+
 def test_admin_token_without_overlap_can_be_repeated_by_the_client_that_it_revoked(cluster, client):
     token = client.rotate_token("admin", overlap_seconds=0)
     wait_until(lambda: get_statuses(cluster, cluster.tokens.admin) == {401})

@@ -5,16 +5,18 @@ import hmac
 from contextlib import suppress
 from enum import IntEnum
 
-from msgspec import json
+from msgspec import DecodeError, json
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.tokens import (
     Rotations,
     compute_token_digest,
     decode_rotations,
+    read_replica_rotations,
     resolve_rotations,
     rotate_token,
 )
+from tdopf.cluster.config.schema import Role, compute_majority
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Put
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
@@ -22,6 +24,7 @@ from tdopf.filesystem.durability import write_durably
 from tdopf.service.errors import HttpError
 
 _REFRESH_TIMEOUT_SECONDS = 1.0
+_POLL_INTERVAL_SECONDS = 1.0
 
 
 class Access(IntEnum):
@@ -34,36 +37,53 @@ class Access(IntEnum):
 
 
 class AccessControl:
-    """Follows the rotations in etcd, and keeps a copy on disk for a start while etcd has no quorum."""
+    """Follows the rotations in etcd, and keeps a copy on disk for a start while etcd has no quorum.
+
+    ``tokens.json`` alone may hold a revoked token, so a gateway accepts no token until it knows the rotations.
+    """
 
     def __init__(self, context: NodeContext) -> None:
+        self._context = context
         self._etcd = context.etcd
         self._file_tokens = context.tokens
         self._copy_path = context.data_directory / "token-rotations.json"
-        self._stored = json.decode(self._copy_path.read_bytes(), type=Rotations) if self._copy_path.exists() else {}
+        self._copy: Rotations | None = None
+        with suppress(OSError, UnicodeDecodeError, DecodeError):
+            self._copy = json.decode(self._copy_path.read_bytes(), type=Rotations)
+        self._copy_lock = asyncio.Lock()
+        self._needs_members, self._has_polled_members = asyncio.Event(), asyncio.Event()
+        self._has_read_majority = False
+        self._stored = self._copy or {}
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
 
     async def follow_rotations(self) -> None:
-        async for snapshot in self._etcd.watch_prefix(keys.TOKENS):
-            self._adopt_rotations(decode_rotations(snapshot.values()))
-            with suppress(OSError):  # A full disk must not stop the gateway.
-                if self._stored:
-                    await asyncio.to_thread(write_durably, self._copy_path, json.encode(self._stored))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._poll_members())
+            async for snapshot in self._etcd.watch_prefix(keys.TOKENS):
+                self._adopt_rotations(decode_rotations(snapshot.values()))
+                self._has_read_majority = True
+                await self._write_copy()
 
     async def refresh_rotations(self) -> None:
         with suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(_REFRESH_TIMEOUT_SECONDS):
                 items = await asyncio.gather(*(self._etcd.get(keys.TOKENS + scope) for scope in self._rotations))
             self._adopt_rotations(decode_rotations(filter(None, items)))
+            self._has_read_majority = True
 
     async def authorize_request(self, authorization: str, required: Access) -> Access:
         """Return the level of the token in the ``authorization`` header, if it is at least ``required``."""
         scheme, _, token = authorization.partition(" ")
         if scheme.lower() != "bearer":
             raise HttpError(401, "the header 'Authorization: Bearer TOKEN' is required")
-        if not (level := self._find_level(token.strip())):
+        if not self._has_read_majority:
+            self._needs_members.set()
+            await self._has_polled_members.wait()
+        if not (level := self._find_level(token.strip())) or not self._knows_rotations:
             await self.refresh_rotations()  # Another gateway may have just accepted the token.
             level = self._find_level(token.strip())
+        if not self._knows_rotations:
+            raise HttpError(503, "this gateway cannot check any token until it reaches a majority of the etcd members")
         if not level:
             raise HttpError(401, "the token is not valid for this cluster")
         if level < required:
@@ -83,7 +103,36 @@ class AccessControl:
             is_unchanged = Compare.mod_revision(key, item.mod_revision if item else 0)
             if (await self._etcd.transact([is_unchanged], [Put(key, json.encode(rotation))])).succeeded:
                 self._adopt_rotations({scope: rotation})
-                return
+                return await self._write_copy()
+
+    @property
+    def _knows_rotations(self) -> bool:
+        return self._has_read_majority or self._copy is not None
+
+    async def _poll_members(self) -> None:
+        """Learn, without a quorum, what was rotated while this gateway was down.
+
+        A member that has not served answers from a copy of its directory, so an ordinary start does not ask.
+        """
+        await self._needs_members.wait()
+        while not (self._has_read_majority and self._has_polled_members.is_set()):
+            replicas = await read_replica_rotations(self._context)
+            for rotations in replicas:
+                self._adopt_rotations(rotations)
+            self._has_read_majority |= len(replicas) >= compute_majority(len(self._context.config.get_nodes(Role.ETCD)))
+            self._has_polled_members.set()
+            await self._write_copy()
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _write_copy(self) -> None:
+        async with self._copy_lock:
+            if self._knows_rotations and (rotations := self._stored) != self._copy:
+                try:
+                    await asyncio.to_thread(write_durably, self._copy_path, json.encode(rotations))
+                    self._copy = rotations
+                except OSError:  # A full disk must neither stop the gateway nor leave it an outdated copy.
+                    with suppress(OSError):
+                        self._copy_path.unlink()
 
     def _adopt_rotations(self, rotations: Rotations) -> None:
         self._stored = self._stored | {
