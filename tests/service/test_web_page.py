@@ -269,8 +269,10 @@ def test_screening_is_shown_once_it_completes(cluster, client, crowded_grid, pag
     expect(page.locator("#outage-count")).to_have_text("pending")
     page.unroute_all()
     summary, worst = screening.summary, screening.violations[0]
-    expect(page.locator("#outage-count")).to_have_text(str(summary.violating_count + summary.unsolved_count))
-    rows = page.locator("#contingencies tbody tr")
+    insecure = {row.outage for row in screening.violations}
+    insecure |= {row.outage for row in screening.outages if row.status == "not_converged" or row.lost_load_mw > 0}
+    expect(page.locator("#outage-count")).to_have_text(str(len(insecure)))
+    rows = page.locator("#contingencies tbody").first.locator("tr")
     expect(rows).to_have_count(summary.violation_count)
     expect(rows.first.locator("td")).to_have_text([worst.outage, worst.element, f"{worst.value:.1f}", "35 MVA"])
 
@@ -343,10 +345,102 @@ def test_degraded_result_is_obvious(cluster, client, page, tmp_path):
     open_dashboard(page, cluster, "overloaded")
     expect(page.locator("#latest-state .bad")).to_have_text("degraded")
     expect(page.locator("#latest-alerts .bad")).to_contain_text("feeders beyond their emergency limits: 1")
-    expect(page.locator("#violations tbody tr")).to_have_count(summary.violation_count)
+    expect(page.locator("#violations tbody .name")).to_have_count(summary.violation_count)
+    expect(page.locator("#latest-alerts")).to_contain_text("feeders: radial")
+    expect(page.locator("#violations .bad .detail").first).to_contain_text("beyond the emergency limit of")
+    expect(page.locator("#cases .badge")).to_have_text(["degraded"])
+    assert "limit violation" not in page.text_content("#latest-note")
     publish_forecast(client, "overloaded", 1)
     expect(page.locator("#latest-state")).to_have_text("fresh")
     expect(page.locator("#violations")).to_be_hidden()
+
+
+def test_withdrawn_failure_is_no_longer_shown_as_current(cluster, client, grid, page):
+    publish_forecast(client, grid, 0)
+    failed = run_forecast(client, grid, 9, INFEASIBLE_FORECAST)
+    open_loaded_dashboard(page, cluster, grid)
+    expect(page.locator("#violations caption")).to_contain_text("10:45")
+    client.withdraw_case(grid, failed.case_id)
+    expect(page.locator("#violations")).to_be_hidden()
+    expect(page.locator("#branches table")).to_be_visible()
+    run_forecast(client, grid, 1, INFEASIBLE_FORECAST)
+    expect(page.locator("#violations caption")).to_contain_text("10:05")
+
+
+def test_failure_does_not_hide_the_feeders_of_a_degraded_result(cluster, crowded_grid, page):
+    row = {"element": "line.a", "limit": "current_max", "value": 2, "bound": 1, "unit": "A"}
+    violations = {"total_count": 100, "limits": [row | {"feeder": "first"}] * 99 + [row | {"feeder": "second"}]}
+
+    def degrade_result(route):
+        route.fulfill(json=route.fetch().json() | {"degraded": True, "violation_count": 100})
+
+    page.route(re.compile(r"/latest\?"), degrade_result)
+    page.route(re.compile(r"10%3A00%3A00Z-r0/violations"), lambda route: route.fulfill(json=violations))
+    open_loaded_dashboard(page, cluster, crowded_grid)
+    expect(page.locator("#violations caption")).to_contain_text(["Failed forecast", "Degraded result"])
+    expect(page.locator("#latest-alerts")).to_contain_text("feeders: first, second")
+    expect(page.locator("#violations tbody").last.locator("tr").nth(1)).to_contain_text("second")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_outage_that_loses_load_is_listed_and_counted(cluster, client, page, tmp_path):
+    transmission = SMALL_TRANSMISSION.read_text()
+    for table, row in (
+        ("bus", "99 1 2.5 0 0 0 1 1 0 230 1 1.1 0.9;"),
+        ("branch", "10 99 0 0.1 0 0 0 0 0 0 1 -360 360;"),
+    ):
+        transmission = transmission.replace(f"mpc.{table} = [", f"mpc.{table} = [\n{row}")
+    (tmp_path / "spur.m").write_text(transmission)
+    client.add_grid(write_grid_directory(tmp_path, tmp_path / "spur.m", FEEDER_ROWS[:1], name="spur"))
+    client.update_policy("spur", screens_contingencies=True)
+    screening = publish_forecast(client, "spur", 0).get_contingencies(wait=60)
+    open_loaded_dashboard(page, cluster, "spur")
+    cells = page.locator("#contingencies tbody").last.locator("tr", has_text="2.5 MW").locator("td")
+    expect(cells).to_have_text(["branch.1", "2.5 MW", "0.0 MW"])
+    assert (
+        int(page.text_content("#outage-count")) > screening.summary.violating_count + screening.summary.unsolved_count
+    )
+
+
+def test_new_result_keeps_the_focus_and_the_scroll_offsets(cluster, client, grid, page):
+    publish_forecast(client, grid, 0)
+    open_loaded_dashboard(page, cluster, grid)
+    body, option = page.locator("#branches-body"), page.locator("#feeder option").first.element_handle()
+    body.evaluate("(element) => { element.style.maxHeight = '40px'; element.scrollTop = 30; }")
+    page.focus("#feeder")
+    replies = DelayedReplies(page, "/results/")
+    publish_forecast(client, grid, 1, encode_forecast(0.9))
+    expect(body).to_have_text("Loading…")
+    replies.deliver_replies()
+    expect(page.locator("main")).not_to_contain_text("…")
+    expect(page.locator("#feeder")).to_be_focused()
+    assert option.evaluate("(element) => element.isConnected")
+    assert body.evaluate("(element) => element.scrollTop") == 30
+
+
+def test_feeder_at_its_rating_is_named_without_being_selected(cluster, http, objectives, page):
+    path = "/v1/grids/north/results/latest/binding-limits"
+    expected = [row for row in http.get(path).json()["limits"] if row["limit"] == "voltage_min"]
+    assert expected and http.get(path, params={"kind": "voltage_min"}).json()["limits"] == expected
+    ratings = {"total_count": 1, "limits": [expected[0] | {"feeder": "regulators", "limit": "current_max"}]}
+    page.route(re.compile("kind=current_max"), lambda route: route.fulfill(json=ratings))
+    open_loaded_dashboard(page, cluster, "north", "radial")
+    expect(page.locator("#limits .banner")).to_have_text("Feeders at a rating: regulators")
+
+
+def test_corrected_result_is_listed_as_replaced(cluster, client, grid, page):
+    case = publish_forecast(client, grid, 0).case
+    client.wait_for_case(client.correct_forecast(grid, encode_forecast(0.9), case.forecast_time))
+    open_loaded_dashboard(page, cluster, grid)
+    expect(page.locator("#cases .badge")).to_have_text(["published", "replaced"])
+
+
+def test_token_that_no_header_can_hold_is_reported_as_invalid(cluster, page):
+    page.goto(f"{cluster.urls[1]}/#token=“{cluster.tokens.read}”")
+    expect(page.locator("#sign-in-error")).to_contain_text('contains the character "“"')
+    sign_in(page, f"{cluster.tokens.read}…")
+    expect(page.locator("#sign-in-error")).to_contain_text('contains the character "…"')
+    expect(page.locator("#connection-error")).to_be_hidden()
 
 
 def test_voltage_profile_names_its_extremes_and_the_node_under_the_pointer(cluster, http, objectives, page):

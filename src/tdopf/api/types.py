@@ -68,6 +68,9 @@ class GridInfo(Struct, frozen=True):
     policy: GridPolicy
     latest_forecast_time: datetime | None
     pending_case_count: int
+    failed_case_id: Annotated[
+        str | None, Meta(description="The newest forecast after `latest` that failed or was late, unless withdrawn.")
+    ] = None
     error: str | None = None  # Only in the list of grids: why requests for this one get 503.
 
 

@@ -7,6 +7,7 @@ import msgspec
 
 from tdopf.api.types import Case, GridInfo, GridPolicy, ModelInfo
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion
+from tdopf.cluster.catalog.transitions import get_current_failure
 
 T = TypeVar("T")
 
@@ -28,12 +29,14 @@ def describe_model(model: ModelVersion) -> ModelInfo:
 
 
 def describe_grid(grid: GridRecord) -> GridInfo:
+    failure = get_current_failure(grid)
     return GridInfo(
         name=grid.name,
         model=describe_model(grid.model),
         policy=convert_record(grid.policy, GridPolicy),
         latest_forecast_time=grid.latest.case.forecast_time if grid.latest else None,
         pending_case_count=len(grid.pending),
+        failed_case_id=failure.case_id if failure else None,
     )
 
 

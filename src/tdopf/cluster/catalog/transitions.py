@@ -157,10 +157,15 @@ def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence
     return _write_cases(grid, ended)
 
 
+def get_current_failure(grid: GridRecord) -> CaseRecord | None:
+    """Return ``grid.last_failure`` unless a newer forecast has been published."""
+    failure = grid.last_failure
+    return None if failure and grid.latest and failure.sequence_time <= grid.latest.case.sequence_time else failure
+
+
 def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | None:
     """Return why the grid's ``latest`` case is stale, or None if it is fresh."""
-    failure = grid.last_failure
-    if failure is not None and failure.sequence_time > latest.sequence_time:
+    if failure := get_current_failure(grid):
         outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
         return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
     # A publication that is dated far in the future was written while no majority of clocks agreed.

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Annotated
 
 import msgspec
+import pyarrow.compute as pc
 from aiohttp import web
 
 from tdopf.api.types import (
@@ -44,6 +45,7 @@ from tdopf.service.views import convert_record, describe_case
 ROUTES = RouteTable("Results")
 
 _FeederFilter = Annotated[str, msgspec.Meta(description="Only this feeder; if empty, only transmission.")]
+_KindFilter = Annotated[str, msgspec.Meta(description="Only this kind of limit, such as `current_max`.")]
 _RowLimit = Annotated[int, msgspec.Meta(ge=0, le=10000, description="The largest count of rows to return.")]
 
 
@@ -105,6 +107,7 @@ async def list_binding_limits(
     time: CaseName,
     feeder: _FeederFilter | None = None,
     limit: _RowLimit = 1000,
+    kind: _KindFilter | None = None,
 ) -> BindingLimits:
     """List the limits that bind in a result.
 
@@ -114,7 +117,7 @@ async def list_binding_limits(
     if feeder:
         await gateway.inputs.find_feeder_index(case, feeder)
     data = await gateway.results.read_small_file(case, LIMITS_FILE)
-    return await gateway.compute_view(_select_binding_limits, data, feeder, limit)
+    return await gateway.compute_view(_select_binding_limits, data, feeder, limit, kind)
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/forecasts/{time}/violations", Access.READ, other_statuses=(410,))
@@ -216,8 +219,10 @@ def _format_etag(latest: Latest) -> str:
     return format_latest_etag(latest.manifest.summary["digest"], latest.stale_reason)
 
 
-def _select_binding_limits(data: bytes, feeder: str | None, limit: int) -> BindingLimits:
+def _select_binding_limits(data: bytes, feeder: str | None, limit: int, kind: str | None = None) -> BindingLimits:
     table = decode_table(data, feeder.lower() if feeder else None)
     if feeder == "":
         table = table.filter(table["feeder"].is_null())
+    if kind:
+        table = table.filter(pc.equal(table["limit"], kind))
     return BindingLimits(table.num_rows, msgspec.convert(table.slice(0, limit).to_pylist(), tuple[BindingLimit, ...]))

@@ -38,12 +38,25 @@ export function renderIfChanged(render, ...values) {
 export function setOptions(id, items, selected, prompt) {
   const options = (items ?? []).map(({ name }) => createElement("option", { value: name }, name));
   setContent(id, ...(selected ? [] : [createElement("option", { value: "", disabled: "" }, prompt)]), ...options);
-  Object.assign(getElement(id), { hidden: options.length === 0, value: selected?.name ?? "" });
+  const select = Object.assign(getElement(id), { hidden: options.length === 0 });
+  if (select.value !== selected?.name) select.value = selected?.name ?? "";
 }
 
+const scrollOffsets = new Map();
+
+/** Make every panel's next content start at the top. */
+export function resetScrollOffsets() {
+  for (const id of scrollOffsets.keys()) getElement(id).scrollTop = 0;
+  scrollOffsets.clear();
+}
+
+/** Set a panel's content. Its scroll offset outlasts the placeholder that separates two results. */
 export function setPanel(panel, note, ...children) {
+  const body = getElement(`${panel}-body`);
+  if (!body.querySelector(".empty")) scrollOffsets.set(body.id, body.scrollTop);
   setContent(`${panel}-note`, note);
-  setContent(`${panel}-body`, ...children);
+  setContent(body.id, ...children);
+  body.scrollTop = scrollOffsets.get(body.id) ?? 0;
 }
 
 /** Show `message` in a panel, or a loading notice if any of `values` is undefined. */
@@ -58,7 +71,7 @@ export const createBanner = (text, color) => createElement("p", { class: `banner
  * Return a table of `items`. A column is `{header, getCell(item), isNumeric}`. `getColor(item)` may return a color for
  * the item's row, and `getDetail(item)` a text to show across a second row.
  */
-export function createTable(columns, items, { getColor = () => null, getDetail = () => null } = {}) {
+export function createTable(columns, items, { getColor = () => null, getDetail = () => null, caption = null } = {}) {
   const createCells = (tag, getContent) => columns.map((column) => (
     createElement(tag, column.isNumeric ? { class: "numeric" } : {}, getContent(column) ?? "")
   ));
@@ -71,5 +84,5 @@ export function createTable(columns, items, { getColor = () => null, getDetail =
     body.append(createElement("tr", attributes, detail));
   }
   const head = createElement("thead", {}, createElement("tr", {}, ...createCells("th", (column) => column.header)));
-  return createElement("table", {}, head, body);
+  return createElement("table", {}, caption ? createElement("caption", {}, caption) : "", head, body);
 }

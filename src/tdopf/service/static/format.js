@@ -9,6 +9,17 @@ export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 export const formatTime = (unixMs) => `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 export const joinNotes = (...notes) => notes.filter(Boolean).join(" · ");
 
+const MAX_NAME_COUNT = 20;
+
+/** Return the feeders that a reply's limits belong to, such as "f1, f2 and 3 more", or "" if there are none. */
+export function formatFeederNames({ limits, total_count }) {
+  const names = [...new Set(limits.map((row) => row.feeder).filter(Boolean))];
+  const restCount = Math.max(names.length - MAX_NAME_COUNT, 0);
+  const isTruncated = limits.length < total_count;
+  const rest = restCount ? `${isTruncated ? "at least " : ""}${formatNumber(restCount)} more` : isTruncated && "perhaps more";
+  return [names.slice(0, MAX_NAME_COUNT).join(", "), rest].filter(Boolean).join(" and ");
+}
+
 export function formatDuration(seconds) {
   const [minutes, hours, days] = [60, 3600, 86400].map((unit) => Math.floor(seconds / unit));
   if (days > 0) return `${days} d ${hours % 24} h`;

@@ -1,6 +1,6 @@
 // Signs in, and renders the whole page from the current selection whenever it or a reply changes.
 
-import { getElement, renderIfChanged, setContent } from "./elements.js";
+import { getElement, renderIfChanged, resetScrollOffsets, setContent } from "./elements.js";
 import { renderCases, renderConvergence, renderLatency } from "./panels/cases.js";
 import { renderContingencies } from "./panels/contingencies.js";
 import { renderVoltageProfile } from "./panels/feeder.js";
@@ -41,15 +41,15 @@ function renderPanels(state) {
     card.classList.toggle("outdated", isHealth ? Boolean(state.healthFailure) : state.gridFailures.length > 0);
   }
   // The violations of a failed forecast or a degraded result replace the flows.
-  getElement(state.violatingCase ? "branches" : "violations").hidden = true;
+  getElement(state.failedCase?.violation_count || state.latest?.violation_count ? "branches" : "violations").hidden = true;
   getElement("contingencies").hidden ||= state.screening === null;
   renderLatest(state);
   renderIfChanged(renderGridSelection, state.grids, grid, getSelection("grid"));
   renderIfChanged(renderModel, state.model, grid?.model.number);
-  renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder);
+  renderIfChanged(renderBindingLimits, state.transmissionLimits, state.feederLimits, feeder, state.ratingLimits);
   renderIfChanged(renderContingencies, state.screening);
   renderIfChanged(renderBranches, state.branches);
-  renderIfChanged(renderViolations, state.violatingCase, state.violations);
+  renderIfChanged(renderViolations, state.failedCase, state.failureViolations, state.latest, state.resultViolations);
   renderIfChanged(renderVoltageProfile, feeders, feeder, getSelection("feeder"), state.profile, state.setpoints);
   renderIfChanged(renderCases, state.cases);
   renderIfChanged(renderConvergence, state.progress, state.progressCase);
@@ -64,6 +64,9 @@ function showSignInForm(isShown) {
 }
 
 function setToken(token, errorMessage = "") {
+  // A browser refuses to send such a header, which would look like a gateway that does not answer.
+  const invalidCharacter = token?.match(/[^ -~]/u)?.[0];
+  if (invalidCharacter) return setToken(null, `the token is not valid: it contains the character ${JSON.stringify(invalidCharacter)}`);
   if (token === null) sessionStorage.removeItem("token");
   else sessionStorage.setItem("token", token);
   setContent("sign-in-error", errorMessage);
@@ -85,6 +88,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
 getElement("sign-out").addEventListener("click", () => setToken(null));
 getElement("grid").addEventListener("change", (event) => {
   if (getSelection("grid") !== null) setSelection("feeder", null);
+  resetScrollOffsets();
   setSelection("grid", event.target.value);
 });
 getElement("feeder").addEventListener("change", (event) => setSelection("feeder", event.target.value));

@@ -8,7 +8,6 @@ const HEALTH_REFRESH_MS = 3000;
 const MAX_ROW_COUNT = 10000;
 const BRANCH_COUNT = 50;
 const CONTINGENCY_ROW_COUNT = 1000;
-const FAILED_STATUSES = ["failed", "missed_deadline"];
 
 /** Return the values for the panels, and the failures of the queries for the grid and for the cluster's health. */
 export function readState(getQuery, caseKind) {
@@ -26,11 +25,8 @@ export function readState(getQuery, caseKind) {
   return { health, healthFailure, grids, grid, gridFailures, ...(grid && readGrid(read, grid, caseKind)) };
 }
 
-/** Return the newest forecast that was solved to an outcome, if that outcome is a failure. */
-function findFailedCase(forecasts) {
-  const newest = forecasts?.find((item) => ["published", ...FAILED_STATUSES].includes(item.status));
-  return FAILED_STATUSES.includes(newest?.status) ? newest : null;
-}
+/** Return the name of one revision of a forecast. A bare time would follow its corrections. */
+const formatRevisionId = (caseId) => caseId.replace(/Z$/, "Z-r0");
 
 function readGrid(read, grid, caseKind) {
   // The model's creation time distinguishes a grid from a deleted one of the same name.
@@ -40,27 +36,31 @@ function readGrid(read, grid, caseKind) {
   const poll = (resource) => readResource([resource], { refreshMs });
   const [latest, forecasts, progress] = ["latest", "forecasts", "progress"].map(poll);
   const progressCases = progress && poll(progress.case_id.startsWith("study-") ? "studies" : "forecasts");
-  const failedCase = findFailedCase(forecasts);
-  // An infeasible forecast, or else the latest result if it is degraded.
-  const violatingCase = [failedCase, latest].find((item) => item?.violation_count);
-  const violatingCaseId = violatingCase && `${violatingCase.forecast_time}-r${violatingCase.revision}`;
-  const violations = !violatingCase ? null : readResource(
-    ["forecasts", violatingCaseId, "violations"],
-    { parameters: { limit: MAX_ROW_COUNT } },
+  // A withdrawn forecast keeps its status, so only the grid says which failure is current.
+  const failedCaseId = grid.failed_case_id ? formatRevisionId(grid.failed_case_id) : null;
+  const failedCase = failedCaseId && readResource(["forecasts", failedCaseId]);
+  const resultId = latest && `${latest.forecast_time}-r${latest.revision}`;
+  const readViolations = (item, id) => (
+    item?.violation_count ? readResource(["forecasts", id, "violations"], { parameters: { limit: MAX_ROW_COUNT } }) : null
   );
 
   const readResult = (segments, options) => latest && readResource(
-    ["results", `${latest.forecast_time}-r${latest.revision}`, ...segments],
+    ["results", resultId, ...segments],
     { version: [version, latest.digest], ...options },
   );
   const readLimits = (feeder) => readResult(["binding-limits"], { parameters: { feeder, limit: MAX_ROW_COUNT } });
   const result = readResult([]);
-  const modelNumber = result === null ? grid.model.number : result?.case.model_number;
   const models = readResource(["models"]);
-  const feeders = modelNumber && readResource(["feeders"], { parameters: { model: modelNumber } });
+  // The digest names the model before the result has loaded, so a new result leaves the list of feeders alone.
+  const latestModel = models?.findLast((item) => item.model_digest === latest?.model_digest);
+  const modelNumber = result === null ? grid.model.number : result?.case.model_number ?? latestModel?.number;
+  const feeders = modelNumber && readResource(["feeders"], { parameters: { model: latestModel?.number ?? modelNumber } });
   const feeder = feeders && resolveSelection("feeder", feeders, feeders[0]);
   return {
-    latest, forecasts, progress, failedCase, violatingCase, violations, result, feeders, feeder,
+    latest, forecasts, progress, failedCase, result, feeders, feeder,
+    failureViolations: readViolations(failedCase, failedCaseId),
+    resultViolations: readViolations(latest, resultId),
+    ratingLimits: readResult(["binding-limits"], { parameters: { kind: "current_max", limit: MAX_ROW_COUNT } }),
     progressCase: progressCases?.find((item) => item.case_id === progress.case_id),
     cases: poll(caseKind),
     model: models?.find((item) => item.number === modelNumber),

@@ -11,11 +11,19 @@ const STATUS_COLORS = {
 const OUTCOMES = ["published", "failed", "missed_deadline"];
 const RESIDUAL_LABELS = { primal_residual: "Primal", dual_residual: "Dual", boundary_mismatch_pu: "Boundary", barrier: "Barrier" };
 
-const createStatusBadge = (status) => createBadge(formatIdentifier(status), STATUS_COLORS[status]);
+/** Return the badge of `item`. A published case is qualified if it is degraded, or if one of `cases` corrects it. */
+function createStatusBadge(item, cases = []) {
+  const isCorrection = (other) => (
+    other.status === "published" && other.forecast_time === item.forecast_time && other.revision > item.revision
+  );
+  if (item.status === "published" && cases.some(isCorrection)) return createBadge("replaced", "neutral");
+  if (item.status === "published" && item.violation_count) return createBadge("degraded", "warning");
+  return createBadge(formatIdentifier(item.status), STATUS_COLORS[item.status]);
+}
 
-const CASE_COLUMNS = [
+const createCaseColumns = (cases) => [
   { header: "Case", getCell: (item) => formatCaseId(item.case_id) },
-  { header: "Status", getCell: (item) => createStatusBadge(item.status) },
+  { header: "Status", getCell: (item) => createStatusBadge(item, cases) },
   { header: "Seconds", getCell: (item) => formatNumber(item.latency_seconds, 2), isNumeric: true },
   { header: "Iterations", getCell: (item) => item.master_iterations, isNumeric: true },
   { header: "$/h", getCell: (item) => formatNumber(item.objective), isNumeric: true },
@@ -24,12 +32,12 @@ const CASE_COLUMNS = [
 export function renderCases(cases) {
   if (!cases?.length) return setPlaceholder("cases", [cases], "No cases yet.");
   const getColor = (item) => item.reason && STATUS_COLORS[item.status];
-  setPanel("cases", "", createTable(CASE_COLUMNS, cases, { getColor, getDetail: (item) => item.reason }));
+  setPanel("cases", "", createTable(createCaseColumns(cases), cases, { getColor, getDetail: (item) => item.reason }));
 }
 
 /** Render the iterations in `progress`. The outcome is the status of `progressCase`: a solve that fails also finishes. */
 export function renderConvergence(progress, progressCase) {
-  setContent("convergence-state", progressCase ? createStatusBadge(progressCase.status) : "");
+  setContent("convergence-state", progressCase ? createStatusBadge(progressCase) : "");
   if (!progress?.iterations.length) return setPlaceholder("convergence", [progress], "No iterations.");
   const { case_id, phase, iterations } = progress;
   const series = Object.entries(RESIDUAL_LABELS).map(([field, name], index) => (

@@ -10,13 +10,25 @@ const COLUMNS = [
   { header: "Value", getCell: (row) => formatNumber(row.value, row.unit === "pu" ? 3 : 1), isNumeric: true },
   { header: "Bound", getCell: (row) => formatQuantity(row.bound, row.unit), isNumeric: true },
 ];
+const ISLANDING_COLUMNS = [
+  { header: "Islanding outage", getCell: (row) => row.outage },
+  { header: "Lost load", getCell: (row) => `${formatNumber(row.lost_load_mw, 1)} MW`, isNumeric: true },
+  { header: "Lost generation", getCell: (row) => `${formatNumber(row.lost_generation_mw, 1)} MW`, isNumeric: true },
+];
 
-/** Return the count of outages that violate a limit or have no power flow, with its color. Islanding is not counted. */
+const losesLoad = (row) => row.status === "islanding" && row.lost_load_mw > 0;
+
+/** Return the count of outages that violate a limit, lose load or have no power flow, with its color. */
 export function describeScreening(screening) {
   if (!screening) return { value: screening === null ? "off" : undefined };
   if (!screening.summary) return { value: formatIdentifier(screening.status), color: screening.status === "failed" && "bad" };
-  const count = screening.summary.violating_count + screening.summary.unsolved_count;
-  return { value: formatNumber(count), color: count && "warning" };
+  const { summary, outages } = screening;
+  const lossCount = outages.filter((row) => losesLoad(row) && !row.violation_count).length;
+  const count = summary.violating_count + summary.unsolved_count + lossCount;
+  // The islanding outages come last, by falling lost load.
+  const isExact = outages.length === summary.unsolved_count + summary.islanding_count
+    || outages.some((row) => row.status === "islanding" && !losesLoad(row));
+  return { value: `${isExact ? "" : "≥ "}${formatNumber(count)}`, color: count && "warning" };
 }
 
 function describeUnsolvedOutages(count, outages) {
@@ -27,6 +39,7 @@ function describeUnsolvedOutages(count, outages) {
 export function renderContingencies(screening) {
   if (!screening?.summary) return setPlaceholder("contingencies", [screening], `No report: ${screening?.reason}`);
   const { summary, violations, outages } = screening;
+  const islandingRows = outages.filter((row) => row.status === "islanding");
   const note = joinNotes(
     formatCount(summary.outage_count, "outage"),
     summary.islanding_count && `${formatNumber(summary.islanding_count)} islanding`,
@@ -39,5 +52,7 @@ export function renderContingencies(screening) {
     note,
     summary.unsolved_count ? createBanner(describeUnsolvedOutages(summary.unsolved_count, outages), "bad") : "",
     violations.length ? createTable(COLUMNS, violations, { getColor: () => "warning" }) : "",
+    islandingRows.length ? createTable(ISLANDING_COLUMNS, islandingRows, { getColor: (row) => losesLoad(row) && "warning" }) : "",
+    violations.length || outages.length ? "" : createBanner("Every outage is secure.", "good"),
   );
 }

@@ -1,17 +1,18 @@
 // The latest result: its age, what needs an operator's attention, and its main figures.
 
 import { createBadge, createBanner, createElement, setContent } from "../elements.js";
-import { formatCaseId, formatDuration, formatIdentifier, formatNumber, joinNotes } from "../format.js";
+import { formatCaseId, formatDuration, formatFeederNames, formatIdentifier, formatNumber, joinNotes } from "../format.js";
 import { getGatewayTime } from "../queries.js";
 import { describeScreening } from "./contingencies.js";
 import { countCongestedBranches } from "./limits.js";
 
 const getDegradedColor = (latest) => (latest.emergency_feeder_count ? "bad" : "warning");
 
-function describeDegradation(latest) {
+function describeDegradation(latest, violations) {
   const counts = joinNotes(
     `exceeded normal limits: ${formatNumber(latest.violation_count)}`,
     `feeders beyond their emergency limits: ${formatNumber(latest.emergency_feeder_count)}`,
+    violations && `feeders: ${formatFeederNames(violations)}`,
   );
   return [`Degraded: ${counts}`, getDegradedColor(latest)];
 }
@@ -24,13 +25,13 @@ function describeState(latest, failedCase, isOutdated) {
   return failedCase ? [formatIdentifier(failedCase.status), "bad"] : ["none yet", "neutral"];
 }
 
-function listAlerts(latest, failedCase) {
+function listAlerts({ latest, failedCase, resultViolations }) {
   if (latest === null && failedCase) {
     return [[`No result: forecast ${formatCaseId(failedCase.case_id)}, ${formatIdentifier(failedCase.status)}: ${failedCase.reason}`, "bad"]];
   }
   return [
     ...(latest?.stale ? [[`Stale: ${latest.stale_reason}`, failedCase ? "bad" : "warning"]] : []),
-    ...(latest?.degraded ? [describeDegradation(latest)] : []),
+    ...(latest?.degraded ? [describeDegradation(latest, resultViolations)] : []),
     ...(latest?.warnings ?? []).map((warning) => [`Warning: ${warning}`, "warning"]),
   ];
 }
@@ -64,7 +65,8 @@ function describeSolve(latest) {
     `${latest.master_iterations} iterations, ${latest.warm_started ? "warm" : "cold"}`,
     `${formatNumber(latest.solve_seconds, 2)} s`,
     `boundary mismatch ${latest.max_boundary_mismatch_pu.toExponential(1)} pu`,
-    `limit violation ${latest.max_limit_violation_pu && latest.max_limit_violation_pu.toExponential(1)} pu`,
+    // The verifier's figure leaves out the excesses that a degraded result declares.
+    !latest.degraded && `limit violation ${latest.max_limit_violation_pu && latest.max_limit_violation_pu.toExponential(1)} pu`,
     `digest ${latest.digest.slice(0, 12)}`,
   );
 }
@@ -74,5 +76,5 @@ export function renderLatest(state) {
   setContent("latest-state", createBadge(...describeState(latest, failedCase, gridFailures.length > 0)));
   setContent("latest-note", latest ? describeSolve(latest) : "");
   setContent("latest-figures", ...(latest ? createFigures(state) : []));
-  setContent("latest-alerts", ...listAlerts(latest, failedCase).map((alert) => createBanner(...alert)));
+  setContent("latest-alerts", ...listAlerts(state).map((alert) => createBanner(...alert)));
 }

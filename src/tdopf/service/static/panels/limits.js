@@ -1,7 +1,7 @@
 // The limits that bind in the latest result, its most loaded branches, and the limits that a failed or degraded forecast exceeds.
 
-import { createElement, createTable, setPanel, setPlaceholder } from "../elements.js";
-import { formatCaseId, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
+import { createBanner, createElement, createTable, setPanel, setPlaceholder } from "../elements.js";
+import { formatCaseId, formatFeederNames, formatIdentifier, formatNumber, formatQuantity, joinNotes } from "../format.js";
 
 const LIMIT_LABELS = { apparent_power_max: "flow max", angle_difference_min: "angle min", angle_difference_max: "angle max" };
 
@@ -43,14 +43,17 @@ function formatRowCount({ limits, total_count }) {
   return `${limits.length < total_count ? `the first ${formatNumber(limits.length)} of ` : ""}${formatNumber(total_count)}`;
 }
 
-export function renderBindingLimits(transmissionLimits, feederLimits, feeder) {
-  if (!transmissionLimits) return setPlaceholder("limits", [transmissionLimits], "No result yet.");
+export function renderBindingLimits(transmissionLimits, feederLimits, feeder, ratingLimits) {
+  const replies = [transmissionLimits, feederLimits, ratingLimits];
+  if (!transmissionLimits || replies.includes(undefined)) return setPlaceholder("limits", replies, "No result yet.");
+  const congestedNames = ratingLimits && formatFeederNames(ratingLimits);
   const rows = [...transmissionLimits.limits, ...(feederLimits?.limits ?? [])].sort(compareLimits);
-  if (!rows.length) return setPlaceholder("limits", [feederLimits], "No limit binds in transmission or in this feeder.");
+  if (!rows.length && !congestedNames) return setPlaceholder("limits", [feederLimits], "No limit binds in transmission or in this feeder.");
   const describeReply = (reply, network) => reply && `${formatRowCount(reply)} in ${network}`;
   const note = joinNotes(describeReply(transmissionLimits, "transmission"), describeReply(feederLimits, feeder?.name));
   const getColor = (row) => isCongestion(row) && "warning";
-  setPanel("limits", note, createTable([ELEMENT_COLUMN, LIMIT_COLUMN, BOUND_COLUMN, PRICE_COLUMN], rows, { getColor }));
+  const banner = congestedNames ? createBanner(`Feeders at a rating: ${congestedNames}`, "warning") : "";
+  setPanel("limits", note, banner, createTable([ELEMENT_COLUMN, LIMIT_COLUMN, BOUND_COLUMN, PRICE_COLUMN], rows, { getColor }));
 }
 
 export function renderBranches(reply) {
@@ -58,9 +61,28 @@ export function renderBranches(reply) {
   setPanel("branches", `Losses ${formatNumber(reply.loss_mw, 1)} MW`, createTable(BRANCH_COLUMNS, reply.branches));
 }
 
-export function renderViolations(violatingCase, reply) {
-  if (!reply) return setPlaceholder("violations", [reply], "The list has expired.");
-  const getColor = (row) => (violatingCase.degraded && !row.exceeds_emergency ? "warning" : "bad");
-  const table = createTable([ELEMENT_COLUMN, LIMIT_COLUMN, VALUE_COLUMN, BOUND_COLUMN], reply.limits, { getColor });
-  setPanel("violations", `${formatRowCount(reply)} in ${formatCaseId(violatingCase.case_id ?? violatingCase.forecast_time)}`, table);
+/** Return `rows` with the first one of each feeder ahead of all others, so that no feeder hides behind another's rows. */
+function orderByFeeder(rows) {
+  const firstRows = new Set([...Map.groupBy(rows, (row) => row.feeder).values()].map(([row]) => row));
+  return [...firstRows, ...rows.filter((row) => !firstRows.has(row))];
+}
+
+function createViolationTable(reply, subject, getColor) {
+  return createTable([ELEMENT_COLUMN, LIMIT_COLUMN, VALUE_COLUMN, BOUND_COLUMN], orderByFeeder(reply.limits), {
+    caption: `${subject}: ${formatRowCount(reply)}`,
+    getColor,
+    getDetail: (row) => row.exceeds_emergency && `beyond the emergency limit of ${formatQuantity(row.emergency_bound, row.unit)}`,
+  });
+}
+
+export function renderViolations(failedCase, failureViolations, latest, resultViolations) {
+  const replies = [failureViolations, resultViolations];
+  if (replies.includes(undefined) || !replies.some(Boolean)) return setPlaceholder("violations", replies, "The list has expired.");
+  const tables = [
+    failureViolations && createViolationTable(failureViolations, `Failed forecast ${formatCaseId(failedCase.case_id)}`, () => "bad"),
+    resultViolations && createViolationTable(
+      resultViolations, `Degraded result ${formatCaseId(latest.forecast_time)}`, (row) => (row.exceeds_emergency ? "bad" : "warning"),
+    ),
+  ].filter(Boolean);
+  setPanel("violations", tables.length > 1 ? "the failed forecast, then the degraded result" : "", ...tables);
 }
