@@ -93,6 +93,19 @@ groups:
         annotations:
           summary: The disk of {{ $labels.node }} is full, or will be in about an hour. With a majority full, forecasts are refused.
 
+      - alert: TdopfBlobsLost
+        expr: max by (job) (tdopf_lost_blobs) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: No storage node holds {{ $value }} referenced blobs. tdopf health names their grids.
+
+      - alert: TdopfCollectionFailing
+        expr: max by (job) (tdopf_collection_failed) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Garbage collection is failing, so no disk space is freed. tdopf health has the reason.
+
       # A series appears with its first error, which increase() alone would miss.
       - alert: TdopfInternalErrors
         expr: |

@@ -197,3 +197,24 @@ tests:
           - exp_labels: {job: tdopf, instance: a, severity: warning}
             exp_annotations:
               summary: Gateway a answered with status 500. Its log has the traceback.
+
+  - name: a lost blob raises an alert at once, and a failing collection after its retries
+    interval: 1m
+    input_series:
+      - {series: 'tdopf_lost_blobs{job="tdopf", instance="a"}', values: 0 3}
+      - {series: 'tdopf_collection_failed{job="tdopf", instance="a"}', values: 1x31}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: TdopfBlobsLost}
+      - eval_time: 1m
+        alertname: TdopfBlobsLost
+        exp_alerts:
+          - exp_labels: {job: tdopf, severity: critical}
+            exp_annotations:
+              summary: No storage node holds 3 referenced blobs. tdopf health names their grids.
+      - {eval_time: 29m, alertname: TdopfCollectionFailing}
+      - eval_time: 31m
+        alertname: TdopfCollectionFailing
+        exp_alerts:
+          - exp_labels: {job: tdopf, severity: warning}
+            exp_annotations:
+              summary: Garbage collection is failing, so no disk space is freed. tdopf health has the reason.

@@ -8,6 +8,7 @@ from tdopf.api.types import ClusterHealth
 from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_stale_reason
+from tdopf.cluster.collection.report import CollectionStatus
 from tdopf.service.views import describe_case
 
 GRID_GAUGES = {
@@ -76,6 +77,17 @@ def encode_cluster_metrics(health: ClusterHealth, grids: GridList | None, now: f
         for name, value in _collect_grid_values(grid, health, now).items():
             if value is not None:
                 gauges[name].labels(grid.name).set(value)
+    return generate_latest(registry)
+
+
+def encode_collection_metrics(status: CollectionStatus) -> bytes:
+    registry, report = CollectorRegistry(), status.report
+    for name, description, value in (
+        ("last_collection_timestamp_seconds", "When a garbage collection last succeeded.", status.last_success_time),
+        ("collection_failed", "1 if the last garbage collection failed.", report.error is not None),
+        ("lost_blobs", "Referenced blobs that no storage node holds.", sum(report.lost_blob_counts.values())),
+    ):
+        Gauge(f"tdopf_{name}", description, registry=registry).set(value)
     return generate_latest(registry)
 
 

@@ -5,7 +5,14 @@ import resource
 import pytest
 
 from tdopf.cluster.storage.digest import CHUNK_BYTES, compute_blob_ref
-from tdopf.cluster.storage.messages import PART_BYTES, REPAIR_BLOB, BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.messages import (
+    PART_BYTES,
+    REPAIR_BLOB,
+    WRITE_BLOB,
+    BlobNotFoundError,
+    StorageUnavailableError,
+    WriteRequest,
+)
 from tdopf.cluster.storage.sweep import DigestSet
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from testbed.cluster import start_cluster, wait_until, wait_until_async
@@ -195,3 +202,40 @@ async def test_garbage_collection_deletes_only_old_unreferenced_blobs(cluster, c
     assert await sweep_replicas(3600) == 0
     await wait_until_async(is_garbage_deleted)
     assert all(len(list_holders(cluster, data)) >= 2 for data in (live, rewritten, retained))
+
+
+async def sweep_everything(context, live_refs=()):
+    live_digests = DigestSet()
+    live_digests.add_blobs(live_refs)
+    return await (await context.blobs.begin_sweep(0)).delete_unreferenced(live_digests)
+
+
+async def wait_for_repair_from(cluster, context, name):
+    """Return once the peers of ``name`` have completed a repair pass that began after this call."""
+    for _ in range(2):
+        data = os.urandom(100)
+        request = WriteRequest(compute_blob_ref(data), memoryview(data))
+        await context.rpc.call(cluster.config.get_node(name).address, WRITE_BLOB, request, timeout=30)
+        await wait_for_replication(cluster, data)
+
+
+async def test_repair_does_not_undo_a_collection_that_one_replica_missed(cluster, context):
+    data, ref = await put_everywhere(cluster, context, 100)
+    await asyncio.to_thread(cluster.stop_node, "storage-2")
+    await sweep_everything(context)
+    await asyncio.to_thread(cluster.stop_node, "storage-0")
+    for name in ("storage-0", "storage-2"):
+        await asyncio.to_thread(cluster.start_node, name)
+    await wait_for_repair_from(cluster, context, "storage-2")
+    assert list_holders(cluster, data) == ["storage-2"]
+    await sweep_everything(context, [ref])
+    await wait_for_replication(cluster, data)
+
+
+async def test_collected_blob_that_is_written_again_reaches_the_replica_that_was_down(cluster, context):
+    data, _ = await put_everywhere(cluster, context, 100)
+    await sweep_everything(context)
+    await asyncio.to_thread(cluster.stop_node, "storage-2")
+    await context.blobs.put(data)
+    await asyncio.to_thread(cluster.start_node, "storage-2")
+    await wait_for_replication(cluster, data)

@@ -8,11 +8,12 @@ from tdopf.api.types import ClusterHealth, ProbeReply, Progress
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import GridList
 from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 from tdopf.service.handlers.parameters import GridName
-from tdopf.service.metrics import encode_cluster_metrics
+from tdopf.service.metrics import encode_cluster_metrics, encode_collection_metrics
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 from tdopf.service.views import convert_record
@@ -38,8 +39,12 @@ async def get_health(gateway: Gateway) -> ClusterHealth:
 @ROUTES.add("GET", "/metrics", Access.READ, response_media_types=("text/plain",))
 async def get_metrics(gateway: Gateway) -> web.Response:
     """Get metrics in the Prometheus text format."""
-    health, grids = await asyncio.gather(gateway.health.read_health(), _list_grids_if_available(gateway))
-    body = encode_cluster_metrics(health, grids, CLUSTER_CLOCK.get_time()) + gateway.metrics.encode_metrics()
+    health, grids, collection = await asyncio.gather(
+        gateway.health.read_health(), _list_grids_if_available(gateway), _read_collection_metrics(gateway)
+    )
+    body = (
+        encode_cluster_metrics(health, grids, CLUSTER_CLOCK.get_time()) + collection + gateway.metrics.encode_metrics()
+    )
     return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
 
@@ -55,6 +60,13 @@ async def check_readiness(gateway: Gateway) -> ProbeReply:
     if problem := await gateway.health.find_readiness_problem():
         raise HttpError(503, problem)
     return ProbeReply("ok")
+
+
+async def _read_collection_metrics(gateway: Gateway) -> bytes:
+    try:
+        return encode_collection_metrics(await read_collection_status(gateway.context.etcd))
+    except UNAVAILABLE_ERRORS:
+        return b""
 
 
 async def _list_grids_if_available(gateway: Gateway) -> GridList | None:

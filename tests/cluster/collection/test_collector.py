@@ -1,0 +1,146 @@
+"""Collections against real etcd members and storage nodes."""
+
+import asyncio
+import time
+
+import pytest
+from msgspec import json
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import decode_root
+from tdopf.cluster.collection import collector
+from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, read_collection_status
+from tdopf.cluster.collection.schedule import collect_garbage_if_due, is_collection_due
+from tdopf.cluster.etcd import endpoints
+from tdopf.cluster.etcd.messages import EtcdUnavailableError, KeyValue, encode_bytes
+from tdopf.cluster.runtime.context import NodeContext
+from testbed.cluster import wait_until_async
+from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def grid(context):
+    driver = GridDriver(context)
+    await driver.register_model()
+    await driver.elect_leader()
+    yield driver
+    await driver.catalog.store.delete_grid(driver.name)
+
+
+def list_copies(cluster, ref):
+    return [path for name in cluster.get_node_names("storage") if (path := cluster.get_blob_path(name, ref)).exists()]
+
+
+async def wait_for_copies(cluster, ref):
+    await wait_until_async(lambda: len(list_copies(cluster, ref)) == 3)
+    return list_copies(cluster, ref)
+
+
+def damage_member(monkeypatch, member, rewrite_value):
+    """Have ``member`` return ``rewrite_value(item)`` for each key, and omit the key if that is None."""
+    decode_response = endpoints._decode_response
+
+    def decode_damaged_response(address, data):
+        response = decode_response(address, data)
+        for result in response.get("responses", ()) if address == member.address else ():
+            items = result.get("response_range", {}).get("kvs", [])
+            pairs = [(item, rewrite_value(KeyValue.from_json(item))) for item in items]
+            items[:] = [item | {"value": encode_bytes(value)} for item, value in pairs if value is not None]
+        return response
+
+    monkeypatch.setattr(endpoints, "_decode_response", decode_damaged_response)
+
+
+@pytest.mark.parametrize("damage", ["digest", "policy", "missing case", "missing grid", "syntax"])
+async def test_one_damaged_member_neither_deletes_nor_archives_a_wrong_value(cluster, grid, monkeypatch, damage):
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1000.0)
+    cases = await publish_history(grid, range(4))
+    rewrite_value = {
+        "digest": lambda item: item.value.replace(cases[0].tables.digest.encode(), b"0" * 64),
+        "policy": lambda item: item.value.replace(b":1000.0", b":0.0001"),
+        "missing case": lambda item: None if item.key == keys.format_list_key(cases[0]) else item.value,
+        "missing grid": lambda item: None if item.key == keys.GRIDS + grid.name else item.value,
+        "syntax": lambda item: item.value[1:],
+    }[damage]
+    with monkeypatch.context() as patch, use_small_archive_pages():
+        damage_member(patch, cluster.config.get_node("etcd-0"), rewrite_value)  # A new client asks this one first.
+        report = await collect_garbage(grid.context, 0.0)
+    assert (report.divergent_members, report.lost_blob_counts) == (("etcd-0",), {})
+    for case in cases:
+        assert await grid.reload_case(case) == case
+        assert await grid.create_catalog().read_result_file(case, "summary.json") == b"tables"
+
+
+async def test_nothing_is_deleted_unless_a_majority_agrees(cluster, grid, monkeypatch):
+    copies = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
+    with monkeypatch.context() as patch, pytest.raises(EtcdUnavailableError, match="fewer than 2 of 3"):
+        damage_member(patch, cluster.config.get_node("etcd-0"), lambda item: None)
+        damage_member(patch, cluster.config.get_node("etcd-1"), lambda item: item.value + b" ")
+        await collect_garbage(grid.context, 0.0)
+    assert all(path.exists() for path in copies)
+
+
+@pytest.mark.parametrize("field", ["result", "tables", "model"])
+async def test_lost_blob_is_reported_and_does_not_stop_the_collection(cluster, grid, field):
+    old, *_, latest = await publish_history(grid, range(2))
+    unreferenced = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
+    for path in await wait_for_copies(cluster, old.model.manifest if field == "model" else getattr(old, field)):
+        path.unlink()
+    report = await collect_garbage(grid.context, 0.0)
+    assert report.lost_blob_counts == {grid.name: 1}
+    assert not any(path.exists() for path in unreferenced)
+    assert await grid.catalog.read_result_file(latest, "nodes.parquet") == b"desno"
+
+
+async def test_lost_archive_index_postpones_the_deletion_of_its_results(cluster, grid, monkeypatch):
+    oldest, *_ = await publish_history(grid, range(4))
+    with use_small_archive_pages():
+        await collect_garbage(grid.context, 0.0)
+    for path in await wait_for_copies(cluster, decode_root(await grid.etcd.get(keys.ARCHIVES + grid.name)).index):
+        path.unlink()
+    assert "nothing is deleted for 7 days" in (await collect_garbage(grid.context, 0.0)).error
+    assert list_copies(cluster, oldest.tables)
+    monkeypatch.setattr(collector, "_SALVAGE_DAYS", -1)
+    assert (await collect_garbage(grid.context, 0.0)).error is None
+    assert not list_copies(cluster, oldest.tables)
+
+
+async def test_archive_that_a_concurrent_collection_replaces_is_not_lost(grid, monkeypatch):
+    cases, read_snapshots = await publish_history(grid, range(4)), collector.read_grid_snapshots
+
+    async def read_then_collect(*arguments):
+        snapshots = await read_snapshots(*arguments)
+        monkeypatch.undo()
+        await publish_history(grid, [9])
+        await collect_garbage(grid.context, 0.0)
+        return snapshots
+
+    monkeypatch.setattr(collector, "read_grid_snapshots", read_then_collect)
+    with use_small_archive_pages():
+        report = await collect_garbage(grid.context, 0.0)
+    assert (report.error, report.lost_blob_counts) == (None, {})
+    assert await grid.blobs.retain(case.tables for case in cases) == []
+
+
+async def test_one_of_several_nodes_collects_when_it_is_due_although_there_is_no_grid(cluster, context):
+    async def count_collections(interval_seconds, grace_seconds):
+        async with NodeContext(cluster.directory, "storage-0") as node:
+            await asyncio.gather(*(collect_garbage_if_due(node, interval_seconds, grace_seconds) for _ in range(3)))
+        return (await context.etcd.get(keys.LAST_COLLECTION)).version - initial.version
+
+    await context.etcd.put(keys.LAST_COLLECTION, json.encode(time.time() - 7200))
+    initial, garbage = await context.etcd.get(keys.LAST_COLLECTION), await context.blobs.put(b"of a deleted grid")
+    await wait_for_copies(cluster, garbage)
+    assert await count_collections(86400, 0.0) == await count_collections(3600, 86400) == 0
+    assert await count_collections(3600, 0.0) == 1
+    assert not list_copies(cluster, garbage)
+    assert list((await read_collection_status(context.etcd)).find_problems()) == []
+
+
+def test_failed_collection_is_a_problem_and_is_repeated_before_the_interval_ends():
+    status = CollectionStatus(1000.0, CollectionReport(attempted_at=50_000.0, error="no quorum"))
+    assert list(status.find_problems()) == ["garbage collection failed: no quorum"]
+    assert [is_collection_due(status, 21_600, now) for now in (50_599, 50_600)] == [False, True]
