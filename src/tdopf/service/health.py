@@ -9,6 +9,7 @@ from tdopf.api.types import ClusterHealth, GridHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.config.schema import ClusterConfig, Role
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -68,10 +69,12 @@ class HealthProbe:
             records = listed.records
             names = [grid.name for grid in records]
             reports = await asyncio.gather(*(monitoring.get_health(self._context.etcd, name) for name in names))
+            collection = await read_collection_status(self._context.etcd)
         except UNAVAILABLE_ERRORS as error:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
-        return grids, [*listed.errors.values(), *_find_grid_problems(grids)], list(_find_outdated_models(records))
+        problems = [*listed.errors.values(), *_find_grid_problems(grids), *collection.find_problems()]
+        return grids, problems, list(_find_outdated_models(records))
 
 
 def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:

@@ -99,7 +99,7 @@ def test_filled_grid_has_every_blob_field_of_the_catalog():
         for value in vars(importlib.import_module(name)).values()
         if isinstance(value, type) and issubclass(value, Struct | tuple) and value.__module__ == name
         for field_name, annotation in value.__annotations__.items()
-        if "BlobRef" in str(annotation)
+        if "BlobRef" in str(annotation) and not value.__name__.startswith("_")
     }
     assert set(FilledGrid().fields.values()) == declared
 

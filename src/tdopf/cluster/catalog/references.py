@@ -3,12 +3,12 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from msgspec import json
+from msgspec import Struct, json
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, decode_index, decode_page
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
-from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
+from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
@@ -19,6 +19,16 @@ ReadBlob = Callable[[BlobRef], Awaitable[bytes]]
 
 _CONCURRENT_READS = 4
 _CASES_PER_BATCH = 1000
+
+
+class _FileBlobs(Struct):
+    blobs: tuple[BlobRef, ...]
+
+
+class _ResultBlobs(Struct):
+    """A ``ResultManifest`` without the extents, which take most of the time to decode."""
+
+    files: dict[str, _FileBlobs]
 
 
 class ReferenceWalker:
@@ -56,7 +66,7 @@ class ReferenceWalker:
             refs += (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
         has_nodes = not case.nodes_expired
         if case.result and has_nodes and (data := await self._read_unless_lost(case.result, self.lost_manifests)):
-            refs += json.decode(data, type=ResultManifest).files[NODES_FILE].blobs
+            refs += json.decode(data, type=_ResultBlobs).files[NODES_FILE].blobs
         return list(filter(None, refs))
 
     async def _iterate_cases(self, grid: GridSnapshot, index: ArchiveIndex) -> AsyncIterator[Sequence[CaseRecord]]:

@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 
 _LEASE_SECONDS = 10
 _RETRY_SECONDS = 600.0
+_PROCESS_TIMEOUT_SECONDS = 6 * 3600.0
 
 
 def is_collection_due(status: CollectionStatus, interval_seconds: float, now: float) -> bool:
@@ -74,7 +75,9 @@ async def _run_process(context: NodeContext, grace_seconds: float) -> Collection
         *(sys.executable, "-P", "-m", process.__name__, *arguments), stdout=asyncio.subprocess.PIPE
     )
     try:
-        output, _ = await child.communicate()
+        output, _ = await asyncio.wait_for(child.communicate(), _PROCESS_TIMEOUT_SECONDS)
+    except TimeoutError:
+        return f"its process on {context.node.name} did not finish within {_PROCESS_TIMEOUT_SECONDS:g} s"
     finally:
         with suppress(ProcessLookupError):
             child.kill()
