@@ -35,6 +35,7 @@ CASES = {
         False,
     ),
     "Rneut": (f"{WYE} wdg=2 rneut=0.2{LINE}{LOAD} bus1=d.1 kv=2.4", PHASE_KV, False),
+    "Rneut of zero": (f"{WYE} wdg=2 rneut=0{LINE}{LOAD} bus1=d.1 kv=2.4", PHASE_KV, False),
     "grounding bank": (
         f"{DELTA}{LINE}New Transformer.g buses=[c g] conns=[wye delta] kvs=[4.16 0.48] kvas=[900 900] xhl=3"
         f"{LOAD} bus1=d.1 kv=2.4",
@@ -63,6 +64,12 @@ CASES = {
     "ungrounded 240 V winding": (
         f"New Transformer.t phases=1 buses=[a.1 d.1.2] kvs=[7.2 0.24] kvas=[500 500] xhl=3{LOAD} bus1=d.1.2 kv=0.24",
         2 * LEG_KV,
+        False,
+    ),
+    "ungrounded centre tap": (
+        "New Transformer.t phases=1 windings=3 buses=[a.1 d.1.4 d.4.2] kvs=[7.2 0.12 0.12] kvas=[500 500 500] "
+        f"xhl=2 xht=2 xlt=1.4{LOAD} bus1=d.1.4 kv=0.12",
+        LEG_KV,
         False,
     ),
     "wye loads behind a delta": (DELTA + LINE + STAR.format(0), PHASE_KV, True),
@@ -96,6 +103,12 @@ def test_unequal_wye_loads_behind_a_delta_are_infeasible(tmp_path):
     grid = read_grid(tmp_path, CASES["wye loads behind a delta"][0] + " kw=500")
     with pytest.raises(InfeasibleError, match=r"node d\.\d is at"):
         solve_grid(grid, None, process_count=1)
+
+
+def test_back_fed_load_behind_an_open_conductor_is_infeasible(tmp_path):
+    commands = f"{BANK} buses=[a c]{LINE}New Load.d bus1=d conn=delta kv=4.16 kw=300 model=2\nOpen Line.cd 1 2"
+    with pytest.raises(InfeasibleError, match=r"node d\.\d to d\.2 is at"):
+        solve_grid(read_grid(tmp_path, commands), None, process_count=1)
 
 
 def test_winding_across_the_wrong_voltage_is_not_taken_for_a_grounded_corner(tmp_path):

@@ -98,8 +98,9 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     if problems := problems + _find_reversed_ders(ders, node_data.no_load_pu):
         raise InputError(*problems, *warnings)
 
+    is_supplied = node_data.geometry.find_supplied_loads(load_data.loads, voltage_pu)
     ports, port_warnings = check_ports(
-        load_data.loads, ders, node_data.geometry, node_data.floating_mode_kv, node_data.compute_mode
+        load_data.loads, ders, is_supplied, node_data.floating_mode_kv, node_data.compute_mode
     )
     warnings += port_warnings
     lines, is_line = build_lines(primitives, node_map)
@@ -155,7 +156,7 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
         return compute_floating_mode(primitives, len(names), ports)[engine_node]
 
     mode_kv = compute_mode(np.empty((0, 2), np.int32))
-    coil_voltage_pu = topology.compute_coil_voltages(primitives, section)[is_energised] / nodes.base_kv
+    coil_voltage_pu = topology.compute_coil_voltages(primitives, section)[:, is_energised] / nodes.base_kv
     geometry = PhaseGeometry(nodes.bus_index, section[is_energised], no_load_pu, mode_kv, coil_voltage_pu)
     return _NodeData(NodeMap(nodes, index), no_load_pu, geometry, mode_kv, compute_mode)
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from tdopf.formats.opendss.grounding import find_floating_ports
 from tdopf.formats.opendss.import_warnings import format_warning
-from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU, PhaseGeometry
+from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import Ders, Loads
 from tdopf.model.errors import InputError
@@ -26,17 +26,17 @@ def _list_names(elements: Loads | Ders, is_selected_port: BoolArray) -> list[str
 def check_ports(
     loads: Loads,
     ders: Ders,
-    geometry: PhaseGeometry,
+    is_supplied: BoolArray,
     mode_kv: FloatArray,
     compute_mode: Callable[[IndexArray], FloatArray],
 ) -> tuple[IndexArray, tuple[str, ...]]:
     """Refuse each DER whose floating neutral no load shares. Return the ports to limit, and the warnings.
 
-    ``mode_kv`` is the network's floating mode, and ``compute_mode`` returns it with the given ports fixed.
+    ``is_supplied`` marks load ports. ``mode_kv`` is the network's floating mode, and ``compute_mode`` returns it
+    with the given ports fixed.
     """
-    counts = np.diff(loads.offset)
-    is_closed = ~loads.is_open.repeat(counts)
-    is_supplied = is_closed & geometry.find_supplied_ports(loads.port, loads.rated_voltage_pu.repeat(counts))
+    is_closed = ~loads.is_open.repeat(np.diff(loads.offset))
+    is_supplied = is_supplied & is_closed
     is_der_floating = find_floating_ports(mode_kv, ders.port)
     # A balanced DER sends no current through its neutral.
     needs_neutral = is_der_floating & ~ders.is_balanced.repeat(np.diff(ders.offset))
@@ -49,8 +49,7 @@ def check_ports(
         + _list_names(loads, is_supplied & find_floating_ports(mode_kv, loads.port)),
         _UNSUPPLIED: _list_names(loads, is_closed & ~is_supplied),
     }
-    is_der_limited = geometry.find_supplied_ports(ders.port, 1.0) & (needs_neutral | ~is_der_floating)
     return (
-        np.vstack([loads.port[is_supplied], ders.port[is_der_limited]]),
+        np.vstack([loads.port[is_supplied], ders.port[needs_neutral | ~is_der_floating]]),
         tuple(format_warning(warning, names) for warning, names in names_by_warning.items() if names),
     )

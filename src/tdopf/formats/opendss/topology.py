@@ -35,8 +35,10 @@ def label_sections(primitives: Primitives, bus_index: IndexArray) -> IndexArray:
 
 
 def compute_coil_voltages(primitives: Primitives, section: IndexArray) -> FloatArray:
-    """Return, for each node, the highest rated kV of a transformer's coil in its section, or 0."""
-    node = primitives.node[primitives.coils.conductor].max(axis=1)
-    section_kv = np.zeros(section.max() + 1)
-    np.maximum.at(section_kv, section[node[node != GROUND]], primitives.coils.rated_kv[node != GROUND])
-    return section_kv[section]
+    """Return [2, node]: the highest rated kV in the node's section of one coil, and of a centre-tapped pair of them."""
+    coils, section_kv = primitives.coils, np.zeros((2, section.max() + 2))
+    coil_section = np.append(section, GROUND)[primitives.node[coils.conductor].max(axis=1)]
+    np.maximum.at(section_kv[0], coil_section, coils.rated_kv)
+    is_pair = (np.diff(coils.primary_conductor[:, 0]) == 0) & (np.diff(coil_section) == 0) & (coils.winding[:-1] > 0)
+    np.maximum.at(section_kv[1], coil_section[1:], is_pair * (coils.rated_kv[1:] + coils.rated_kv[:-1]))
+    return section_kv[:, section]

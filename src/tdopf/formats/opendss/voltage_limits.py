@@ -6,10 +6,12 @@ import numpy as np
 
 from tdopf.formats.opendss.grounding import find_floating_ports, list_ground_ports
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import VoltageLimits
+from tdopf.model.circuit import Loads, VoltageLimits
+from tdopf.verification.loads import compute_port_voltages
 
 # At no load a phase is near 1 pu. A neutral or an open conductor is near 0, or 0.5 if back-fed between two phases.
 MIN_PHASE_VOLTAGE_PU = 0.7
+_MIN_BACK_FED_VOLTAGE_PU = 0.1  # Above what coupling alone gives a loaded conductor.
 _MAX_WYE_VOLTAGE_PU = 1.4  # Between a phase-to-neutral voltage and a line-to-line or high-leg one.
 _NOMINAL_VOLTAGES_PU = np.array([np.sqrt(3) / 2, 1.0, 1.5, np.sqrt(3), 2.0])
 _RATING_TOLERANCE = 0.01
@@ -26,16 +28,16 @@ class PhaseGeometry:
         floating_mode_kv: FloatArray,
         coil_voltage_pu: FloatArray,
     ) -> None:
-        """``coil_voltage_pu`` is the highest rating of a coil in each node's section."""
+        """``coil_voltage_pu`` is the result of ``topology.compute_coil_voltages`` on each node's base."""
         self._no_load_pu = np.append(no_load_pu, 0)
         self._is_floating = find_floating_ports(floating_mode_kv, list_ground_ports(np.arange(len(floating_mode_kv))))
         magnitude, is_grounded = np.abs(no_load_pu), ~self._is_floating[:-1]
         is_phase = magnitude > MIN_PHASE_VOLTAGE_PU
-        # A 240 V coil may have the base of its 120 V halves.
-        line_pu = np.where(np.isclose(coil_voltage_pu, 2, _RATING_TOLERANCE), 2, np.sqrt(3))
+        # A 240 V winding may have the base of its 120 V halves.
+        line_pu = np.where(np.isclose(coil_voltage_pu, 2, _RATING_TOLERANCE).any(axis=0), 2, np.sqrt(3))
 
         # A delta that is grounded at a corner, or at the centre of a coil, has a phase far above 1 pu.
-        is_high = is_grounded & (np.minimum(magnitude, coil_voltage_pu) > _MAX_WYE_VOLTAGE_PU)
+        is_high = is_grounded & (np.minimum(magnitude, coil_voltage_pu[0]) > _MAX_WYE_VOLTAGE_PU)
         is_in_delta = is_grounded & np.isin(section, section[is_high])
         is_half = is_in_delta & is_phase & ~is_high
         is_high_leg = is_high & np.isin(section, section[is_half])
@@ -60,18 +62,15 @@ class PhaseGeometry:
         ]
         return np.array(pairs, np.int32).reshape(-1, 2)
 
-    def find_supplied_ports(self, port: IndexArray, rated_voltage_pu: FloatArray | float) -> BoolArray:
-        """Mark the ports from a phase to another phase or to a neutral, as opposed to an open conductor.
-
-        Only the port's ``rated_voltage_pu`` distinguishes a floating neutral from an open conductor.
-        """
-        is_phase = self._is_phase[port]
-        has_floating_end = (self._is_floating[port] & ~is_phase).any(axis=1)
-        return is_phase.any(axis=1) & (~has_floating_end | (rated_voltage_pu < _MAX_WYE_VOLTAGE_PU))
+    def find_supplied_loads(self, loads: Loads, voltage_pu: ComplexArray) -> BoolArray:
+        """Mark the load ports that are on a phase, or on an open conductor that is back-fed at ``voltage_pu``."""
+        is_back_fed = np.abs(compute_port_voltages(loads.port, voltage_pu)) > _MIN_BACK_FED_VOLTAGE_PU
+        fits_base = loads.rated_voltage_pu.repeat(np.diff(loads.offset)) > MIN_PHASE_VOLTAGE_PU
+        return self._is_phase[loads.port].any(axis=1) | (is_back_fed & fits_base)
 
     def select_limits(self, supplied_ports: IndexArray) -> VoltageLimits:
         """Limit each bus's phases, to ground or else line to line, and each distinct port of ``supplied_ports``."""
-        is_reversed = ~self._is_phase[supplied_ports[:, :1]]
+        is_reversed = ~self._is_phase[supplied_ports[:, :1]] & self._is_phase[supplied_ports[:, 1:]]
         port = np.vstack([self._bus_ports, np.where(is_reversed, supplied_ports[:, ::-1], supplied_ports)])
         joins_phases = self._is_phase[port[:, 1]]
         port[joins_phases] = np.sort(port[joins_phases])

@@ -186,7 +186,7 @@ def build_branch_form(wiring: Wiring) -> BranchForm:
     )
     if has_current_node.any():
         by_voltage += drop.T @ current
-        shunt += current.T @ (drop @ incidence - stiff_impedance @ current)
+        shunt += current.T @ (drop @ incidence - stiff_impedance @ current) + (drop @ child_side).T @ current
         # A bond's voltage is too small to be a difference of others, so it follows from the bond's current.
         at_bond = np.r_[np.zeros(2 * conductor_count), is_bond][:, None]
         bond_voltage = (drop.T @ stiff_impedance @ current) * at_bond
