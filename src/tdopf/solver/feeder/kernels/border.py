@@ -249,8 +249,9 @@ def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s
     for tile in range(0, own, _TILE_SIZE):
         keep_loop_rolled()
         _compute_results(arrays, index, tile, at_f)
-    for row in range(0, size, _TILE_SIZE):
-        for column in range(0, size if row < own else own, _TILE_SIZE):
+    # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
+    for column in range(0, size, _TILE_SIZE):
+        for row in range(0, size if column < own else own, _TILE_SIZE):
             keep_loop_rolled()
             _update_admittance(arrays, cluster, row, column, target)
             if row <= column:

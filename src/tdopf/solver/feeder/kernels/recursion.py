@@ -49,7 +49,12 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
     unpack_arrays,
 )
-from tdopf.solver.feeder.kernels.transfers import transfer_from_parent, transfer_multipliers, transfer_to_parent
+from tdopf.solver.feeder.kernels.transfers import (
+    transfer_from_parent,
+    transfer_multipliers,
+    transfer_tiles_to_parent,
+    transfer_to_parent,
+)
 from tdopf.solver.linalg.block_factorization import factor_symmetric, invert_block
 from tdopf.solver.linalg.blocks import (
     add_right_side,
@@ -228,7 +233,10 @@ def eliminate_clusters(
             balance_error, balance_cost = balance_error + border_error, balance_cost + border_cost
         clear_vectors(blocks, block, compute_block_length(own + count))
         if not is_identity:
-            transfer_to_parent(arrays, cluster, own + count, parent)
+            if has_border is not None:
+                transfer_tiles_to_parent(arrays, cluster, parent)
+            else:
+                transfer_to_parent(arrays, cluster, count, parent)
     return negative_count, balance_error, dual_error, balance_cost
 
 

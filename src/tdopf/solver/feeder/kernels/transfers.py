@@ -23,8 +23,10 @@ from tdopf.solver.feeder.kernels.layout import (
     RATIO_GRADIENT,
     RESIDUAL,
     SCRATCH_BLOCK,
+    TILE_CONDUCTOR_COUNT,
     VOLTAGE,
     Record,
+    RecordArray,
     compute_stride,
     unpack_arrays,
 )
@@ -38,7 +40,18 @@ from tdopf.solver.linalg.primitives import (
     multiply_complex,
     scale_complex,
 )
-from tdopf.solver.linalg.static_blocks import ONE, VECTOR, VECTOR_LENGTH, Block, load_static, store_static
+from tdopf.solver.linalg.static_blocks import (
+    ONE,
+    VECTOR,
+    VECTOR_LENGTH,
+    Block,
+    load_static,
+    make_size,
+    resize_static,
+    store_static,
+)
+
+_TILE = make_size(2 * TILE_CONDUCTOR_COUNT)
 
 
 @compile_inline
@@ -99,36 +112,119 @@ def transfer_multipliers(arrays: PackedArrays, cluster: Record, size: int, paren
 
 
 @compile_inline
+def _transfer_right_sides(blocks: FloatArray, size: int, parent: Record, row: Record, left: complex) -> None:
+    parent_size, parent_block = 2 * parent.conductor_count, parent.block
+    stride, parent_stride = compute_stride(size), compute_stride(parent_size)
+    area, parent_area = size * stride, parent_size * parent_stride
+    own_row, upstream_row = row.own + 0, row.upstream + 0
+    for matrix, factor in ((BLOCK_P, left.conjugate()), (BLOCK_A, left)):
+        residual = get_complex(blocks, SCRATCH_BLOCK + BLOCK_RESIDUALS * area + matrix * stride + own_row)
+        at_residual = parent_block + BLOCK_RESIDUALS * parent_area + matrix * parent_stride + upstream_row
+        add_complex(blocks, at_residual, multiply_complex(factor, residual))
+        own = SCRATCH_BLOCK + own_row * stride + matrix * area + size
+        upstream = parent_block + upstream_row * parent_stride + matrix * parent_area + parent_size
+        first, second = get_complex(blocks, own), get_complex(blocks, own + stride)
+        _add_product(blocks, (upstream, parent_stride), factor, first, second)
+
+
+@compile_inline
+def _locate_entry(block: int, size: int, matrix: int, row: int, column: int) -> tuple[int, int]:
+    """Return the offset of an entry of a block's matrix, and the stride."""
+    stride = compute_stride(size)
+    return block + (matrix * size + row) * stride + column, stride
+
+
+@compile_inline
+def _transfer_entries(
+    arrays: PackedArrays, cluster: Record, size: int, parent: Record, row_index: int, column_indices: range
+) -> None:
+    network, _, _, _, work = unpack_arrays(arrays)
+    row, ratio_change = network.transfers[row_index], get_ratio_change(arrays, cluster)
+    left, own_row, upstream_row = get_coefficient(row, ratio_change), row.own + 0, row.upstream + 0
+    parent_size, parent_block, has_control = 2 * parent.conductor_count, parent.block + 0, cluster.has_control
+    for index in column_indices:
+        keep_loop_rolled()
+        column = network.transfers[index]
+        right, own_column, upstream_column = get_coefficient(column, ratio_change), column.own + 0, column.upstream + 0
+        for matrix in range(BLOCK_RESIDUALS):
+            if matrix != BLOCK_D or has_control:
+                _add_transformed(
+                    work.blocks,
+                    _locate_entry(SCRATCH_BLOCK, size, matrix, own_row, own_column),
+                    _locate_entry(parent_block, parent_size, matrix, upstream_row, upstream_column),
+                    left.conjugate() if matrix == BLOCK_P else left,
+                    right.conjugate() if matrix == BLOCK_D else right,
+                )
+
+
+@compile_inline
 def transfer_to_parent(arrays: PackedArrays, cluster: Record, size: int, parent: Record) -> None:
     """Add the scratch block, which holds the result of the cluster's elimination, to its parent's block."""
     network, _, _, _, work = unpack_arrays(arrays)
-    transfers, blocks, ratio_change = network.transfers, work.blocks, get_ratio_change(arrays, cluster)
-    parent_size, parent_block, has_control = 2 * parent.conductor_count, parent.block, cluster.has_control
-    stride, parent_stride = compute_stride(size), compute_stride(parent_size)
-    area, parent_area = size * stride, parent_size * parent_stride
-    for index in list_transfers(cluster):
-        row, left = transfers[index], get_coefficient(transfers[index], ratio_change)
-        own_row, upstream_row = SCRATCH_BLOCK + row.own * stride, parent_block + row.upstream * parent_stride
-        for matrix, factor in ((BLOCK_P, left.conjugate()), (BLOCK_A, left)):
-            residual = get_complex(blocks, SCRATCH_BLOCK + BLOCK_RESIDUALS * area + matrix * stride + row.own)
-            at_residual = parent_block + BLOCK_RESIDUALS * parent_area + matrix * parent_stride + row.upstream
-            add_complex(blocks, at_residual, multiply_complex(factor, residual))
-            own, upstream = own_row + matrix * area + size, upstream_row + matrix * parent_area + parent_size
-            first, second = get_complex(blocks, own), get_complex(blocks, own + stride)
-            _add_product(blocks, (upstream, parent_stride), factor, first, second)
-        for other in list_transfers(cluster):
-            keep_loop_rolled()
-            column, right = transfers[other], get_coefficient(transfers[other], ratio_change)
-            own, upstream = own_row + column.own, upstream_row + column.upstream
-            for matrix in range(BLOCK_RESIDUALS):
-                if matrix != BLOCK_D or has_control:
-                    _add_transformed(
-                        blocks,
-                        (own + matrix * area, stride),
-                        (upstream + matrix * parent_area, parent_stride),
-                        left.conjugate() if matrix == BLOCK_P else left,
-                        right.conjugate() if matrix == BLOCK_D else right,
-                    )
+    ratio_change, indices = get_ratio_change(arrays, cluster), list_transfers(cluster)
+    for index in indices:
+        row = network.transfers[index]
+        _transfer_right_sides(work.blocks, size, parent, row, get_coefficient(row, ratio_change))
+        _transfer_entries(arrays, cluster, size, parent, index, indices)
+
+
+@compile_inline
+def _starts_unit_tile(transfers: RecordArray, index: int, end: int) -> bool:
+    """Return whether the transfers from ``index`` copy a tile's worth of consecutive conductors."""
+    if index + TILE_CONDUCTOR_COUNT > end:
+        return False
+    first, is_unit = transfers[index], True
+    for offset in range(TILE_CONDUCTOR_COUNT):
+        transfer = transfers[index + offset]
+        is_unit &= transfer.coefficient == 1 and transfer.projector == 0
+        is_unit &= transfer.own - first.own == transfer.upstream - first.upstream == 2 * offset
+    return is_unit
+
+
+@compile_inline
+def _add_tiles(blocks: FloatArray, cluster: Record, parent: Record, row: Record, column: Record) -> None:
+    """Add the 6x6 tiles at which two unit transfers start."""
+    size, parent_size = 2 * cluster.conductor_count, 2 * parent.conductor_count
+    own, stride = _locate_entry(SCRATCH_BLOCK, size, BLOCK_P, row.own, column.own)
+    upstream, parent_stride = _locate_entry(parent.block, parent_size, BLOCK_P, row.upstream, column.upstream)
+    for _ in range(BLOCK_D + cluster.has_control):
+        keep_loop_rolled()
+        tile = load_static(blocks, own, stride, _TILE, _TILE)
+        store_static(
+            blocks,
+            upstream,
+            parent_stride,
+            load_static(blocks, upstream, parent_stride, _TILE, VECTOR) + resize_static(tile, VECTOR),
+        )
+        own, upstream = own + size * stride, upstream + parent_size * parent_stride
+
+
+@compile_subroutine
+def transfer_tiles_to_parent(arrays: PackedArrays, cluster: Record, parent: Record) -> None:
+    """Do what ``transfer_to_parent`` does for a cluster with a border, whose copies mostly move as whole tiles."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    transfers, size, ratio_change = network.transfers, 2 * cluster.conductor_count, get_ratio_change(arrays, cluster)
+    start, end = mark_nonnegative(cluster.transfer_start) + 0, cluster.transfer_end + 0
+    run_lengths = work.arena.flat
+    for index in range(start, end):
+        keep_loop_rolled()
+        row = transfers[index]
+        _transfer_right_sides(work.blocks, size, parent, row, get_coefficient(row, ratio_change))
+        run_lengths[index - start] = TILE_CONDUCTOR_COUNT if _starts_unit_tile(transfers, index, end) else 1
+    # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
+    column_index = start
+    while column_index < end:
+        row_index, column_end = start, column_index + int(run_lengths[column_index - start])
+        while row_index < end:
+            row_end = row_index + int(run_lengths[row_index - start])
+            if row_end - row_index > 1 and column_end - column_index > 1:
+                _add_tiles(work.blocks, cluster, parent, transfers[row_index], transfers[column_index])
+            else:
+                for index in range(row_index, row_end):
+                    keep_loop_rolled()
+                    _transfer_entries(arrays, cluster, size, parent, index, range(column_index, column_end))
+            row_index = row_end
+        column_index = column_end
 
 
 @compile_inline
