@@ -6,6 +6,7 @@ completes the same formulas in 6x6 tiles. With 0 for the bus, and r and c for ti
 
     F[r, 0] = -G[r] F[0, 0]     G[r] = A[r, 0] Z     D[r, c] <- D[r, c] - L[r, 0] Delta L[c, 0]' + X[r] Theta^-1 X[c]'
 
+A copy's balance passes to the parent unchanged, so its current is no variable, and only the bus's rows are stored.
 The bus comes last, so that the right-hand sides follow its columns. A tile is identified by its first row or column.
 """
 
@@ -18,7 +19,6 @@ from tdopf.solver.feeder.kernels.layout import (
     BLOCK_P,
     BLOCK_RESIDUALS,
     COLUMN_COUNT,
-    CURRENT,
     LIMIT_C_TRANSPOSED,
     MULTIPLIER,
     TILE_CONDUCTOR_COUNT,
@@ -29,11 +29,9 @@ from tdopf.solver.feeder.kernels.layout import (
 )
 from tdopf.solver.linalg.block_factorization import factor_symmetric
 from tdopf.solver.linalg.blocks import (
-    add_right_side,
     load_adjoint,
     load_block,
     make_diagonal,
-    multiply_augmented,
     resize_block,
     scale_rows,
     store_block,
@@ -51,20 +49,30 @@ _CONDUCTORS, _TILE, _TILE_LENGTH = make_size(TILE_CONDUCTOR_COUNT), make_size(_T
 _FA, _Q, _N, _X_TRANSPOSED, _SCALED_X, _Y, _SCALED_Y, _SOLVED_D, _SCALED_D = range(9)
 _S, _D, _FL, _CURVATURE, _INVERSE_DELTA = range(9, 14)
 _RESULT_COUNT = 14
+# Workspace.factors holds G and the bus's rows of Q, A and D for each tile of copies.
+_FACTOR_G, _FACTOR_Q, _FACTOR_A, _FACTOR_D = range(4)
+_FACTOR_COUNT = 4
 
 
 @compile_inline
 def compute_border_length(carried_count: Any) -> Any:
-    """Return the length of a border's factors: Q and G per tile of copies, then A and D per pair of tiles."""
-    tile_count = carried_count // TILE_CONDUCTOR_COUNT
-    return 2 * _TILE_LENGTH * tile_count * (tile_count + 3)
+    """Return the length of a border's factors."""
+    return _FACTOR_COUNT * _TILE_LENGTH * (carried_count // TILE_CONDUCTOR_COUNT)
 
 
 @compile_inline
-def _locate_factors(cluster: Record, row: int, column: int) -> int:
-    """Return the offset of a tile of A, which that of D follows. Row -1 holds Q and G instead."""
-    own = 2 * cluster.carried_count
-    return cluster.factor + 2 * VECTOR_LENGTH * (column + (0 if row < 0 else own + row * (own // _TILE_SIZE + 1)))
+def _locate_factor(cluster: Record, tile: int, factor: int) -> int:
+    return cluster.factor + tile * VECTOR_LENGTH * _FACTOR_COUNT + factor * _TILE_LENGTH
+
+
+@compile_inline
+def _view_factor(factors: FloatArray, cluster: Record, tile: int, factor: int) -> Block:
+    return view_block(factors, _locate_factor(cluster, tile + 0, factor + 0), VECTOR_LENGTH, _TILE)
+
+
+@compile_inline
+def _store_factor(factors: FloatArray, cluster: Record, tile: int, factor: int, block: Block) -> None:
+    store_block(factors, _locate_factor(cluster, tile + 0, factor + 0), VECTOR_LENGTH, block)
 
 
 @compile_inline
@@ -167,8 +175,8 @@ def _compute_results(arrays: PackedArrays, index: int, tile: int, at_f: int) -> 
     n = _view_result(arena, own, _S) @ fa - q
     g = view_block(blocks, cluster.block + BLOCK_A * area + lower, stride, _TILE) @ z
     save_products(arena, tile, fa, q, n)
-    store_block(factors, _locate_factors(cluster, -1, tile), VECTOR_LENGTH, q)
-    store_block(factors, _locate_factors(cluster, -1, tile) + _TILE_LENGTH, VECTOR_LENGTH, g)
+    _store_factor(factors, cluster, tile, _FACTOR_Q, q)
+    _store_factor(factors, cluster, tile, _FACTOR_G, g)
     if cluster.has_control:
         d = load_block(blocks, cluster.block + BLOCK_D * area + upper, stride, _TILE, _TILE)
         _, _, solved_d, scaled_d, _ = factor_symmetric(resize_block(_load_result(arena, own, _D), _TILE), None, d)
@@ -204,47 +212,40 @@ def _update_curvature(arrays: PackedArrays, cluster: Record, row: int, column: i
 
 @compile_inline
 def _update_admittance(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
-    """Store a tile of the new A and D in the factors, and add them to the block ``target``."""
+    """Add a tile of the new A and D to the block ``target``, and store those of the bus's rows in the factors."""
     work, size, own = unpack_arrays(arrays)[4], 2 * cluster.conductor_count, 2 * cluster.carried_count
     blocks, factors, arena, stride = work.blocks, work.factors, work.arena, compute_stride(size)
     at_a, at_d = (BLOCK_A * size + row) * stride + column, (BLOCK_D * size + row) * stride + column
-    at_factors, a = _locate_factors(cluster, row, column), _load_result(arena, column, _FA)
+    a = _load_result(arena, column, _FA)
     if row < own:
-        g = view_block(factors, _locate_factors(cluster, -1, row) + _TILE_LENGTH, VECTOR_LENGTH, _TILE)
+        g = _view_factor(factors, cluster, row, _FACTOR_G)
         a = _load_tile(blocks, cluster.block + at_a, stride, column == own) - g @ a
-        if column == own:
-            at_balance = cluster.block + (BLOCK_RESIDUALS * size + 1) * stride + row
-            a = add_right_side(a, load_block(blocks, at_balance, 0, ONE, _TILE))
     if cluster.has_control:
         x = _view_result(arena, row, _X_TRANSPOSED).T
         a, d = a - x @ _load_result(arena, column, _SCALED_Y), x @ _load_result(arena, column, _SCALED_X)
         if max(row, column) < own:
             eliminated = _view_result(arena, row, _SOLVED_D).T @ _load_result(arena, column, _SCALED_D)
             d = d + (_load_tile(blocks, cluster.block + at_d, stride, False) - eliminated)
-        store_block(factors, at_factors + _TILE_LENGTH, VECTOR_LENGTH, d)
+        if row == own:
+            _store_factor(factors, cluster, column, _FACTOR_D, d)
         _add_tile(blocks, target + at_d, stride, d)
-    store_block(factors, at_factors, VECTOR_LENGTH, a)
+    if row == own:
+        _store_factor(factors, cluster, column, _FACTOR_A, a)
     _add_tile(blocks, target + at_a, stride, a)
 
 
 @compile_subroutine
-def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s: Block) -> tuple[float, float]:
-    """Add the border to the block ``target``, once the bus's results are saved.
-
-    Return the copies' summed balance residual, and their balances' term of the Lagrangian.
-    """
-    network, _, iterate, _, work = unpack_arrays(arrays)
-    cluster, point, blocks = network.clusters[index], iterate.point, work.blocks
+def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s: Block) -> None:
+    """Add the border to the block ``target``, once the bus's results are saved."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    cluster, entries = network.clusters[index], work.blocks.flat
     own, size = 2 * cluster.carried_count, 2 * cluster.conductor_count
-    stride, entries, balance_error, balance_cost = compute_stride(size), blocks.flat, 0.0, 0.0
+    stride = compute_stride(size)
     for row in range(own):
         keep_loop_rolled()
-        entry, current = BLOCK_RESIDUALS * size * stride + row, point[CURRENT, cluster.slot + row]
+        entry = BLOCK_RESIDUALS * size * stride + row
         entries[target + entry] += entries[cluster.block + entry]
-        entries[target + entry + stride] += current
-        entries[cluster.block + entry + stride] -= current
-        balance_error += abs(entries[cluster.block + entry + stride])
-        balance_cost += point[MULTIPLIER, cluster.slot + row] * entries[cluster.block + entry + stride]
+        entries[target + entry + stride] += entries[cluster.block + entry + stride]
     _save_result(work.arena, own, _S, s)
     for tile in range(0, own, _TILE_SIZE):
         keep_loop_rolled()
@@ -256,7 +257,6 @@ def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s
             _update_admittance(arrays, cluster, row, column, target)
             if row <= column:
                 _update_curvature(arrays, cluster, row, column, target)
-    return balance_error, balance_cost
 
 
 @compile_inline
@@ -268,26 +268,21 @@ def substitute_border(arrays: PackedArrays, index: int, upstream: int) -> tuple[
     length = size * VECTOR_LENGTH
     zero = make_diagonal(load_block(blocks, upstream, VECTOR_LENGTH, _TILE, VECTOR), 0.0)
     i, by_copies = zero, zero
-    for row in range(0, size, _TILE_SIZE):
-        i = zero
-        for column in range(0, size if row < own else own, _TILE_SIZE):
-            keep_loop_rolled()
-            at_a, at_u = _locate_factors(cluster, row, column), upstream + column * VECTOR_LENGTH
-            i = i + multiply_augmented(factors, at_a, _TILE, load_block(blocks, at_u, VECTOR_LENGTH, _TILE, VECTOR))
-            if cluster.has_control:
-                m = load_block(blocks, at_u + length, VECTOR_LENGTH, _TILE, VECTOR)
-                i = i - view_block(factors, at_a + _TILE_LENGTH, VECTOR_LENGTH, _TILE) @ m
-        if row < own:
-            at_q, entry = _locate_factors(cluster, -1, row), row * VECTOR_LENGTH
-            v = load_block(blocks, upstream + entry, VECTOR_LENGTH, _TILE, VECTOR)
-            m = load_block(blocks, upstream + entry + length, VECTOR_LENGTH, _TILE, VECTOR)
-            by_copies = by_copies - view_block(factors, at_q, VECTOR_LENGTH, _TILE) @ v
-            by_copies = by_copies - view_block(factors, at_q + _TILE_LENGTH, VECTOR_LENGTH, _TILE).T @ m
-            store_block(blocks, cluster.block + entry, VECTOR_LENGTH, v)
-            store_block(blocks, cluster.block + entry + length, VECTOR_LENGTH, m)
-            store_block(linearization.currents, COLUMN_COUNT * (cluster.slot + row), COLUMN_COUNT, i)
-            store_block(linearization.multipliers, COLUMN_COUNT * (cluster.slot + row), COLUMN_COUNT, m)
-            if work.is_monitored[index]:
-                store_block(work.limit_blocks, work.limit_offsets[index] + entry, VECTOR_LENGTH, v)
-                store_block(work.limit_blocks, work.limit_offsets[index] + entry + length, VECTOR_LENGTH, i)
+    for tile in range(0, own, _TILE_SIZE):
+        keep_loop_rolled()
+        entry = tile * VECTOR_LENGTH
+        v = load_block(blocks, upstream + entry, VECTOR_LENGTH, _TILE, VECTOR)
+        m = load_block(blocks, upstream + entry + length, VECTOR_LENGTH, _TILE, VECTOR)
+        i = i + _view_factor(factors, cluster, tile, _FACTOR_A) @ v
+        if cluster.has_control:
+            i = i - _view_factor(factors, cluster, tile, _FACTOR_D) @ m
+        by_copies = by_copies - _view_factor(factors, cluster, tile, _FACTOR_Q) @ v
+        by_copies = by_copies - _view_factor(factors, cluster, tile, _FACTOR_G).T @ m
+        store_block(blocks, cluster.block + entry, VECTOR_LENGTH, v)
+        store_block(blocks, cluster.block + entry + length, VECTOR_LENGTH, m)
+        store_block(linearization.currents, COLUMN_COUNT * (cluster.slot + tile), COLUMN_COUNT, zero)
+        store_block(linearization.multipliers, COLUMN_COUNT * (cluster.slot + tile), COLUMN_COUNT, m)
+        if work.is_monitored[index]:
+            store_block(work.limit_blocks, work.limit_offsets[index] + entry, VECTOR_LENGTH, v)
+            store_block(work.limit_blocks, work.limit_offsets[index] + entry + length, VECTOR_LENGTH, zero)
     return i, by_copies

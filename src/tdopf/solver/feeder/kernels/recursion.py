@@ -229,8 +229,7 @@ def eliminate_clusters(
         _add_rows(blocks, target + BLOCK_P * area + corner, stride, size, width, p)
         _add_rows(blocks, target + BLOCK_A * area + corner, stride, size, width, a)
         if has_border is not None:
-            border_error, border_cost = eliminate_border(arrays, index, target, at_f, s)
-            balance_error, balance_cost = balance_error + border_error, balance_cost + border_cost
+            eliminate_border(arrays, index, target, at_f, s)
         clear_vectors(blocks, block, compute_block_length(own + count))
         if not is_identity:
             if has_border is not None:

@@ -4,8 +4,8 @@ import numpy as np
 
 from tdopf.model.arrays import IndexArray
 from tdopf.solver.feeder.kernels.border import compute_border_length
-from tdopf.solver.feeder.kernels.layout import SCRATCH_BLOCK, RecordArray, compute_block_length
-from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.feeder.kernels.layout import SCRATCH_BLOCK, TILE_CONDUCTOR_COUNT, RecordArray, compute_block_length
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
 
 _CHUNK_LENGTH = 2048  # Of its clusters' blocks, in elements.
 _UNASSIGNED = -1
@@ -25,24 +25,35 @@ def _find_chunk_starts(clusters: RecordArray, starts: IndexArray) -> int:
     return count + 1
 
 
+@compile_inline
+def _compute_capacity(conductor_count: int, largest_count: int) -> int:
+    """Round a large cluster's size up, so that the many sizes of a meshed feeder share a few blocks."""
+    capacity = min(conductor_count, 2 * TILE_CONDUCTOR_COUNT)
+    while capacity < conductor_count:
+        capacity *= 2
+    return min(capacity, largest_count)
+
+
 @compile_in_place
 def _assign_blocks(clusters: RecordArray, starts: IndexArray, first_free: IndexArray, next_free: IndexArray) -> None:
-    """Reserve each block from the chunk of the cluster's last child to its own, with one free list per size."""
-    end = SCRATCH_BLOCK + compute_block_length(2 * (len(first_free) - 1))
+    """Reserve each block from the chunk of the cluster's last child to its own, with one free list per capacity."""
+    largest_count = len(first_free) - 1
+    end = SCRATCH_BLOCK + compute_block_length(2 * largest_count)
     for chunk in range(len(starts) - 2, -1, -1):
         for index in range(starts[chunk + 1] - 1, starts[chunk] - 1, -1):
             for cluster in (clusters[index], clusters[clusters[index].parent]):
                 if cluster.block != _UNASSIGNED:
                     continue
-                owner = first_free[cluster.conductor_count]
+                capacity = _compute_capacity(cluster.conductor_count, largest_count)
+                owner = first_free[capacity]
                 if owner == _UNASSIGNED:
                     cluster.block = end
-                    end += compute_block_length(2 * cluster.conductor_count)
+                    end += compute_block_length(2 * capacity)
                 else:
-                    cluster.block, first_free[cluster.conductor_count] = clusters[owner].block, next_free[owner]
+                    cluster.block, first_free[capacity] = clusters[owner].block, next_free[owner]
         for index in range(starts[chunk], starts[chunk + 1]):
-            count = clusters[index].conductor_count
-            next_free[index], first_free[count] = first_free[count], index
+            capacity = _compute_capacity(clusters[index].conductor_count, largest_count)
+            next_free[index], first_free[capacity] = first_free[capacity], index
 
 
 def compute_factor_lengths(clusters: RecordArray) -> IndexArray:
