@@ -87,7 +87,9 @@ alternates until the iteration limit. A solution that needed Newton steps is als
 | case300_ieee | 480 | 62 | 63 | 1 | 0 |
 
 Seven other cases of up to 6,515 buses are unchanged. Of all unconverged outages, lightsim2grid solves one, with a bus at 0.00 pu.
-The three remaining differences were not examined.
+The three remaining differences also solve with exact reactive limits, at 0.895 pu or more. The determinant decided 3 outages of 18 PGLib cases,
+each with a bus at 0 pu. Of 4,000 outages of random five-bus networks, 414 of them unconverged, lightsim2grid disagrees on 2: one is
+solved only within the tolerance of 0.1 Mvar, and one is reported as unconverged although it has a solution at 0.87 pu.
 
 ## On the cluster
 

@@ -95,3 +95,11 @@ def test_soft_limits_name_the_violated_branch(limit, expected):
 def test_soft_balances_name_the_unsupplied_bus():
     network = update_rows(NETWORK_VARIANTS["isolated_bus"](create_network()), "buses", LEAF_BUS, load_mw=25)
     assert diagnose_network(network) == ["bus.112: active power balance has a deficit of 25 MW"]
+
+
+def test_warm_start_is_discarded_when_its_rows_belong_to_other_buses():
+    network = create_network()
+    warm_start = solve_transmission(network).warm_start
+    swapped = update_rows(network, "generators", [0, 2], bus_index=network.generators.bus_index[[2, 0]])
+    assert solve_transmission(network, warm_start).statistics.warm_started
+    assert not solve_transmission(swapped, warm_start).statistics.warm_started
