@@ -1,6 +1,6 @@
 """``tdopf cluster backup`` and ``restore``."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from tdopf.cluster.backup.report import BackupReport, ReportProgress
     from tdopf.cluster.runtime.context import ClusterContext
 
+_MAX_LISTED_FILES = 20
+
 
 @click.command("backup")
 @click.argument("backup_directory", metavar="BACKUP_DIR", type=OUTPUT_DIRECTORY)
@@ -23,7 +25,7 @@ if TYPE_CHECKING:
 def back_up_cluster(backup_directory: Path, data_directory: Path, as_json: bool) -> None:
     """Add a consistent snapshot of every grid, case and result to BACKUP_DIR, while serving.
 
-    Only data that BACKUP_DIR lacks is copied, and nothing in it is deleted.
+    The files that it shares with earlier snapshots are verified. Only missing or damaged ones are copied.
     """
     from tdopf.cluster.backup.create import create_backup
     from tdopf.cluster.backup.directory import BackupDirectory
@@ -36,14 +38,26 @@ def back_up_cluster(backup_directory: Path, data_directory: Path, as_json: bool)
 @click.argument("backup_directory", metavar="BACKUP_DIR", type=INPUT_DIRECTORY)
 @data_directory_option
 @click.option("--snapshot", "number", type=click.IntRange(1), help="The snapshot's number.  [default: the newest]")
+@click.option(
+    "--grid", "grid_names", metavar="NAME", multiple=True, help="A grid to restore; repeatable.  [default: all]"
+)
 @json_option
-def restore_cluster(backup_directory: Path, data_directory: Path, number: int | None, as_json: bool) -> None:
-    """Restore the grids of a backup into a running cluster that has none of them."""
+def restore_cluster(
+    backup_directory: Path, data_directory: Path, number: int | None, grid_names: tuple[str, ...], as_json: bool
+) -> None:
+    """Restore the grids of a backup into a running cluster that has none of them.
+
+    A damaged file is omitted and named, and the exit status is then 1.
+    """
     from tdopf.cluster.backup.directory import BackupDirectory
     from tdopf.cluster.backup.restore import restore_backup
 
     directory = BackupDirectory(backup_directory)
-    _run_copy(data_directory, lambda context, progress: restore_backup(context, directory, number, progress), as_json)
+    _run_copy(
+        data_directory,
+        lambda context, progress: restore_backup(context, directory, number, progress, grid_names),
+        as_json,
+    )
 
 
 def _run_copy(
@@ -72,11 +86,21 @@ def _run_copy(
         rows = [[name, format_time(time) if time else "none"] for name, time in report.latest_forecast_times.items()]
         click.echo()
         print_table(["Grid", "Latest result"], rows)
+        for path in report.repaired_files:
+            click.echo(f"warning: {path} was damaged, and has been written again; check that disk", err=True)
+    if omissions := list(_describe_omissions(report)):
+        raise CommandError("\n".join([*omissions, "everything else was copied"]))
+
+
+def _describe_omissions(report: "BackupReport") -> Iterator[str]:
     if report.lost_blob_count:
-        raise CommandError(
-            f"the snapshot lacks {report.lost_blob_count} blobs of which no storage node had an intact copy; "
-            "everything else was copied"
-        )
+        yield f"the snapshot lacks {report.lost_blob_count} blobs of which no storage node had an intact copy"
+    for name in report.omitted_grids:
+        yield f"the snapshot lacks grid {name!r}, of which etcd had lost data; restore it with --snapshot and --grid"
+    for path in report.damaged_files[:_MAX_LISTED_FILES]:
+        yield f"{path} is damaged or missing"
+    if len(report.damaged_files) > _MAX_LISTED_FILES:
+        yield f"{len(report.damaged_files)} files are damaged or missing in all"
 
 
 BACKUP_COMMANDS = [back_up_cluster, restore_cluster]

@@ -80,20 +80,17 @@ def test_every_key_is_backed_up_or_transient(source, monkeypatch):
     assert keys.ARCHIVES + GRID_NAME in expected
 
 
-def test_damaged_backup_restores_nothing(source, target, tmp_path):
+def test_unreadable_snapshot_restores_nothing(source, target, tmp_path):
     def restore(expected_status=2):
         arguments = ("cluster", "restore", tmp_path, "--data-dir", target.path)
         return run_tdopf(*arguments, expected_status=expected_status)
 
     assert "holds no completed backup" in restore()
     back_up(source, tmp_path)
-    blob_path = max(tmp_path.glob("blobs/*/*"), key=lambda path: path.stat().st_size)
-    blob_path.write_bytes(blob_path.read_bytes()[::-1])
-    assert f"{blob_path} is damaged" in restore()
-    (snapshot_path,) = tmp_path.glob("snapshots/*")
-    snapshot_path.write_bytes(
-        gzip.compress(gzip.decompress(snapshot_path.read_bytes()).replace(b"backup/1", b"backup/2"))
-    )
+    for snapshot_path in tmp_path.rglob("*.json.gz"):
+        snapshot_path.write_bytes(
+            gzip.compress(gzip.decompress(snapshot_path.read_bytes()).replace(b"backup/1", b"backup/2"))
+        )
     assert "of a newer release" in restore()
     with connect_client(target) as client:
         assert client.list_grids() == []
@@ -148,7 +145,7 @@ def test_restored_cluster_serves_the_snapshot_and_solves_new_cases(source, targe
 
 
 def test_blob_that_is_collected_during_a_backup_is_not_lost(source, tmp_path, monkeypatch):
-    async def read_then_supersede(etcd):
+    async def read_then_supersede(etcd, omitted_names):
         monkeypatch.undo()
         grids = await create.read_grid_snapshots(etcd)
         with connect_client(source) as client:

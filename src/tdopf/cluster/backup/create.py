@@ -1,16 +1,21 @@
-"""Backing up a cluster while it serves. It only reads, and copies only the blobs that the directory lacks."""
+"""Backing up a cluster while it serves. It copies only the blobs of which the directory has no intact file."""
 
 import asyncio
 import itertools
 from contextlib import suppress
 from datetime import UTC, datetime
 
+from msgspec.structs import replace
+
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
-from tdopf.cluster.catalog.grid_snapshot import read_grid_snapshots
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.majority_context import MajorityContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
@@ -23,30 +28,40 @@ _CONCURRENT_COPIES = 2  # A forecast's transfers share the same disks and links.
 class _BlobCopier:
     def __init__(self, blobs: BlobClient, directory: BackupDirectory) -> None:
         self._blobs, self._directory = blobs, directory
+        self._verified: set[BlobRef] = set()
         self.copied_bytes = 0
+        self.repaired_files: list[str] = []
 
-    async def read_blob(self, ref: BlobRef) -> bytes:
-        await self._copy_blob(ref)
-        return await asyncio.to_thread(self._directory.read_blob, ref)
+    async def read_essential_blob(self, ref: BlobRef) -> bytes:
+        await self._copy_blob(ref, is_essential=True)
+        return await self._read_blob(ref)
 
-    async def copy_blobs(self, refs: set[BlobRef], report_progress: ReportProgress) -> set[BlobRef]:
+    async def copy_blobs(
+        self, refs: set[BlobRef], essential_refs: set[BlobRef], report_progress: ReportProgress
+    ) -> set[BlobRef]:
         """Return those of ``refs`` that neither the directory nor any storage node has."""
-        remaining, counter = {ref for ref in refs if not self._directory.has_blob(ref)}, itertools.count(1)
-        absent = list(remaining)
+        unverified, counter = refs - self._verified, itertools.count(1)
 
         async def copy_if_found(ref: BlobRef) -> None:
             with suppress(BlobNotFoundError):
-                await self._copy_blob(ref)
-                remaining.remove(ref)
-            report_progress(next(counter), len(absent))
+                await self._copy_blob(ref, is_essential=ref in essential_refs)
+            report_progress(next(counter), len(unverified))
 
-        await map_concurrently(copy_if_found, absent, _CONCURRENT_COPIES)
-        return remaining
+        await map_concurrently(copy_if_found, unverified, _CONCURRENT_COPIES)
+        return refs - self._verified
 
-    async def _copy_blob(self, ref: BlobRef) -> None:
-        if not self._directory.has_blob(ref):
-            await asyncio.to_thread(self._directory.write_blob, ref, await self._blobs.get(ref))
+    async def _copy_blob(self, ref: BlobRef, *, is_essential: bool) -> None:
+        if paths := await asyncio.to_thread(self._directory.find_paths_to_write, ref, is_essential=is_essential):
+            damaged_files = [str(path) for path in paths if path.exists()]
+            await asyncio.to_thread(self._directory.write_blob, paths, await self._read_blob(ref))
+            self.repaired_files += damaged_files
+        self._verified.add(ref)
+
+    async def _read_blob(self, ref: BlobRef) -> bytes:
+        if (data := await asyncio.to_thread(self._directory.read_blob, ref)) is None:
+            data = await self._blobs.get(ref)
             self.copied_bytes += ref.size
+        return data
 
 
 async def create_backup(
@@ -56,14 +71,44 @@ async def create_backup(
 
     Garbage collection may delete a blob after the catalog was read. The catalog is then read again, and no longer needs
     that blob. One that two readings need, and that no replica has, is lost.
+
+    Raises ``MetadataBehindError`` if etcd has lost data of a grid, after adding a snapshot of the other grids.
     """
-    copier, lost = _BlobCopier(context.blobs, directory), set[BlobRef]()
-    with directory.open_for_writing():
-        while True:
-            created_at = format_time(datetime.now(UTC).replace(microsecond=0))
-            grids = await read_grid_snapshots(context.etcd)
-            refs = await list_blobs(grids, copier.read_blob)
-            previously_lost, lost = lost, await copier.copy_blobs(refs, report_progress)
-            if lost <= previously_lost:
-                snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost))
-                return create_report(directory.add_snapshot(snapshot), snapshot, refs - lost, copier.copied_bytes)
+    async with MajorityContext(context.directory) as majority_context:
+        with directory.open_for_writing():
+            copier = _BlobCopier(context.blobs, directory)
+            snapshot, refs = await _copy_catalog(majority_context, copier, report_progress)
+            errors = "; ".join(snapshot.omitted_grids.values())
+            if errors and not snapshot.grids:
+                raise MetadataBehindError(f"nothing was backed up: {errors}")
+            number = directory.add_snapshot(snapshot)
+    if errors:
+        raise MetadataBehindError(
+            f"snapshot {number} has every grid except {', '.join(snapshot.omitted_grids)}: {errors}"
+        )
+    report = create_report(number, snapshot, refs, copier.copied_bytes)
+    return replace(report, repaired_files=tuple(sorted(copier.repaired_files)))
+
+
+async def _copy_catalog(
+    context: ClusterContext, copier: _BlobCopier, report_progress: ReportProgress
+) -> tuple[Snapshot, set[BlobRef]]:
+    """Return a snapshot, and those of its blobs that the directory now holds."""
+    lost: set[BlobRef] = set()
+    while True:
+        created_at = format_time(datetime.now(UTC).replace(microsecond=0))
+        errors = (await Catalog(context.etcd, context.blobs).list_grids()).errors
+        grids = await read_grid_snapshots(context.etcd, errors)
+        refs = await list_blobs(grids, copier.read_essential_blob)
+        essential_refs = await _list_solve_inputs(grids, copier)
+        previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
+        if lost <= previously_lost:
+            snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost), omitted_grids=errors)
+            return snapshot, refs - lost
+
+
+async def _list_solve_inputs(grids: tuple[GridSnapshot, ...], copier: _BlobCopier) -> set[BlobRef]:
+    """Return the blobs that each grid's next forecast needs: those of the current model and of the latest result."""
+    refs = await list_blobs(tuple(GridSnapshot(grid.record, {}) for grid in grids), copier.read_essential_blob)
+    cases = [grid.record.latest.case for grid in grids if grid.record.latest]
+    return refs | {ref for case in cases for ref in (case.result, case.tables, case.initial_state) if ref}

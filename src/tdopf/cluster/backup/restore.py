@@ -1,4 +1,4 @@
-"""Restoring a snapshot into a running cluster that has none of its grids.
+"""Restoring grids of a snapshot into a running cluster, each as a new incarnation of a name that is free there.
 
 The blobs are written first and the grids' records last, in one transaction. An interrupted restoration therefore shows
 nothing, and can be repeated.
@@ -7,7 +7,7 @@ nothing, and can be repeated.
 import asyncio
 import itertools
 import uuid
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from msgspec import json
@@ -15,17 +15,19 @@ from msgspec.structs import replace
 
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
-from tdopf.cluster.backup.snapshot import list_blobs
+from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import ArchiveRoot
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
-from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, Get, Operation, Put
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import cancel_tasks, map_concurrently
+from tdopf.model.errors import InputError
 from tdopf.results.warm_starts import COLD_START
 
 _LEASE_SECONDS = 15
@@ -40,15 +42,16 @@ class _Restoration:
     Each transaction advances the key's value, so a retransmitted one is recognised and never applied out of order.
     """
 
-    def __init__(self, etcd: EtcdClient, lease: int, grid_names: Sequence[str]) -> None:
+    def __init__(self, etcd: EtcdClient, lease: int, grids: Sequence[UnusedGridId]) -> None:
         self._etcd, self._lease = etcd, lease
-        self._grid_keys = [keys.GRIDS + name for name in grid_names]
+        self._grid_keys = [keys.GRIDS + grid.id.name for grid in grids]
+        self._conditions = [condition for grid in grids for condition in grid.conditions]
         self._fence = Compare.create_revision(keys.RESTORATION, 0)
 
     async def commit_step(self, operations: Sequence[Operation]) -> None:
         value = uuid.uuid4().bytes
         result = await self._etcd.transact(
-            [self._fence, *(Compare.create_revision(key, 0) for key in self._grid_keys)],
+            [self._fence, *self._conditions],
             [*operations, Put(keys.RESTORATION, value, self._lease)],
             [Get(keys.RESTORATION), *map(Get, self._grid_keys)],
             timeout=_COMMIT_TIMEOUT_SECONDS,
@@ -56,57 +59,92 @@ class _Restoration:
         if not result.succeeded and [item.value for item in result.reads[0]] != [value]:
             if existing := [item.key.removeprefix(keys.GRIDS) for items in result.reads[1:] for item in items]:
                 raise ConflictError(
-                    f"nothing was restored, because the cluster already has these grids: {', '.join(existing)}"
+                    f"nothing was restored, because the cluster already has these grids: {', '.join(existing)}; "
+                    "delete them first, or select the others with --grid"
                 )
             raise ConflictError(
-                "nothing was restored, because another restoration is running or this one lost contact with etcd; "
-                f"try again in {_LEASE_SECONDS} s"
+                "nothing was restored, because another restoration is running, a grid of the same name was deleted "
+                f"meanwhile, or this one lost contact with etcd; try again in {_LEASE_SECONDS} s"
             )
         self._fence = Compare.value(keys.RESTORATION, value)
 
 
 async def restore_backup(
-    context: ClusterContext, directory: BackupDirectory, number: int | None, report_progress: ReportProgress
+    context: ClusterContext,
+    directory: BackupDirectory,
+    number: int | None,
+    report_progress: ReportProgress,
+    grid_names: Collection[str] = (),
 ) -> BackupReport:
-    """Restore the snapshot ``number``, by default the newest. Every blob is verified against its digest."""
+    """Restore ``grid_names``, by default all grids, of the snapshot ``number``, by default the newest.
+
+    Every blob is verified against its digest. One without an intact file is omitted, and named in the report.
+    """
     number, snapshot = directory.read_snapshot(number)
+    snapshot, damaged = _select_grids(snapshot, number, grid_names), set[BlobRef]()
 
     async def read_blob(ref: BlobRef) -> bytes:
-        if ref in snapshot.lost_blobs:
-            raise BlobNotFoundError(f"blob {ref.digest} was lost before the backup")
-        return await asyncio.to_thread(directory.read_blob, ref)
+        if (data := await asyncio.to_thread(directory.read_blob, ref)) is None:
+            damaged.add(ref)
+            raise BlobNotFoundError(f"the backup has no intact copy of blob {ref.digest}")
+        return data
 
     async def write_blob(ref: BlobRef) -> None:
-        await context.blobs.put(await read_blob(ref))
+        with suppress(BlobNotFoundError):
+            await context.blobs.put(await read_blob(ref))
         report_progress(next(counter), len(refs))
 
+    store = GridStore(context.etcd, context.blobs)
+    unused_ids = [await store.find_unused_id(grid.record.name, continues_lost_grid=False) for grid in snapshot.grids]
     etcd, counter = context.etcd, itertools.count(1)
     lease = await etcd.grant_lease(_LEASE_SECONDS)
     renewal = asyncio.create_task(etcd.hold_lease(lease, _LEASE_SECONDS))
     try:
-        restoration = _Restoration(etcd, lease, [grid.record.name for grid in snapshot.grids])
+        restoration = _Restoration(etcd, lease, unused_ids)
         await restoration.commit_step([])
-        refs = await list_blobs(snapshot.grids, read_blob) - snapshot.lost_blobs
+        refs = await list_blobs(snapshot.grids, read_blob)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
-        for grid in snapshot.grids:
+        grids = tuple(
+            _adapt_grid(grid, unused, damaged) for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
+        )
+        for grid in grids:
             await _write_values(restoration, grid)
-        records = [_forget_warm_starts(grid.record) for grid in snapshot.grids]
-        await restoration.commit_step([Put(keys.GRIDS + record.name, json.encode(record)) for record in records])
+        await restoration.commit_step([Put(keys.GRIDS + grid.record.name, json.encode(grid.record)) for grid in grids])
     finally:
         await cancel_tasks([renewal])
         with suppress(EtcdError):  # The lease expires by itself.
             await etcd.revoke_lease(lease)
-    return create_report(number, snapshot, refs, sum(ref.size for ref in refs))
+    restored = replace(snapshot, grids=grids, lost_blobs=snapshot.lost_blobs & damaged)
+    report = create_report(number, restored, refs - restored.lost_blobs, sum(ref.size for ref in refs - damaged))
+    damaged_files = sorted(str(directory.get_blob_paths(ref)[0]) for ref in damaged - restored.lost_blobs)
+    return replace(report, damaged_files=tuple(damaged_files))
+
+
+def _select_grids(snapshot: Snapshot, number: int, names: Collection[str]) -> Snapshot:
+    if not names:
+        return snapshot
+    grids = {grid.record.name: grid for grid in snapshot.grids}
+    if unknown := sorted(set(names) - grids.keys()):
+        raise InputError(f"snapshot {number} has no grid {unknown[0]!r}; its grids are: {', '.join(grids) or 'none'}")
+    return replace(snapshot, grids=tuple(grid for name, grid in grids.items() if name in names), omitted_grids={})
 
 
 async def _write_values(restoration: _Restoration, grid: GridSnapshot) -> None:
     """Replace whatever an interrupted restoration has left of ``grid``."""
-    await restoration.commit_step([Delete(start, end) for start, end in keys.list_grid_ranges(grid.record.name)])
+    await restoration.commit_step(list_range_deletions(grid.record.name))
     puts = [Put(key, value.encode()) for key, value in grid.values.items()]
     for offset in range(0, len(puts), _KEYS_PER_TRANSACTION):
         await restoration.commit_step(puts[offset : offset + _KEYS_PER_TRANSACTION])
 
 
-def _forget_warm_starts(record: GridRecord) -> GridRecord:
-    """A solve ID derives from the revisions of the cluster that was backed up, so it means nothing in this one."""
-    return replace(record, latest=replace(record.latest, solve_id=COLD_START)) if record.latest else record
+def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef]) -> GridSnapshot:
+    """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
+    record, values = replace(grid.record, incarnation=unused.id.incarnation), dict(grid.values)
+    if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
+        record = replace(record, latest=None, lost_until=record.latest.case.sequence_time)
+    elif record.latest:  # A solve ID labels warm starts on the workers of the grid that was backed up.
+        record = replace(record, latest=replace(record.latest, solve_id=COLD_START))
+    root_key = keys.ARCHIVES + record.name
+    if root_key in values and json.decode(values[root_key], type=ArchiveRoot).index in lost_blobs:
+        del values[root_key]
+    return GridSnapshot(record, values)

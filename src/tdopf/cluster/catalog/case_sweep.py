@@ -17,6 +17,7 @@ from tdopf.cluster.catalog.transitions import apply_retention, get_retention_sta
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, get_prefix_end
 from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.messages import BlobNotFoundError
 
 # The count of a grid's newest forecasts, and of its newest studies, that stay in etcd.
 RECENT_CASE_COUNT = 300
@@ -57,7 +58,7 @@ class CaseSweep:
         self.index = ArchiveIndex()
 
     async def iterate_cases(self) -> AsyncIterator[CaseRecord]:
-        """Yield at least every unexpired case. The list is complete only if the iteration ends without an error."""
+        """Yield at least every unexpired case whose record is not lost, unless the iteration ends with an error."""
         item = await self._etcd.get(self._root_key)
         self.root, self._root_revision = decode_root(item), item.mod_revision if item else 0
         self.index = await self._store.archive.fetch_index(self.root.index)
@@ -73,7 +74,10 @@ class CaseSweep:
 
     async def _sweep_archive(self) -> AsyncIterator[CaseRecord]:
         for page_index, page in enumerate(self.index.pages):
-            records = await self._store.archive.fetch_page(page.blob) if page.has_unexpired_cases else {}
+            try:
+                records = await self._store.archive.fetch_page(page.blob) if page.has_unexpired_cases else {}
+            except BlobNotFoundError:  # The collection reports the loss, and the other pages still expire.
+                continue
             cases = {key: case for key, case in records.items() if isinstance(case, CaseRecord)}
             updated = dict(zip(cases, self._expire_cases(list(cases.values())), strict=True))
             if updated != cases:

@@ -1,8 +1,11 @@
 """The catalog at one etcd revision."""
 
-from msgspec import Struct, json
+from collections.abc import Container
+
+from msgspec import Struct
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.grid_store import decode_grid
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Get
@@ -18,11 +21,13 @@ class GridSnapshot(Struct, frozen=True):
         return [value for key, value in self.values.items() if key.startswith(prefixes)]
 
 
-async def read_grid_snapshots(etcd: EtcdClient) -> tuple[GridSnapshot, ...]:
+async def read_grid_snapshots(etcd: EtcdClient, omitted_names: Container[str] = ()) -> tuple[GridSnapshot, ...]:
     """Return every grid as of the revision of the first read, whatever is written meanwhile."""
     first, grids = await etcd.get_prefix(keys.GRIDS), []
     for item in first.items:
-        record, values = json.decode(item.value, type=GridRecord), dict[str, str]()
+        if item.key.removeprefix(keys.GRIDS) in omitted_names:
+            continue
+        record, values = decode_grid(item), dict[str, str]()
         for start, end in keys.list_grid_ranges(record.name):
             while items := (await etcd.get_range(Get(start, end, _PAGE_SIZE, first.revision))).items:
                 values |= {item.key: item.value.decode() for item in items}

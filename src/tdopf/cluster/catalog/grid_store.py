@@ -79,7 +79,7 @@ class GridStore:
         self._etcd = etcd
         self._blobs = blobs
         self.archive = CaseArchive(etcd, blobs)
-        self._marks: dict[str, Mark] | None = None
+        self.cached_marks: dict[str, Mark] | None = None
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
 
     async def read_grid(self, grid: GridId | str, *, check_mark: bool = True) -> VersionedGrid:
@@ -94,7 +94,7 @@ class GridStore:
             item = await self._etcd.get(keys.GRIDS + name)
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
-                tombstone = 0 if record else _decode_tombstone(await self._etcd.get(keys.TOMBSTONES + name))
+                tombstone = 0 if record else decode_tombstone(await self._etcd.get(keys.TOMBSTONES + name))
                 check_against_mark(name, record, tombstone, mark)
             if isinstance(grid, GridId):
                 _check_identity(grid, record)
@@ -199,7 +199,7 @@ class GridStore:
         """
         mark = (await self.refresh_marks()).get(name, Mark())
         item, tombstone = await self._read_name(name)
-        incarnation = max(_decode_tombstone(tombstone), mark.incarnation)
+        incarnation = max(decode_tombstone(tombstone), mark.incarnation)
         if item:
             with suppress(DamagedRecordError):
                 incarnation = max(incarnation, decode_grid(item).incarnation)
@@ -222,16 +222,16 @@ class GridStore:
         mark = (await self.refresh_marks()).get(name, Mark())
         tombstone = await self._etcd.get(keys.TOMBSTONES + name)
         skips_mark = mark.microseconds > 0 and not continues_lost_grid
-        incarnation = max(_decode_tombstone(tombstone), mark.incarnation + skips_mark)
+        incarnation = max(decode_tombstone(tombstone), mark.incarnation + skips_mark)
         return UnusedGridId(GridId(name, incarnation), _require_unchanged_name(name, None, tombstone))
 
     async def get_marks(self) -> dict[str, Mark]:
-        return self._marks if self._marks is not None else await self.refresh_marks()
+        return self.cached_marks if self.cached_marks is not None else await self.refresh_marks()
 
     async def refresh_marks(self) -> dict[str, Mark]:
         stored = await self._blobs.read_marks()
-        self._marks = merge_stored_marks(self._marks or {}, stored)
-        return self._marks
+        self.cached_marks = merge_stored_marks(self.cached_marks or {}, stored)
+        return self.cached_marks
 
     async def record_metadata_loss(self, grid: GridRecord) -> GridRecord:
         """Return ``grid`` brought up to its high-water mark, without the ``latest`` that clients have seen replaced."""
@@ -250,7 +250,7 @@ class GridStore:
         """Raise each stored mark that is behind its name's tombstone."""
         items = (await self._etcd.get_prefix(keys.TOMBSTONES)).items
         await self._store_marks(
-            {item.key.removeprefix(keys.TOMBSTONES): Mark(_decode_tombstone(item)) for item in items}
+            {item.key.removeprefix(keys.TOMBSTONES): Mark(decode_tombstone(item)) for item in items}
         )
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:
@@ -308,7 +308,7 @@ def _require_unchanged_name(name: str, grid: KeyValue | None, tombstone: KeyValu
     )
 
 
-def _decode_tombstone(item: KeyValue | None) -> int:
+def decode_tombstone(item: KeyValue | None) -> int:
     return json.decode(item.value, type=int) if item else 0
 
 

@@ -7,7 +7,6 @@ import math
 import time
 from collections import Counter
 from contextlib import suppress
-from functools import cached_property, partial
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.case_sweep import CaseSweep
@@ -17,10 +16,10 @@ from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.collection.report import CollectionReport, read_collection_status
 from tdopf.cluster.config.schema import Role
-from tdopf.cluster.etcd.majority import MajorityEtcdClient
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, TimeRange
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.majority_context import MajorityContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.storage.sweep import DigestSet
@@ -29,21 +28,14 @@ from tdopf.cluster.storage.sweep import DigestSet
 _SALVAGE_DAYS = 7
 
 
-class _MajorityContext(ClusterContext):
-    @cached_property
-    def etcd(self) -> MajorityEtcdClient:
-        tls_context = self.directory.create_tls_context(server_side=False)
-        return MajorityEtcdClient(partial(self._get_addresses, Role.ETCD), tls_context)
-
-
 async def collect_garbage(context: ClusterContext, grace_seconds: float) -> CollectionReport:
     """Collect once. A call that cannot list every reference, as when etcd has lost data, raises and deletes nothing."""
-    async with _MajorityContext(context.directory) as majority_context:
+    async with MajorityContext(context.directory) as majority_context:
         return await _Collector(majority_context).collect_garbage(grace_seconds)
 
 
 class _Collector:
-    def __init__(self, context: _MajorityContext) -> None:
+    def __init__(self, context: MajorityContext) -> None:
         self._context = context
         self._store = GridStore(context.etcd, context.blobs)
 

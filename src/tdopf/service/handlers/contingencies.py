@@ -77,7 +77,9 @@ async def _find_screening(gateway: Gateway, grid: str, time: str) -> _Screening:
     record = await gateway.catalog.get_grid(grid)
     # The report may have been attached since the first read. It no longer can be, once the case is not the latest.
     is_latest = record.latest is not None and record.latest.case.case_id == case.case_id
-    case = record.latest.case if record.latest and is_latest else await gateway.catalog.get_case(grid, case.case_id)
+    case = (
+        record.latest.case if record.latest and is_latest else await gateway.catalog.get_case(record.id, case.case_id)
+    )
     if case.contingencies:
         return case, None
     if not record.policy.screens_contingencies:

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from tdopf.api.explanation import BranchFlow, BranchFlows, BusPrice, BusPrices, Comparison
+from tdopf.cluster.catalog.errors import GridDeletedError
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.formats.result.files import BRANCHES_FILE, PRICES_FILE, decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_arrow, convert_to_numpy
@@ -58,7 +59,11 @@ async def get_comparison(
         return dict(zip(names, contents, strict=True)) | {BRANCHES_FILE: branches}
 
     with gateway.comparisons.reserve():
-        files = [await read_files(await gateway.find_result(grid, name)) for name in (base, time)]
+        cases = [await gateway.find_result(grid, name) for name in (base, time)]
+        # These reads also work without a quorum, where no GridId can be resolved. The first one is repeated instead.
+        if (await gateway.find_case(grid, cases[0].case_id)).accepted_at != cases[0].accepted_at:
+            raise GridDeletedError(f"grid {grid!r} was deleted during this comparison")
+        files = [await read_files(case) for case in cases]
         return msgspec.convert(await gateway.compute_view(compare_results, files[0], files[1], limit), Comparison)
 
 
