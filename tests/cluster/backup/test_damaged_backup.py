@@ -1,0 +1,86 @@
+"""What a damaged file of a backup, or a grid that etcd has lost, costs."""
+
+import pytest
+
+from tdopf.cluster.backup.create import create_backup
+from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.backup.restore import restore_backup
+from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.collection.collector import collect_garbage
+from testbed.service import run_tdopf
+from tests.cluster.catalog.test_catalog import GridDriver, list_all_cases, use_small_archive_pages
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def grid(context):
+    driver = GridDriver(context)
+    await driver.register_model()
+    await driver.elect_leader()
+    driver.cases = [await driver.publish_case(await driver.submit_case(minute)) for minute in range(3)]
+    yield driver
+    await driver.catalog.store.delete_grid(driver.name)
+
+
+def back_up(grid, path):
+    return create_backup(grid.context, BackupDirectory(path), lambda *_: None)
+
+
+async def delete_and_restore(grid, path):
+    await grid.catalog.store.delete_grid(grid.name)
+    return await restore_backup(grid.context, BackupDirectory(path), None, lambda *_: None)
+
+
+def invert_bit(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+async def test_each_damaged_file_loses_only_itself(grid, tmp_path):
+    with use_small_archive_pages():
+        await collect_garbage(grid.context, 3600.0)
+    stored_bytes = (await back_up(grid, tmp_path)).stored_bytes
+    for path in [*tmp_path.glob("snapshots/*"), *tmp_path.glob("blobs/*/*")]:
+        invert_bit(path)
+        report = await delete_and_restore(grid, tmp_path)
+        invert_bit(path)
+        is_lost = not (tmp_path / "copies" / path.relative_to(tmp_path)).exists()
+        assert report.damaged_files == (str(path),) * is_lost
+        assert report.copied_bytes == stored_bytes - is_lost * path.stat().st_size
+        assert await list_all_cases(grid, studies=False) == grid.cases[::-1]
+        assert (await grid.get_latest()).case == grid.cases[-1]
+
+
+async def test_next_backup_repairs_every_damaged_file(grid, tmp_path):
+    await back_up(grid, tmp_path)
+    paths = list(tmp_path.glob("**/blobs/*/*"))
+    for path in paths:
+        invert_bit(path)
+    assert set((await back_up(grid, tmp_path)).repaired_files) == set(map(str, paths))
+    assert (await delete_and_restore(grid, tmp_path)).damaged_files == ()
+
+
+async def test_command_names_missing_files_and_drops_a_latest_without_tables(cluster, grid, tmp_path):
+    await back_up(grid, tmp_path)
+    paths = BackupDirectory(tmp_path).get_blob_paths(grid.cases[-1].tables)
+    for path in paths:
+        path.unlink()
+    await grid.catalog.store.delete_grid(grid.name)
+    command = ("cluster", "restore", tmp_path, "--data-dir", cluster.path, "--grid")
+    assert "has no grid 'other'" in run_tdopf(*command, "other", expected_status=2)
+    assert f"{paths[0]} is damaged or missing" in run_tdopf(*command, grid.name, expected_status=1)
+    assert (await grid.catalog.get_grid(grid.name)).latest is None
+    assert await list_all_cases(grid, studies=False) == grid.cases[::-1]
+
+
+async def test_grid_that_is_behind_its_mark_fails_the_backup_but_not_the_other_grids(grid, tmp_path):
+    behind = GridDriver(grid.context)
+    await behind.register_model()
+    await grid.blobs.advance_mark(behind.name, 10**16)
+    with pytest.raises(MetadataBehindError, match=f"every grid except {behind.name}"):
+        await back_up(grid, tmp_path)
+    await grid.catalog.store.delete_grid(behind.name)
+    report = await delete_and_restore(grid, tmp_path)
+    assert (list(report.latest_forecast_times), report.omitted_grids) == ([grid.name], (behind.name,))
