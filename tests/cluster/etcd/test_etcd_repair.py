@@ -1,14 +1,19 @@
 """Members that stay behind, have a corrupt database, or start from a copied directory."""
 
+import asyncio
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
 from tdopf.cluster.etcd.directories import archive_directory, is_copied_directory, mark_as_original
+from tdopf.cluster.etcd.member_client import MemberStatus
+from tdopf.cluster.etcd.repair import RepairMonitor
 from tdopf.cluster.etcd.repair_plan import LagSample, Repair, StoreHash, is_store_corrupt, plan_lag_repair
 from testbed.cluster import start_cluster, wait_until
 from testbed.service import run_tdopf
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value, read_replica
+from tests.support.simulated_cluster import simulate
 
 
 @pytest.mark.parametrize(
@@ -39,6 +44,20 @@ def test_lag_repair(earlier, later, repair_count, expected):
 )
 def test_only_a_majority_shows_corruption(peer_hashes, member_count, expected):
     assert is_store_corrupt(StoreHash(5, 1), map(StoreHash._make, peer_hashes), member_count) == expected
+
+
+@pytest.mark.parametrize(
+    ("has_leader", "reachable_count", "is_restarted"), [(False, 2, True), (False, 1, False), (True, 4, False)]
+)
+@simulate
+async def test_member_without_a_leader_is_restarted_if_it_reaches_a_majority(has_leader, reachable_count, is_restarted):
+    status = MemberStatus("3.5.30", 1, 1, is_leader=False, has_leader=has_leader)
+    client = SimpleNamespace(read_status=lambda index: asyncio.sleep(0 if index < reachable_count else 1000, status))
+    peers = [SimpleNamespace(address=index) for index in range(4)]
+    monitor = RepairMonitor(SimpleNamespace(name="etcd-0"), lambda: peers, client)
+    monitor.record_status(status)
+    finished, _ = await asyncio.wait([asyncio.create_task(monitor.wait_for_stalled_election(0.5))], timeout=60)
+    assert [task.result() for task in finished] == [Repair.RESTART] * is_restarted
 
 
 def test_copy_is_recognized_until_it_is_marked_and_a_renamed_directory_is_no_copy(tmp_path):

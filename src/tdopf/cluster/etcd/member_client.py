@@ -20,6 +20,7 @@ class MemberStatus(NamedTuple):
     applied_index: int
     revision: int
     is_leader: bool
+    has_leader: bool
 
 
 class MemberClient:
@@ -33,7 +34,8 @@ class MemberClient:
         status = await self._send_request(f"https://{address}/v3/maintenance/status", {})
         header, applied_index = status["header"], int(status.get("raftAppliedIndex", 0))
         is_leader = status.get("leader") == header["member_id"]
-        return MemberStatus(status["version"], applied_index, int(header["revision"]), is_leader)
+        has_leader = int(status.get("leader", 0)) != 0
+        return MemberStatus(status["version"], applied_index, int(header["revision"]), is_leader, has_leader)
 
     async def read_store_hash(self, address: Address, revision: int) -> StoreHash:
         url = f"https://{address}/v3/maintenance/hashkv"

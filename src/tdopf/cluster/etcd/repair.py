@@ -1,4 +1,4 @@
-"""Compares a running etcd member with its peers, to find that it stays behind or that its database is corrupt."""
+"""Compares a running etcd member with its peers, to find that it is behind, disconnected or corrupt."""
 
 import asyncio
 import logging
@@ -15,6 +15,7 @@ from tdopf.cluster.etcd.repair_plan import (
     has_caught_up,
     is_store_corrupt,
     plan_lag_repair,
+    should_have_leader,
 )
 
 logger = logging.getLogger(__name__)
@@ -22,6 +23,7 @@ logger = logging.getLogger(__name__)
 _LAG_INTERVAL_SECONDS = 5.0
 # A member reports no index until it has caught up for the first time, which may take the transfer of a snapshot.
 _START_ALLOWANCE_SECONDS = 10.0
+_MAX_MISSED_ELECTIONS = 6
 
 
 class RepairMonitor:
@@ -30,7 +32,10 @@ class RepairMonitor:
         self._get_peers = get_peers
         self._client = client
         self._repair_count = 0
-        self.applied_index = 0  # The last one that the member has reported.
+        self._applied_index, self._has_leader = 0, True  # As the member has last reported them.
+
+    def record_status(self, status: MemberStatus) -> None:
+        self._applied_index, self._has_leader = status.applied_index, status.has_leader
 
     async def wait_for_lag(self, has_served: Callable[[], bool]) -> Repair:
         """Return once the member stays behind a leader that this host reaches.
@@ -54,6 +59,19 @@ class RepairMonitor:
                     self._repair_count = 0
             earlier = later
 
+    async def wait_for_stalled_election(self, election_timeout_seconds: float) -> Repair:
+        """Return once the member has had no leader for several elections, although this host reaches a majority.
+
+        After a partition, etcd keeps its connections, on which TCP's backoff can delay the next packet for minutes.
+        """
+        missed_count = 0
+        while missed_count < _MAX_MISSED_ELECTIONS:
+            await asyncio.sleep(election_timeout_seconds)
+            is_missed = not self._has_leader and await self._reaches_majority(election_timeout_seconds)
+            missed_count = missed_count + 1 if is_missed else 0
+        logger.warning("etcd member has no leader although a majority is reachable", extra={"node": self._config.name})
+        return Repair.RESTART
+
     async def wait_for_corruption(self, interval_seconds: float) -> Repair:
         """Return once a majority contradicts the member's database.
 
@@ -66,13 +84,20 @@ class RepairMonitor:
                     return Repair.REJOIN
             await asyncio.sleep(interval_seconds)
 
+    async def _reaches_majority(self, timeout_seconds: float) -> bool:
+        calls = [
+            asyncio.wait_for(self._client.read_status(peer.address), timeout_seconds) for peer in self._get_peers()
+        ]
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        return should_have_leader(sum(isinstance(reply, MemberStatus) for reply in replies), len(replies) + 1)
+
     async def _sample_lag(self) -> LagSample | None:
         calls = [self._client.read_status(member.address) for member in (self._config, *self._get_peers())]
         replies = await asyncio.gather(*calls, return_exceptions=True)
         if isinstance(replies[0], MemberStatus):
-            self.applied_index = replies[0].applied_index
+            self.record_status(replies[0])
         indices = [reply.applied_index for reply in replies if isinstance(reply, MemberStatus) and reply.is_leader]
-        return LagSample(self.applied_index, max(indices)) if indices else None
+        return LagSample(self._applied_index, max(indices)) if indices else None
 
     async def _is_store_corrupt(self) -> bool:
         peers = self._get_peers()

@@ -42,6 +42,10 @@ def plan_lag_repair(earlier: LagSample, later: LagSample, repair_count: int) -> 
     return Repair.REJOIN if repair_count else Repair.RESTART
 
 
+def should_have_leader(reachable_peer_count: int, member_count: int) -> bool:
+    return 1 + reachable_peer_count >= compute_majority(member_count)
+
+
 def is_store_corrupt(own_hash: StoreHash, peer_hashes: Iterable[StoreHash], member_count: int) -> bool:
     """Return whether a majority of all members agrees on another checksum of the same revisions."""
     counts = Counter(peer.checksum for peer in peer_hashes if peer.compact_revision == own_hash.compact_revision)
