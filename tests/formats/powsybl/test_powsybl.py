@@ -177,6 +177,14 @@ def test_equipment_out_of_service_is_disconnected(profiles, in_service, expected
     assert model.network.buses.load_mw.sum() == expected_mw
 
 
+def test_service_flag_that_is_false_for_every_line_is_ignored(profiles):
+    line_ids = re.findall(r'<cim:ACLineSegment rdf:ID="([^"]+)"', profiles["EQ"])
+    states = [format_object("Equipment", f"#{line_id}", {"Equipment.inService": "false"}) for line_id in line_ids]
+    assert convert_profiles(profiles, SSH=states[0]).network.branches.in_service.sum() == 5
+    model = convert_profiles(profiles, SSH="".join(states))
+    assert model.network.branches.in_service.sum() == 6 and "Equipment.inService is ignored" in model.warnings[0]
+
+
 @pytest.mark.parametrize(("name", "is_exponential"), [("pConstantImpedance", "false"), ("qVoltageExponent", "true")])
 def test_voltage_dependent_load_is_refused(profiles, name, is_exponential):
     class_name = "LoadResponseCharacteristic"

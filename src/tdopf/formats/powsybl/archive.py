@@ -61,19 +61,15 @@ def read_archive(data: bytes) -> Archive:
 def _read_service_states(archive: Archive) -> None:
     """Read Equipment.inService, which pypowsybl does not apply to all equipment.
 
-    Some exporters write false for every object of the classes that they do not track. No line is then in service.
+    Some exporters do not track it, and write false for equipment that carries power. No line is then in service.
     """
-    by_state = defaultdict(list)
-    for item in archive.objects.values():
-        by_state[item.properties.get("Equipment.inService") != "false"].append(item)
-    untracked = {item.class_name for item in by_state[False]} - {item.class_name for item in by_state[True]}
-    if "ACLineSegment" in untracked:
-        archive.warnings.append(
-            f"Equipment.inService is ignored where it is false for all: {', '.join(sorted(untracked))}"
-        )
+    objects = archive.objects.values()
+    flagged_ids = frozenset(item.id for item in objects if item.properties.get("Equipment.inService") == "false")
+    line_ids = {item.id for item in objects if item.class_name == "ACLineSegment"}
+    if line_ids and line_ids <= flagged_ids:
+        archive.warnings.append("Equipment.inService is ignored, because it is false for every ACLineSegment")
     else:
-        untracked.clear()
-    archive.out_of_service_ids = frozenset(item.id for item in by_state[False] if item.class_name not in untracked)
+        archive.out_of_service_ids = flagged_ids
 
 
 def _open_xml_files(data: bytes, *, allows_nested: bool) -> Iterator[tuple[str, IO[bytes]]]:

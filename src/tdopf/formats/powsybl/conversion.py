@@ -1,11 +1,13 @@
 """Conversion of a CGMES model to a transmission network. It runs in a child process."""
 
 import logging
+import os
 from operator import attrgetter
 from typing import Any
 
 from tdopf.formats.bus_branch.elements import Elements
 from tdopf.formats.bus_branch.network import ConversionTask, ConvertedModel, convert_elements
+from tdopf.formats.opendss.process_pool import MAX_PROCESS_MEMORY_BYTES
 from tdopf.formats.powsybl import checks, injections
 from tdopf.formats.powsybl.archive import flatten_archive, read_archive
 from tdopf.formats.powsybl.branches import list_branches
@@ -19,6 +21,8 @@ _IMPORT_PARAMETERS = {"iidm.import.cgmes.cgm-with-subnetworks": "false"}
 
 def convert_model(task: ConversionTask) -> ConvertedModel:
     logging.getLogger("powsybl").setLevel(logging.ERROR)  # Its import warns about an extra that is not used here.
+    # By default its heap is sized for the machine, and it aborts at the process's memory limit instead of collecting.
+    os.environ.setdefault("GRAALVM_OPTIONS", f"-Xmx{MAX_PROCESS_MEMORY_BYTES // 2}")
     import pypowsybl
 
     archive = read_archive(task.data)
