@@ -39,14 +39,19 @@ def invert_bit(path):
 
 
 async def test_each_damaged_file_loses_only_itself(grid, tmp_path):
+    await grid.catalog.update_policy(grid.name, nodes_retention_seconds=1e-6)
     with use_small_archive_pages():
         await collect_garbage(grid.context, 3600.0)
+    grid.cases = [await grid.reload_case(case) for case in grid.cases]  # With their expiry flags.
     stored_bytes = (await back_up(grid, tmp_path)).stored_bytes
+    nodes = (await grid.get_latest()).manifest.files["nodes.parquet"].blobs
+    leaves = [*nodes, *(case.forecast for case in grid.cases), *(case.tables for case in grid.cases[:-1])]
+    leaf_digests = {ref.digest for ref in leaves}
     for path in [*tmp_path.glob("snapshots/*"), *tmp_path.glob("blobs/*/*")]:
         invert_bit(path)
         report = await delete_and_restore(grid, tmp_path)
         invert_bit(path)
-        is_lost = not (tmp_path / "copies" / path.relative_to(tmp_path)).exists()
+        is_lost = path.name in leaf_digests
         assert report.damaged_files == (str(path),) * is_lost
         assert report.copied_bytes == stored_bytes - is_lost * path.stat().st_size
         assert await list_all_cases(grid, studies=False) == grid.cases[::-1]

@@ -13,6 +13,8 @@ from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import MetadataBehindError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
+from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
@@ -23,6 +25,13 @@ from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.model.forecast_time import format_time
 
 _CONCURRENT_COPIES = 2  # A forecast's transfers share the same disks and links.
+
+
+class _ManifestWalker(ReferenceWalker):
+    """Lists only the manifest of each case."""
+
+    async def list_case_blobs(self, case: CaseRecord) -> list[BlobRef]:
+        return [case.result] if case.result and not case.result_expired else []
 
 
 class _BlobCopier:
@@ -100,15 +109,16 @@ async def _copy_catalog(
         errors = (await Catalog(context.etcd, context.blobs).list_grids()).errors
         grids = await read_grid_snapshots(context.etcd, errors)
         refs = await list_blobs(grids, copier.read_essential_blob)
-        essential_refs = await _list_solve_inputs(grids, copier)
+        essential_refs = await _list_essential_blobs(grids, copier)
         previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
         if lost <= previously_lost:
             snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost), omitted_grids=errors)
             return snapshot, refs - lost
 
 
-async def _list_solve_inputs(grids: tuple[GridSnapshot, ...], copier: _BlobCopier) -> set[BlobRef]:
-    """Return the blobs that each grid's next forecast needs: those of the current model and of the latest result."""
-    refs = await list_blobs(tuple(GridSnapshot(grid.record, {}) for grid in grids), copier.read_essential_blob)
+async def _list_essential_blobs(grids: tuple[GridSnapshot, ...], copier: _BlobCopier) -> set[BlobRef]:
+    """Return the blobs that other blobs or the next forecast need: archives, models, manifests and ``latest``."""
+    walker = _ManifestWalker(copier.read_essential_blob)
+    refs = {ref for grid in grids async for batch in walker.iterate_batches(grid) for ref in batch}
     cases = [grid.record.latest.case for grid in grids if grid.record.latest]
-    return refs | {ref for case in cases for ref in (case.result, case.tables, case.initial_state) if ref}
+    return refs | {ref for case in cases for ref in (case.tables, case.initial_state) if ref}
