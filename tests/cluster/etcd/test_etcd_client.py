@@ -109,3 +109,8 @@ async def test_watch_follows_changes_and_leaves_a_paused_member(cluster, context
         cluster.pause_node(next(node.name for node in cluster.config.nodes if node.address == watched_address))
         await etcd.put("watch/b", b"2", timeout=60)
         await read_until_values(watch, {"watch/b": b"2"})
+
+
+async def test_requests_leave_no_warning_in_the_log_of_etcd(cluster, context):
+    await context.etcd.put("key", b"value", timeout=60)
+    assert not any("ignoring common name" in cluster.read_log(name) for name in cluster.get_node_names("etcd"))

@@ -70,8 +70,7 @@ def issue_certificate(
 
 
 def _build_name(subject: str) -> x509.Name:
-    # etcd logs a warning for each request whose client certificate has a common name.
-    return x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, subject)])
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, subject)])
 
 
 def _build_alternative_name(hostname: str) -> x509.GeneralName:

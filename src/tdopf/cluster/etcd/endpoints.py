@@ -29,6 +29,8 @@ _FIRST_RESEND_SECONDS = 1.0
 _ABANDONED_ATTEMPT_SECONDS = 2.0
 # A member without a leader then refuses a request at once instead of holding it.
 _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}
+# etcd logs a warning for each request that has both this header and a client certificate.
+OMITTED_HEADERS = ("Accept",)
 
 
 class EtcdEndpoints:
@@ -43,7 +45,9 @@ class EtcdEndpoints:
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, keepalive_timeout=600)
-        return aiohttp.ClientSession(connector=connector, headers=_HEADERS, timeout=aiohttp.ClientTimeout())
+        return aiohttp.ClientSession(
+            connector=connector, headers=_HEADERS, skip_auto_headers=OMITTED_HEADERS, timeout=aiohttp.ClientTimeout()
+        )
 
     def get_addresses(self) -> list[Address]:
         """Return the members' addresses, starting with the one that answered last."""

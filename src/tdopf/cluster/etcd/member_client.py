@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 
 from tdopf.cluster.config.schema import Address
+from tdopf.cluster.etcd.endpoints import OMITTED_HEADERS
 from tdopf.cluster.etcd.messages import EtcdUnavailableError, Get, Json, KeyValue, decode_items
 from tdopf.cluster.etcd.repair_plan import StoreHash
 from tdopf.cluster.etcd.versions import EtcdVersion
@@ -28,7 +29,9 @@ class MemberClient:
 
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         connector = aiohttp.TCPConnector(ssl=tls_context, limit_per_host=8)
-        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(_TIMEOUT_SECONDS))
+        self._session = aiohttp.ClientSession(
+            connector=connector, skip_auto_headers=OMITTED_HEADERS, timeout=aiohttp.ClientTimeout(_TIMEOUT_SECONDS)
+        )
 
     async def read_status(self, address: Address) -> MemberStatus:
         status = await self._send_request(f"https://{address}/v3/maintenance/status", {})
