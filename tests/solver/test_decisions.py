@@ -6,7 +6,7 @@ import pytest
 
 from tdopf.solver.master.acceptance import is_step_acceptable
 from tdopf.solver.master.barrier_update import is_centered, lower_barrier, raise_barrier
-from tdopf.solver.master.recovery import choose_restoration_barrier, list_cold_strategies
+from tdopf.solver.master.recovery import choose_restoration_barrier
 from tdopf.solver.master.residuals import Residuals
 from tdopf.solver.master.termination import Progress, Snapshot, Status, assess_iterate
 from tdopf.solver.options import DEFAULT_OPTIONS as OPTIONS
@@ -110,17 +110,6 @@ def test_iterate_is_centered_only_if_its_worst_feeder_is():
 def test_restoration_raises_the_barrier_to_at_most_the_cold_one():
     assert choose_restoration_barrier(1e-6, 0.0, OPTIONS) > 1e-5
     assert choose_restoration_barrier(1.0, 1e6, OPTIONS) == OPTIONS.cold_barrier
-
-
-def test_later_runs_take_shorter_steps_to_the_same_tolerances():
-    first, *later = list_cold_strategies(OPTIONS)
-    assert first == OPTIONS
-    assert later
-    for options in later:
-        assert raise_barrier(2e-5, 1e-4, 1e3, 0.0, options) == 1e-4
-        assert options.voltage_radius_pu < first.voltage_radius_pu
-        for name in ("primal_tolerance", "dual_tolerance", "worst_dual_tolerance", "relative_gap"):
-            assert getattr(options, name) == getattr(first, name)
 
 
 def test_rounding_waits_until_the_feeders_draw_the_masters_power():

@@ -130,7 +130,7 @@ def test_barrier_alone_never_gives_a_certificate(generated_grid):
 
 def test_unconverged_search_is_no_verdict(grid):
     forecast = create_limits_forecast(grid, {"radial": {"voltage_min_pu": 0.999, "voltage_max_pu": 1.001}})
-    error = get_error(grid, forecast, ConvergenceError, diagnosis_iteration_limit=1, iteration_limit=10)
+    error = get_error(grid, forecast, ConvergenceError, search_iteration_limit=1, iteration_limit=10)
     assert "neither a point within all limits nor evidence that there is none was found" in str(error)
 
 

@@ -131,7 +131,7 @@ def test_solve_does_not_stop_while_one_feeder_reports_a_residual(grid, column):
     def raise_residual(index, replies):
         replies[2, column] = max(replies[2, column], 1.0)
 
-    pool = RecordingPool(grid, raise_residual, replace(DEFAULT_OPTIONS, iteration_limit=50, cold_run_limit=1))
+    pool = RecordingPool(grid, raise_residual, replace(DEFAULT_OPTIONS, iteration_limit=30))
     with pytest.raises((ConvergenceError, InfeasibleError)):
         pool.solve_grid()
 
@@ -153,3 +153,13 @@ def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, 
     with pytest.raises(ConvergenceError, match=r"^did not converge"):
         RecordingPool(grid).solve_grid()
     assert strategies[-1].voltage_radius_pu < strategies[0].voltage_radius_pu
+
+
+def test_run_at_extreme_prices_scales_its_dual_tolerances_with_its_costs(grid, expected_objective, monkeypatch):
+    strategies = fail_attempts(monkeypatch, failure_count=0)
+
+    statistics = RecordingPool(grid, options=replace(DEFAULT_OPTIONS, extreme_price_ratio=0.0)).solve_grid().statistics
+
+    assert statistics.objective == expected_objective
+    assert statistics.solve_path[1].startswith("second_start:converged:")
+    assert [options.dual_tolerance for options in strategies] == pytest.approx([1e-6, 1e-7])

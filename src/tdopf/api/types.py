@@ -169,6 +169,7 @@ class Summary(Struct, frozen=True):
     violation_count: int = 0
     emergency_feeder_count: Annotated[int, Meta(description="Feeders that also exceed an emergency limit.")] = 0
     warnings: tuple[str, ...] = ()
+    solve_path: Annotated[tuple[str, ...], Meta(description="stage:outcome:iterations of each solver stage.")] = ()
 
 
 class LatestSummary(Summary, frozen=True, kw_only=True):

@@ -41,3 +41,4 @@ class SolveStatistics:
     kkt_residual: float  # The mean scaled stationarity or complementarity residual; at most 1e-6 when converged.
     warm_started: bool
     max_kkt_residual: float = 0.0  # The largest such residual of any feeder or master variable; at most 1e-4.
+    solve_path: tuple[str, ...] = ()  # "stage:outcome:iterations" of each stage of the solve.

@@ -13,7 +13,7 @@ from tdopf.solver.huber import compute_softness
 from tdopf.solver.interface import ConvergenceError, FeederPool, FeederStateLostError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.certificate import Certificate, build_certificate
-from tdopf.solver.master.coupled import CoupledIterate, ViolationPenalty
+from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.master.loop import Observer, report_iteration
 from tdopf.solver.master.termination import adapt_final_weight
 from tdopf.solver.options import SolverOptions
@@ -34,10 +34,10 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
         product_tolerance=math.inf,
         relative_mismatch_tolerance=math.inf,
     )
-    penalty, refinement_count = ViolationPenalty(*options.initial_softness), 0
-    iterate.start(options.cold_barrier, None, violation_penalty=penalty)
-    softness, final_weight = penalty.master, 0.0
-    for _ in range(options.diagnosis_iteration_limit):
+    weights, refinement_count = ObjectiveWeights(0.0, *options.initial_softness), 0
+    iterate.start(options.cold_barrier, None, weights)
+    softness, final_weight = weights.master_softness, 0.0
+    for _ in range(options.search_iteration_limit):
         iterate.take_step(options.diagnosis_final_barrier, options, final_weight)
         report_iteration(iterate, observe)
         certificate = build_certificate(iterate)
@@ -57,7 +57,7 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
         softness = compute_softness(softness, imbalance, options.largest_balance_multiplier, iterate.barrier, options)
         iterate.set_master_softness(softness)
     raise ConvergenceError(
-        f"did not converge: the least violation was not found in {options.diagnosis_iteration_limit} iterations"
+        f"did not converge: the least violation was not found in {options.search_iteration_limit} iterations"
     )
 
 

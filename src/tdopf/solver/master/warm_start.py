@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
 from tdopf.solver.transmission.start import export_iterate, import_iterate
@@ -36,10 +36,11 @@ def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterat
     return replace(warm, y=ratio * warm.y, z=ratio * warm.z)
 
 
-def start_warm(iterate: CoupledIterate, warm: MasterIterate) -> bool:
+def start_warm(iterate: CoupledIterate, warm: MasterIterate, cost_weight: float) -> bool:
     """Start at a barrier in proportion to the change of load and offers; return False if a cold start is better."""
-    options = iterate.options
-    iterate.start(options.warm_barrier, warm)
+    options, weights = iterate.options, ObjectiveWeights(cost_weight)
+    warm = replace(warm, y=cost_weight * warm.y, z=cost_weight * warm.z)
+    iterate.start(options.warm_barrier, warm, weights)
     model, point, generators = iterate.problem.formulation, iterate.point, slice(warm.y.size, None, 3)
     load = abs(model.load.real).sum() + abs(point.draw[:, 0]).sum()
     capacity = compute_nominal_ranges(model)[1][generators]
@@ -47,5 +48,5 @@ def start_warm(iterate: CoupledIterate, warm: MasterIterate) -> bool:
     barrier = max(abs(point.balance[:, 0]).sum() / (load or 1.0), options.barrier_per_offer_change * offer_change)
     smallest, largest = options.warm_barrier_range
     if smallest < barrier <= largest:
-        iterate.start(float(barrier), warm)
+        iterate.start(float(barrier), warm, weights)
     return bool(barrier <= largest)
