@@ -10,7 +10,7 @@ published at 1,450 kVA. Fixed in 1200039; the model format that carries the rati
 | Apparent power per transformer | Not built. It hides one overloaded phase, is quartic in the voltages, and disagrees with the engine's overload report |
 | The current into each node of the element, as for lines among the admittance elements | Wrong. The second half of a centre tap has its phase conductor at ground, and an `AutoTrans` has two conductors on one node |
 | **One row of the engine's primitive matrix per rated conductor** | Chosen. Winding 1's loading equals the engine's `pctNorm` within 1e-5 on all eight public feeders |
-| The coil currents of delta windings too | Not built. The primitive matrix does not hold the circulating current, and the engine does not report it as loading |
+| The coil currents of delta windings too | At first not built, which was wrong: see [delta coils](#delta-coils) |
 
 A reactor that is given in ohms has a default rating of 4.6 A, from the default `kvar` and `kV`. Honouring it would make
 every such feeder infeasible, so a reactor is limited only if the model states `normamps` or `kvar`. Whether a value was
@@ -26,6 +26,16 @@ transformer's divided by a variable. Bounding the ratio by its range would cost 
 limit that depends on the ratio would need new kernel terms. Instead one branch of zero impedance (`Meter`) sits between
 the bus and the stages. Its current is the real one, in either direction of feeding, and the stage's projector separates
 the windings of an open-delta bank. The kernels did not change.
+
+## Delta coils
+
+A tertiary rated for 229 A was published with 768 A circulating in it. The guess had been that the primitive matrix does not
+hold that current. It does: the matrix has one unknown per pair of windings, which its off-diagonal entries determine
+(e0d5955). The engine's `WdgCurrents` was no alternative: it has seven digits, and gave 195,068 A at an open terminal.
+
+A regulated delta's circulating current bypasses the meter. Omitting it gave 230.7 A against 229.2 A, which the release
+check refused. Holding such a tap, or bounding its ratio, would cost optimality. One extra conductor now takes that current
+through the stage (`DeltaLoop`), again without a kernel change.
 
 ## Cost
 

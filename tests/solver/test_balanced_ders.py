@@ -7,7 +7,10 @@ from tdopf.formats.result.decoding import decode_feeder_solution
 from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import solve_grid
 from tdopf.model.errors import InputError
+from tdopf.model.solution import FeederSolution
+from tdopf.verification.power_flow import solve_power_flow
 from tests.support.engine_results import assert_monolithic_optimum, read_grid, replay_element
+from tests.support.opendss import import_in_process, write_model
 
 NETWORK = """\
 New Line.ab bus1=a bus2=b r1=3 x1=3 r0=6 x0=9 length=1 normamps=70
@@ -44,6 +47,16 @@ def test_engine_reproduces_the_result_with_balanced_currents(tmp_path, case):
 def test_optimum_matches_the_monolithic_one(tmp_path, case):
     other = "New PVSystem.other bus1=c.1.3 phases=2 kv=12.47 pmpp=100 kva=100\n"
     assert_monolithic_optimum(read_grid(tmp_path, NETWORK + other + CASES[case], secondary_cost_scale=0))
+
+
+@pytest.mark.parametrize("case", ["wye", "delta", "neutral node"])
+def test_release_check_measures_a_voltage_error(tmp_path, case):
+    imported = import_in_process(write_model(tmp_path, NETWORK + CASES[case]))
+    conditions, kva = imported.conditions, imported.der_kva
+    error_pu = 1e-5 * np.exp(1j * np.arange(len(imported.voltage_pu)))
+    solution = FeederSolution(imported.voltage_pu + error_pu, kva.real, kva.imag, conditions.device_setting)
+    flow = solve_power_flow(imported.circuit, conditions.load_kw, conditions.load_kvar, solution, imported.source_pu)
+    np.testing.assert_allclose(flow.correction_pu, -error_pu, atol=5e-9)
 
 
 def test_reversed_phase_order_is_refused_by_name(tmp_path):

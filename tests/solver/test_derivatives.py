@@ -41,10 +41,15 @@ def compute_exact_reply(formulation, conditions, parameters):
     return np.array(build_reply(subproblem, PENALTY, DeviceMoves()))
 
 
-@pytest.fixture(scope="module", params=[*FEEDER_FIXTURES, "regulators+devices", "open_delta+devices"])
+@pytest.fixture(
+    scope="module", params=[*FEEDER_FIXTURES, "regulators+devices", "open_delta+devices", "open_delta+balanced"]
+)
 def reply_and_derivatives(request, grid):
-    name, _, devices = request.param.partition("+")
-    (feeder,) = select_feeder(enable_discrete_controls(grid) if devices else grid, name).feeders
+    name, _, variant = request.param.partition("+")
+    (feeder,) = select_feeder(enable_discrete_controls(grid) if variant == "devices" else grid, name).feeders
+    if variant == "balanced":
+        ders = replace(feeder.circuit.ders, is_balanced=np.diff(feeder.circuit.ders.offset) == 3)
+        feeder = replace(feeder, circuit=replace(feeder.circuit, ders=ders))
     compute_reply = partial(
         compute_exact_reply, Formulation(feeder, replace(DEFAULT_OPTIONS, damping_per_barrier=0.0)), feeder.conditions
     )
