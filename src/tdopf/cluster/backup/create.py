@@ -15,6 +15,7 @@ from tdopf.cluster.catalog.errors import MetadataBehindError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.references import ReferenceWalker
+from tdopf.cluster.catalog.tokens import read_revocations
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
@@ -112,7 +113,8 @@ async def _copy_catalog(
         essential_refs = await _list_essential_blobs(grids, copier)
         previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
         if lost <= previously_lost:
-            snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost), omitted_grids=errors)
+            revocations = await read_revocations(context.etcd)
+            snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost), errors, revocations)
             return snapshot, refs - lost
 
 

@@ -21,6 +21,7 @@ class BackupReport(Struct, frozen=True):
     omitted_grids: tuple[str, ...] = ()  # etcd had lost data of these, so the snapshot lacks them.
     repaired_files: tuple[str, ...] = ()  # Damaged files that a backup has written again.
     damaged_files: tuple[str, ...] = ()  # Damaged or missing files that a restoration has omitted.
+    revoked_token_scopes: tuple[str, ...] = ()  # The tokens of tokens.json that the backup's cluster had replaced.
 
 
 def create_report(number: int, snapshot: Snapshot, refs: Collection[BlobRef], copied_bytes: int) -> BackupReport:

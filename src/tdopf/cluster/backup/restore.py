@@ -21,6 +21,7 @@ from tdopf.cluster.catalog.archive import ArchiveRoot
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
+from tdopf.cluster.catalog.tokens import apply_revocations
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
@@ -102,6 +103,7 @@ async def restore_backup(
     try:
         restoration = _Restoration(etcd, lease, unused_ids)
         await restoration.commit_step([])
+        revoked_scopes = await apply_revocations(context, _list_revocations(directory, number, snapshot))
         refs = await list_blobs(snapshot.grids, read_blob)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
         grids = tuple(
@@ -117,7 +119,15 @@ async def restore_backup(
     restored = replace(snapshot, grids=grids, lost_blobs=snapshot.lost_blobs & damaged)
     report = create_report(number, restored, refs - restored.lost_blobs, sum(ref.size for ref in refs - damaged))
     damaged_files = sorted(str(directory.get_blob_paths(ref)[0]) for ref in damaged - restored.lost_blobs)
-    return replace(report, damaged_files=tuple(damaged_files))
+    return replace(report, damaged_files=tuple(damaged_files), revoked_token_scopes=revoked_scopes)
+
+
+def _list_revocations(directory: BackupDirectory, number: int, snapshot: Snapshot) -> dict[str, float]:
+    """Restoring an earlier snapshot does not undo the revocations that the newest one records."""
+    if number != directory.list_snapshot_numbers()[-1]:
+        with suppress(InputError):  # The newest one is damaged.
+            return snapshot.token_revocations | directory.read_snapshot(None)[1].token_revocations
+    return snapshot.token_revocations
 
 
 def _select_grids(snapshot: Snapshot, number: int, names: Collection[str]) -> Snapshot:

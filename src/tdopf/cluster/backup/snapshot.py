@@ -13,6 +13,7 @@ class Snapshot(Struct, frozen=True, tag_field="format", tag="backup/1"):
     grids: tuple[GridSnapshot, ...]
     lost_blobs: frozenset[BlobRef] = frozenset()  # The cluster itself had no intact copy of these.
     omitted_grids: dict[str, str] = {}  # By name: why the cluster refused to read the grid.
+    token_revocations: dict[str, float] = {}  # The result of ``read_revocations``.
 
 
 async def list_blobs(grids: tuple[GridSnapshot, ...], read_blob: ReadBlob) -> set[BlobRef]:

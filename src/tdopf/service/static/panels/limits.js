@@ -69,7 +69,7 @@ function orderByFeeder(rows) {
 
 function createViolationTable(reply, subject, getColor) {
   return createTable([ELEMENT_COLUMN, LIMIT_COLUMN, VALUE_COLUMN, BOUND_COLUMN], orderByFeeder(reply.limits), {
-    caption: `${subject}: ${formatRowCount(reply)}`,
+    caption: `${subject} · ${formatRowCount(reply)} exceeded`,
     getColor,
     getDetail: (row) => row.exceeds_emergency && `beyond the emergency limit of ${formatQuantity(row.emergency_bound, row.unit)}`,
   });
