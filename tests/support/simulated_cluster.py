@@ -81,7 +81,7 @@ class HashingSolver:
 
     injected_error = None
 
-    def __init__(self, feeder, options):
+    def __init__(self, feeder, formulation):
         self.end_case()
 
     def begin_case(self, conditions, warm_start):
@@ -118,6 +118,8 @@ def replace_numerics(monkeypatch):
     monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=get_time, process_time=get_time))
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
+    monkeypatch.setattr(lifecycle, "Formulation", lambda *_: None)
+    monkeypatch.setattr(lifecycle.CompiledFeeder, "estimate_case_bytes", lambda _: 1)
     monkeypatch.setattr(lifecycle, "apply_overrides", lambda *_: None)
     monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda self, *_: (self.solver.get_solution(), b"part"))
 

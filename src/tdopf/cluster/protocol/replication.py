@@ -47,5 +47,7 @@ class WarmStartRequest(Struct, frozen=True):
 
 
 GET_INVENTORY = Method(qualify_with_build("worker.get_inventory"), GridVersion, Inventory)
+# GET_INVENTORY for a study, which has no leader's epoch. The request is the grid and its published solve ID.
+READ_INVENTORY = Method(qualify_with_build("worker.read_inventory"), tuple[str, int], Inventory)
 ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
 FETCH_WARM_STARTS = Method(qualify_with_build("worker.fetch_warm_starts"), WarmStartRequest, dict[str, WarmStart])

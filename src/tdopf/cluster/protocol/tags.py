@@ -9,8 +9,9 @@ class CaseTag(Struct, frozen=True, array_like=True):
     grid: str
     model_number: int
     case_id: str
-    epoch: int  # The etcd revision at which the coordinator became the grid's leader.
+    epoch: int  # The etcd revision at which the coordinator became the grid's leader, or claimed the study.
     attempt: int  # Counts the leader's attempts over all cases; a restart after lost feeder state is a new attempt.
+    is_study: bool = False  # A study is fenced only by later claims of itself, and fences no other case.
 
     @property
     def solve_id(self) -> int:

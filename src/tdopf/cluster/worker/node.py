@@ -6,15 +6,16 @@ import os
 import sys
 import uuid
 from contextlib import suppress
-from typing import Any
+from typing import Annotated, Any
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
     FETCH_WARM_STARTS,
     GET_INVENTORY,
+    READ_INVENTORY,
     Assignment,
     GridVersion,
     Inventory,
@@ -34,6 +35,7 @@ from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.screening import ScreeningHandler
 from tdopf.cluster.worker.session import Session
+from tdopf.cluster.worker.study_sessions import StudySessions
 from tdopf.cpu import count_cores
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.results.warm_starts import WarmStart
@@ -43,6 +45,7 @@ from tdopf.solver.warmup import load_kernels
 _BASE_NICENESS = 10
 _WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # The Linux scheduler's ratio between adjacent nice levels.
 _GIL_SWITCH_SECONDS = 0.001  # Bounds the event loop's wait for the scheduler's thread; the default is 5 ms.
+_STUDY_MEMORY_FRACTION = 0.25
 
 
 class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,6 +53,8 @@ class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # scheduling group then leaves a worker 0.3% of a core, and `grid add` 17%; turn it on for a machine that runs only
     # tdopf and has many readers. See journal/gateway.md.
     use_idle_policy: bool = False
+    # Each worker's budget for the state of studies. By default, a machine's workers share a quarter of its memory.
+    study_memory_bytes: Annotated[int, Meta(gt=0)] | None = None
 
 
 class _GridState:
@@ -62,25 +67,27 @@ class _GridState:
 
 
 class Worker:
-    def __init__(self, rpc: RpcClient, blobs: BlobClient) -> None:
+    def __init__(self, rpc: RpcClient, blobs: BlobClient, study_memory_bytes: float = math.inf) -> None:
         self._rpc = rpc
         self._blobs = blobs
         self._scheduler = Scheduler()
         self._hang_detector = HangDetector()
         self._gate = BackgroundGate()
         self._grids: dict[str, _GridState] = {}
+        self._studies = StudySessions(self._create_study_session, study_memory_bytes)
         self._incarnation = uuid.uuid4().hex
 
     def get_handlers(self) -> Handlers:
         return {
             GET_INVENTORY: lambda version: self._enter_version(version).replicas.get_inventory(),
+            READ_INVENTORY: lambda request: self._read_inventory(*request),
             ASSIGN_FEEDERS: self._assign_feeders,
             FETCH_WARM_STARTS: self._export_warm_starts,
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
             GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
             SCREEN_OUTAGES: ScreeningHandler(self._blobs, self._scheduler, self._gate).screen_outages,
-            END_ATTEMPT: lambda tag: self._enter_session(tag).close(),
+            END_ATTEMPT: self._end_session,
         }
 
     def get_details(self) -> dict[str, Any]:
@@ -90,10 +97,13 @@ class Worker:
         feeder_count = sum(len(grid.replicas.assigned) for grid in self._grids.values())
         return {"incarnation": self._incarnation, "feeder_count": feeder_count}
 
-    def _enter_epoch(self, grid_name: str, epoch: int) -> _GridState:
+    def _get_grid(self, grid_name: str) -> _GridState:
         if grid_name not in self._grids:
             self._grids[grid_name] = _GridState(ReplicaStore(self._rpc, self._blobs, self._scheduler, self._gate))
-        grid = self._grids[grid_name]
+        return self._grids[grid_name]
+
+    def _enter_epoch(self, grid_name: str, epoch: int) -> _GridState:
+        grid = self._get_grid(grid_name)
         if epoch < grid.epoch:
             raise FencedError(f"epoch {epoch} of grid {grid_name!r} has been replaced by epoch {grid.epoch}")
         if epoch > grid.epoch and grid.session:
@@ -106,7 +116,24 @@ class Worker:
         grid.replicas.warm_starts.adopt_warm_starts(version.published_id)
         return grid
 
+    def _read_inventory(self, grid_name: str, published_id: int) -> Inventory:
+        replicas = self._get_grid(grid_name).replicas
+        replicas.warm_starts.adopt_warm_starts(published_id)
+        return replicas.get_inventory()
+
+    def _create_study_session(self, tag: CaseTag) -> Session:
+        replicas = self._get_grid(tag.grid).replicas
+        return Session(tag, replicas, self._scheduler, self._blobs, self._studies.reserve_memory)
+
+    def _end_session(self, tag: CaseTag) -> None:
+        if tag.is_study:
+            self._studies.end_session(tag)
+        else:
+            self._enter_session(tag).close()
+
     def _enter_session(self, tag: CaseTag) -> Session:
+        if tag.is_study:
+            return self._studies.enter_session(tag)
         grid = self._enter_epoch(tag.grid, tag.epoch)
         if grid.session is None or tag.solve_id > grid.session.tag.solve_id:
             previous, grid.session = grid.session, Session(tag, grid.replicas, self._scheduler, self._blobs)
@@ -140,10 +167,19 @@ def preload() -> None:
     load_screening_kernels()
 
 
+def _count_local_workers(context: NodeContext) -> int:
+    return sum(node.host == context.node.host for node in context.config.get_nodes(Role.WORKER))
+
+
+def _get_study_memory_bytes(context: NodeContext) -> float:
+    machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    default_bytes = _STUDY_MEMORY_FRACTION * machine_bytes / _count_local_workers(context)
+    return context.config.get_settings("worker", WorkerSettings).study_memory_bytes or default_bytes
+
+
 def _lower_cpu_priority(context: NodeContext) -> None:
     """Keep this machine's workers from delaying its other nodes. See journal/fan-out.md and gateway.md."""
-    worker_count = sum(node.host == context.node.host for node in context.config.get_nodes(Role.WORKER))
-    workers_per_core = max(worker_count / count_cores(), 1.0)
+    workers_per_core = max(_count_local_workers(context) / count_cores(), 1.0)
     # However many workers there are, together they have the weight of one process at _BASE_NICENESS per core.
     os.nice(_BASE_NICENESS + round(math.log(workers_per_core, _WEIGHT_RATIO_PER_NICE_LEVEL)))
     # A batch process preempts no other on waking, so a coordinator can finish sending its round.
@@ -155,5 +191,5 @@ def _lower_cpu_priority(context: NodeContext) -> None:
 async def run_worker(context: NodeContext) -> None:
     _lower_cpu_priority(context)
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
-    worker = Worker(context.rpc, context.blobs)
+    worker = Worker(context.rpc, context.blobs, _get_study_memory_bytes(context))
     await context.serve(worker.get_handlers(), get_details=worker.get_details)

@@ -23,7 +23,7 @@ from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.formats.grid.model_blobs import decode_feeder
 from tdopf.model.arrays import FloatArray
-from tdopf.results.lifecycle import LoadedFeeder
+from tdopf.results.lifecycle import CompiledFeeder
 from tdopf.results.warm_starts import COLD_START, WarmStart, WarmStartStore
 
 _MODEL_BATCH_SIZE = 16
@@ -40,7 +40,7 @@ class ReplicaStore:
         self._blobs = blobs
         self._scheduler = scheduler
         self.assigned: Inventory = {}
-        self._models: dict[BlobRef, LoadedFeeder] = {}
+        self._models: dict[BlobRef, CompiledFeeder] = {}
         self.warm_starts = WarmStartStore()
 
     def get_inventory(self) -> Inventory:
@@ -65,8 +65,8 @@ class ReplicaStore:
         models = [replica.model for replica in replicas if replica.model]
         await asyncio.gather(self._fetch_warm_starts(assignment), self._preload_models(models))
 
-    async def load_models(self, refs: Sequence[BlobRef], priority: Priority) -> list[LoadedFeeder]:
-        loaded: dict[BlobRef, LoadedFeeder] = {}
+    async def load_models(self, refs: Sequence[BlobRef], priority: Priority) -> list[CompiledFeeder]:
+        loaded: dict[BlobRef, CompiledFeeder] = {}
         for start in range(0, len(refs), _MODEL_BATCH_SIZE):
             batch = refs[start : start + _MODEL_BATCH_SIZE]
             loaded |= {ref: self._models[ref] for ref in batch if ref in self._models}
@@ -92,13 +92,13 @@ class ReplicaStore:
     def export_warm_starts(self, keys: list[str]) -> dict[str, WarmStart]:
         return {key: self.warm_starts.adopted[key] for key in keys if key in self.warm_starts.adopted}
 
-    def _build_model(self, ref: BlobRef, data: bytes) -> LoadedFeeder:
+    def _build_model(self, ref: BlobRef, data: bytes) -> CompiledFeeder:
         """This runs on the scheduler's thread, which must not change ``_models``."""
         if model := self._models.get(ref):
             return model
         feeder = decode_feeder(data)
         try:
-            return LoadedFeeder(feeder)
+            return CompiledFeeder(feeder)
         except Exception as error:
             raise wrap_feeder_error(feeder.name, error) from error
 

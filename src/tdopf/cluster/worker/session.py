@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import TypeVar
@@ -34,7 +34,7 @@ from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray
 from tdopf.model.violations import ViolatedLimits
-from tdopf.results.lifecycle import LoadedFeeder
+from tdopf.results.lifecycle import CompiledFeeder, LoadedFeeder
 from tdopf.results.pipeline import FeederResult
 from tdopf.results.warm_starts import WarmStart
 from tdopf.solver.interface import FeederCommand
@@ -66,8 +66,16 @@ class _FeederState:
 
 
 class Session:
-    def __init__(self, tag: CaseTag, replicas: ReplicaStore, scheduler: Scheduler, blobs: BlobClient) -> None:
+    def __init__(
+        self,
+        tag: CaseTag,
+        replicas: ReplicaStore,
+        scheduler: Scheduler,
+        blobs: BlobClient,
+        reserve_memory: Callable[["Session", int], Awaitable[None]] | None = None,
+    ) -> None:
         self.tag = tag
+        self._reserve_memory = reserve_memory
         self._replicas = replicas
         self._scheduler = scheduler
         self._blobs = blobs
@@ -134,12 +142,10 @@ class Session:
         self._inherited, previous._feeders = previous._feeders, {}
 
     def _free_solvers(self) -> None:
-        for state in (*self._feeders.values(), *self._inherited.values()):
-            state.feeder.solver.end_case()
         self._feeders.clear()
         self._inherited.clear()
 
-    def _check_open(self) -> None:
+    def check_open(self) -> None:
         if self._is_closed:
             raise FencedError(f"attempt {self.tag} has ended")
 
@@ -147,26 +153,29 @@ class Session:
         setups = dict(zip(request.feeder_indices.tolist(), history.setups, strict=True))
         new_indices = [index for index in setups if index not in self._feeders]
 
-        def begin_case(index: int, model: LoadedFeeder) -> None:
-            self._check_open()
+        def begin_case(index: int, model: CompiledFeeder) -> None:
+            self.check_open()
             if index in self._feeders:
                 return
             setup, inherited = setups[index], self._inherited.pop(index, None)
-            if inherited and inherited.feeder is model and encode_value(inherited.setup) == encode_value(setup):
+            if inherited and inherited.feeder.model is model and encode_value(inherited.setup) == encode_value(setup):
                 inherited.log.rewind()
                 self._feeders[index] = replace(inherited, reply=_NO_ROWS, state_round=0)
                 return
             warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
+            feeder = LoadedFeeder(model)
             try:
-                model.begin_case(setup.overrides, history.settings, warm_start)
+                feeder.begin_case(setup.overrides, history.settings, warm_start)
                 if setup.relaxation:
-                    model.solver.relax_limits(setup.relaxation)
+                    feeder.solver.relax_limits(setup.relaxation)
             except Exception as error:
-                raise wrap_feeder_error(model.name, error) from error
-            self._feeders[index] = _FeederState(setup, model, CommandLog(model.solver), _NO_ROWS)
+                raise wrap_feeder_error(feeder.name, error) from error
+            self._feeders[index] = _FeederState(setup, feeder, CommandLog(feeder.solver), _NO_ROWS)
 
-        self._check_open()
+        self.check_open()
         models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)
+        if self._reserve_memory and models:
+            await self._reserve_memory(self, sum(model.estimate_case_bytes() for model in models))
         await self._scheduler.map_items(priority, begin_case, new_indices, models)
 
     def _map_feeders(
@@ -185,7 +194,7 @@ class Session:
         return self._scheduler.map_items(priority, call_feeder, request.feeder_indices.tolist(), request.rows)
 
     def _call_feeder(self, function: Callable[..., T], feeder_index: int, *arguments: object) -> T:
-        self._check_open()
+        self.check_open()
         state = self._feeders.get(feeder_index)
         if state is None:
             raise MissingStateError(f"feeder {feeder_index} has not been set up for attempt {self.tag}")
@@ -195,7 +204,6 @@ class Session:
             raise
         except Exception as error:
             del self._feeders[feeder_index]  # The solver may have changed part of its state.
-            state.feeder.solver.end_case()
             raise wrap_feeder_error(state.feeder.name, error) from error
 
     async def _replay_steps(self, request: WorkRequest, steps: list[Step], priority: Priority) -> None:
@@ -238,6 +246,7 @@ class Session:
         state.log.synchronize_solver()
         result, node_part = state.feeder.finalize_case(float(row[0]), task.base_mva)
         if task.keeps_warm_start:
+            state.feeder.share_formulation()
             warm_start = WarmStart(self.tag.solve_id, state.feeder.solver.get_warm_start())
             self._loop.call_soon_threadsafe(self._replicas.warm_starts.propose_warm_start, state.setup.key, warm_start)
         return result, node_part, state.cpu_seconds
