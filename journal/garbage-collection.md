@@ -47,5 +47,7 @@ One run each, on a loaded machine.
 
 ## What remains
 
-Gateways and leaders read from one member. A leader can therefore write a damaged grid record back. The case's own key
-normally keeps the right digests, but an N-1 report rewrites that key from the grid record.
+Gateways and leaders read from one member, so a leader could write a damaged grid record back to all, and an N-1 report would
+copy it to the case's own key. Reading every record by majority would triple the cost of `latest`, and comparing values in the
+transaction would make the damaged member diverge further. Each record therefore ends with a CRC-32, and only a record that fails it is
+read again by majority. A record that an earlier release wrote is unprotected until it is next written.

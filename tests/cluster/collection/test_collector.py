@@ -74,6 +74,18 @@ async def test_one_damaged_member_neither_deletes_nor_archives_a_wrong_value(clu
         assert await grid.create_catalog().read_result_file(case, "summary.json") == b"tables"
 
 
+async def test_record_from_a_damaged_member_is_neither_served_nor_written_back(cluster, grid, monkeypatch):
+    case = await grid.publish_case(await grid.submit_case(0))
+    members = map(cluster.config.get_node, cluster.get_node_names("etcd"))
+    [preferred] = (member for member in members if member.address == grid.etcd.endpoints.get_addresses()[0])
+    with monkeypatch.context() as patch:
+        damage_member(patch, preferred, lambda item: item.value.replace(case.tables.digest.encode(), b"0" * 64))
+        assert await grid.reload_case(case) == case
+        assert await grid.catalog.store.read_cases(grid.id, studies=False, before=None, limit=1) == [case]
+        await grid.catalog.update_policy(grid.name, interval_seconds=60.0)
+    assert (await grid.catalog.store.read_grid(grid.name)).record.latest.case == case
+
+
 async def test_nothing_is_deleted_unless_a_majority_agrees(cluster, grid, monkeypatch):
     copies = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
     with monkeypatch.context() as patch, pytest.raises(EtcdUnavailableError, match="fewer than 2 of 3"):

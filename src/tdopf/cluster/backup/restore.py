@@ -18,6 +18,7 @@ from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_rep
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveRoot
+from tdopf.cluster.catalog.checksums import encode_record
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
@@ -111,7 +112,9 @@ async def restore_backup(
         )
         for grid in grids:
             await _write_values(restoration, grid)
-        await restoration.commit_step([Put(keys.GRIDS + grid.record.name, json.encode(grid.record)) for grid in grids])
+        await restoration.commit_step(
+            [Put(keys.GRIDS + grid.record.name, encode_record(grid.record)) for grid in grids]
+        )
     finally:
         await cancel_tasks([renewal])
         with suppress(EtcdError):  # The lease expires by itself.

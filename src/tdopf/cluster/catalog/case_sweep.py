@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, Page, PageEntry, Records, decode_root, encode_blob
+from tdopf.cluster.catalog.checksums import encode_record
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_store import GridStore, VersionedGrid
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
@@ -106,7 +107,7 @@ class CaseSweep:
 
     async def _rewrite_cases(self, cases: list[CaseRecord]) -> None:
         if cases:
-            values = {key: json.encode(case) for case in cases for key in _build_records(case)}
+            values = {key: encode_record(case) for case in cases for key in _build_records(case)}
             await self._commit(self.index, [Put(key, value) for key, value in values.items()])
 
     async def _archive_cases(self, cases: list[CaseRecord]) -> None:

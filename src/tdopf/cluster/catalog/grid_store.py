@@ -7,11 +7,12 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import CaseArchive
+from tdopf.cluster.catalog.checksums import encode_record, has_wrong_checksum
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
 from tdopf.cluster.catalog.marks import Mark, check_against_mark, compute_mark, merge_stored_marks
@@ -19,7 +20,8 @@ from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRe
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, get_prefix_end
+from tdopf.cluster.etcd.majority import MajorityReader
+from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, RangeResult, get_prefix_end
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
 
@@ -64,6 +66,8 @@ class UnusedGridId:
 
 def decode_grid(item: KeyValue) -> GridRecord:
     try:
+        if has_wrong_checksum(item.value):
+            raise DecodeError("its checksum is wrong")
         return json.decode(item.value, type=GridRecord)
     except (DecodeError, UnicodeDecodeError) as error:
         name = item.key.removeprefix(keys.GRIDS)
@@ -91,7 +95,7 @@ class GridStore:
         while True:
             mark = await self._get_mark(name)
             read_started = time.monotonic()
-            item = await self._etcd.get(keys.GRIDS + name)
+            item = await self._reread_if_damaged(await self._etcd.get(keys.GRIDS + name))
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
                 tombstone = 0 if record else decode_tombstone(await self._etcd.get(keys.TOMBSTONES + name))
@@ -107,7 +111,7 @@ class GridStore:
 
     async def check_exists(self, grid: GridId) -> None:
         """Raise ``GridDeletedError``, or confirm that every key that was read since ``grid`` was known is its own."""
-        item = await self._etcd.get(keys.GRIDS + grid.name)
+        item = await self._reread_if_damaged(await self._etcd.get(keys.GRIDS + grid.name))
         _check_identity(grid, decode_grid(item) if item else None)
 
     async def read_all_grids(self) -> list[GridRecord]:
@@ -117,20 +121,20 @@ class GridStore:
     async def read_grids_by_name(self) -> dict[str, GridRecord | None]:
         """Like ``read_all_grids``, with None for each damaged record."""
         read_started, grids = time.monotonic(), dict[str, GridRecord | None]()
-        for item in (await self._etcd.get_prefix(keys.GRIDS)).items:
+        for item in await self._list_intact_items(await self._etcd.get_prefix(keys.GRIDS)):
             grids[name := item.key.removeprefix(keys.GRIDS)] = None
             with suppress(DamagedRecordError):
                 grids[name] = self._observe_grid(item, read_started)
         return grids
 
     async def read_models(self, grid: GridId) -> list[ModelVersion]:
-        items = (await self._etcd.get_prefix(keys.format_model_prefix(grid.name))).items
+        items = await self._list_intact_items(await self._etcd.get_prefix(keys.format_model_prefix(grid.name)))
         await self.check_exists(grid)
         return [json.decode(item.value, type=ModelVersion) for item in items]
 
     async def read_case(self, grid: GridId, case_id: str) -> CaseRecord | None:
         key = keys.format_case_key(grid.name, case_id)
-        item = await self._etcd.get(key)
+        item = await self._reread_if_damaged(await self._etcd.get(key))
         case = json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid.name, key)
         await self.check_exists(grid)
         return case
@@ -140,7 +144,7 @@ class GridStore:
     ) -> list[CaseRecord]:
         prefix = keys.format_list_prefix(grid.name, studies=studies)
         start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
-        items = (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items
+        items = await self._list_intact_items(await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit)))
         end = items[-1].key if items and len(items) == limit else get_prefix_end(prefix)
         cases = await self.archive.read_cases(grid.name, start, end, limit)
         await self.check_exists(grid)
@@ -156,12 +160,12 @@ class GridStore:
         """
         change = record_finish_bound(change, CLUSTER_CLOCK.get_bounds().latest)
         grid = change.grid
-        values: dict[str, object] = {keys.GRIDS + grid.name: grid}
+        values: dict[str, Struct] = {keys.GRIDS + grid.name: grid}
         if change.has_new_model:
             values[keys.format_model_key(grid.name, grid.model.number)] = grid.model
         for case in change.cases:
             values[keys.format_case_key(grid.name, case.case_id)] = values[keys.format_list_key(case)] = case
-        writes: list[Operation] = [Put(key, json.encode(value)) for key, value in values.items()]
+        writes: list[Operation] = [Put(key, encode_record(value)) for key, value in values.items()]
         if not revision:  # An unfinished restoration may have left keys under this name.
             writes += list_range_deletions(grid.name, keys.format_model_key(grid.name, grid.model.number))
         fences = [leadership.fence] if leadership else []
@@ -252,6 +256,20 @@ class GridStore:
         await self._store_marks(
             {item.key.removeprefix(keys.TOMBSTONES): Mark(decode_tombstone(item)) for item in items}
         )
+
+    async def _reread_if_damaged(self, item: KeyValue | None) -> KeyValue | None:
+        if item is None or not has_wrong_checksum(item.value):
+            return item
+        revision = (await self._etcd.get_range(Get(item.key))).revision
+        reader = MajorityReader(self._etcd.endpoints)
+        try:
+            [items] = await reader.read_keys([Get(item.key, revision=revision)])
+        finally:
+            await reader.close()
+        return next(iter(items), None)
+
+    async def _list_intact_items(self, result: RangeResult) -> list[KeyValue]:
+        return [intact for item in result.items if (intact := await self._reread_if_damaged(item))]
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:
         stored = await self.get_marks()

@@ -17,6 +17,7 @@ from msgspec import json
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import decode_root
 from tdopf.cluster.catalog.catalog import Catalog, select_current_revision
+from tdopf.cluster.catalog.checksums import has_wrong_checksum
 from tdopf.cluster.catalog.grid_store import decode_grid, decode_tombstone
 from tdopf.cluster.catalog.marks import Mark, merge_stored_marks
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
@@ -157,6 +158,8 @@ class CaseFinder:
         reads = await self._context.rpc.call(
             supervisor, READ_REPLICA, ReplicaRequest(member.name, gets), timeout=_READ_TIMEOUT_SECONDS
         )
+        if any(has_wrong_checksum(item.value) for items in reads for item in items):
+            raise _NoFinalRecordError(member.name)
         case_item, root, grid_item, tombstone = (next(iter(items), None) for items in reads)
         grid = decode_grid(grid_item) if grid_item else None
         incarnation = grid.incarnation if grid else decode_tombstone(tombstone)

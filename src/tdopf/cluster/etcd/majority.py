@@ -12,6 +12,7 @@ from typing import Any
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient
+from tdopf.cluster.etcd.endpoints import EtcdEndpoints
 from tdopf.cluster.etcd.messages import (
     Compare,
     EtcdUnavailableError,
@@ -32,8 +33,8 @@ class MajorityEtcdClient(EtcdClient):
 
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
         super().__init__(get_addresses, tls_context)
-        self._member_reads = BackgroundTasks()
-        self.divergent_members: set[Address] = set()  # Each has answered a read differently from a majority.
+        self._reader = MajorityReader(self.endpoints)
+        self.divergent_members = self._reader.divergent_members
 
     async def transact(
         self,
@@ -45,14 +46,25 @@ class MajorityEtcdClient(EtcdClient):
         result = await super().transact(comparisons, success, failure, **options)
         branch = success if result.succeeded else failure
         gets = [replace(get, revision=get.revision or result.revision) for get in branch if isinstance(get, Get)]
-        return replace(result, reads=await self._read_majority(gets)) if 0 < len(gets) == len(branch) else result
+        return replace(result, reads=await self._reader.read_keys(gets)) if 0 < len(gets) == len(branch) else result
+
+    async def close(self) -> None:
+        await self._reader.close()
+        await super().close()
+
+
+class MajorityReader:
+    def __init__(self, endpoints: EtcdEndpoints) -> None:
+        self._endpoints = endpoints
+        self._member_reads = BackgroundTasks()
+        self.divergent_members: set[Address] = set()  # Each has answered a read differently from a majority.
 
     async def close(self) -> None:
         await self._member_reads.cancel_all()
-        await super().close()
 
-    async def _read_majority(self, gets: list[Get]) -> _Reads:
-        addresses = self.endpoints.get_addresses()
+    async def read_keys(self, gets: list[Get]) -> _Reads:
+        """Return what a majority of the members answers to ``gets``, each of which must name a revision."""
+        addresses = self._endpoints.get_addresses()
         calls = [self._member_reads.start(self._read_member(each, gets), log_failure=False) for each in addresses]
         majority, pending = compute_majority(len(calls)), set(calls)
         answers: list[_Reads] = []
@@ -71,7 +83,7 @@ class MajorityEtcdClient(EtcdClient):
 
     async def _read_member(self, address: Address, gets: list[Get]) -> _Reads:
         async with asyncio.timeout(DEFAULT_TIMEOUT):
-            response = await self.endpoints.post_to_member(address, "kv/txn", encode_transaction([], gets, []))
+            response = await self._endpoints.post_to_member(address, "kv/txn", encode_transaction([], gets, []))
         return [decode_items(result["response_range"]) for result in response["responses"]]
 
     def _record_divergence(self, address: Address, agreed: _Reads, call: asyncio.Future[_Reads]) -> None:
