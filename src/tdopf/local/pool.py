@@ -2,7 +2,7 @@
 
 import gc
 import multiprocessing
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from multiprocessing.connection import Connection
 from typing import Any, Self, get_type_hints
 
@@ -13,7 +13,6 @@ from tdopf.formats.codec import decode_value, encode_value
 from tdopf.local.shard import FeederShard
 from tdopf.model.arrays import FloatArray
 from tdopf.model.grid import Grid
-from tdopf.model.relaxation import LimitRelaxation
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.interface import FeederCommand, SolveError
 from tdopf.solver.options import DEFAULT_OPTIONS, SolverOptions
@@ -101,9 +100,6 @@ class LocalPool:
     def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         descriptions = self.call_shards("describe_violations", np.isin(range(self._feeder_count), feeder_indices))
         return [descriptions[index] for index in feeder_indices]
-
-    def relax_limits(self, relaxations: Mapping[int, LimitRelaxation]) -> None:
-        self.call_shards("relax_limits", [relaxations.get(index) for index in range(self._feeder_count)])
 
     def _scatter(self, name: str, values: Any, shared: Sequence[object]) -> list[Any]:
         """Call a method on every shard, with the shard's part of ``values`` and then ``shared``."""

@@ -55,9 +55,7 @@ def verify_result(
         tables = tables_by_feeder[feeder.name]
         conditions = apply_overrides(feeder, overrides, header.settings)
         bus_voltage_pu = bus_voltages.get(feeder.bus_number, np.nan)
-        recorder = None
-        if emergency_limits and (rows := stated_excesses.get(feeder.name)):
-            recorder = ExcessRecorder(emergency_limits, any(row.exceeds_emergency for row in rows))
+        recorder = ExcessRecorder(emergency_limits) if emergency_limits else None
         check, limits = verify_feeder(feeder, conditions, tables, bus_voltage_pu, network.base_mva, recorder=recorder)
         return check, limits, compute_tables_digest(tables, FEEDER_SCHEMAS)
 

@@ -31,6 +31,15 @@ def get_rating_amps(circuit: Circuit, rating_index: int) -> float:
     return float(1e3 * lines.current_max_pu[rating_index] / base_kv)
 
 
+def compute_conductor_mva(circuit: Circuit) -> FloatArray:
+    """Return, per rating index, the MVA of one conductor at its rating; for a transformer, at its highest voltage."""
+    elements, rated = circuit.elements, circuit.elements.rated
+    amps, kv = np.full(len(elements.name), np.inf), np.zeros(len(elements.name))
+    np.minimum.at(amps, rated.element_index, rated.max_amps)
+    np.maximum.at(kv, np.arange(len(kv)).repeat(np.diff(elements.offset)), circuit.nodes.base_kv[elements.node])
+    return np.append(circuit.lines.current_max_pu, amps[rated.element_index] * kv[rated.element_index] / 1e3)
+
+
 def scale_ratings(circuit: Circuit, rating_scale: FloatArray) -> Circuit:
     lines, elements, count = circuit.lines, circuit.elements, len(circuit.lines.name)
     rated = replace(elements.rated, max_amps=elements.rated.max_amps * rating_scale[count:])

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from tdopf.model.arrays import FloatArray, IndexArray, NameArray
+from tdopf.model.arrays import FloatArray, NameArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -16,5 +16,3 @@ class ViolatedLimits:
     bound: FloatArray
     unit: NameArray
     held_devices: tuple[str, ...] = ()  # Those that the case lets move, but that the solver cannot represent.
-    port_index: IndexArray | None = None  # Of a feeder's voltage rows, in Circuit.voltage_limits.
-    device_setting: tuple[float, ...] = ()  # The whole settings nearest to the iterate; NaN for the held devices.

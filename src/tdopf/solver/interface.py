@@ -6,7 +6,6 @@ from enum import IntEnum, StrEnum
 from typing import Protocol
 
 from tdopf.model.arrays import FloatArray
-from tdopf.model.relaxation import LimitRelaxation
 from tdopf.model.solution import SolveStatistics, TransmissionSolution
 from tdopf.model.violations import ViolatedLimits
 
@@ -42,9 +41,6 @@ class FeederPool(Protocol):
 
     def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         """Return ``FeederSolver.describe_violations()`` of each listed feeder at its present iterate."""
-
-    def relax_limits(self, relaxations: Mapping[int, LimitRelaxation]) -> None:
-        """Give the listed feeders these limits and the others their normal ones. The next command must be START."""
 
 
 class Coupling(StrEnum):

@@ -15,10 +15,10 @@ Excesses = Mapping[str, Sequence[ExceededLimit]]  # By feeder.
 
 
 class ExcessRecorder:
-    """Lists each exceeded normal limit, and returns the bounds that the release check enforces instead."""
+    """Lists each exceeded normal limit, and returns the nearest bounds that hold: normal, emergency or infinite."""
 
-    def __init__(self, limits: EmergencyLimits, may_exceed_emergency: bool) -> None:
-        self._limits, self._may_exceed_emergency = limits, may_exceed_emergency
+    def __init__(self, limits: EmergencyLimits) -> None:
+        self._limits = limits
         self.rows: list[ExceededLimit] = []
 
     def record_voltages(
@@ -60,7 +60,7 @@ class ExcessRecorder:
             for index in np.flatnonzero(is_exceeded).tolist()
         ]
         enforced = np.where(is_exceeded, emergency, normal)
-        return np.where(exceeds_emergency & self._may_exceed_emergency, sign * np.inf, enforced)
+        return np.where(exceeds_emergency, sign * np.inf, enforced)
 
 
 def summarize_excesses(excesses: Excesses) -> dict[str, Any]:

@@ -12,7 +12,6 @@ from tdopf.cluster.transport.versions import qualify_with_build
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
-from tdopf.model.relaxation import LimitRelaxation
 from tdopf.model.violations import ViolatedLimits
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand
@@ -75,7 +74,6 @@ class FeederSetup(Struct, frozen=True, array_like=True):
     model: BlobRef
     warm_id: int  # Every replica must start from this very warm start, or their iterates would differ.
     overrides: FeederOverrides
-    relaxation: LimitRelaxation | None = None
 
 
 class Step(Struct, frozen=True, array_like=True):

@@ -166,8 +166,6 @@ class Session:
             feeder = LoadedFeeder(model)
             try:
                 feeder.begin_case(setup.overrides, history.settings, warm_start)
-                if setup.relaxation:
-                    feeder.solver.relax_limits(setup.relaxation)
             except Exception as error:
                 raise wrap_feeder_error(feeder.name, error) from error
             self._feeders[index] = _FeederState(setup, feeder, CommandLog(feeder.solver), _NO_ROWS)

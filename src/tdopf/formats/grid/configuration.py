@@ -8,6 +8,7 @@ import msgspec
 
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU
+from tdopf.model.emergency_limits import DEFAULT_OVERLOAD_PRICE_PER_MVAH, DEFAULT_VOLTAGE_PRICE_PER_PU_H
 from tdopf.model.errors import InputError
 
 CONFIGURATION_FILE = "grid.toml"
@@ -29,6 +30,8 @@ class EmergencyLimitsConfiguration(msgspec.Struct, frozen=True, forbid_unknown_f
     voltage_min_pu: Annotated[float, msgspec.Meta(gt=0, le=1)]
     voltage_max_pu: Annotated[float, msgspec.Meta(ge=1, le=10)]
     rating_scale: Annotated[float, msgspec.Meta(ge=1, le=10)]
+    voltage_price_per_pu_h: Annotated[float, msgspec.Meta(ge=1e3, le=1e7)] = DEFAULT_VOLTAGE_PRICE_PER_PU_H
+    overload_price_per_mvah: Annotated[float, msgspec.Meta(ge=10, le=1e5)] = DEFAULT_OVERLOAD_PRICE_PER_MVAH
 
 
 class GridConfiguration(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
+from msgspec import structs
 
 from tdopf.formats.bus_branch.bus_numbers import BUS_NUMBER_COLUMNS
 from tdopf.formats.bus_branch.costs import GENERATOR_COST_COLUMNS, apply_generator_costs
@@ -275,9 +276,7 @@ class _DefinitionReader:
         keys = ("optimize_discrete_controls", "max_tap_moves", "max_capacitor_moves", "secondary_cost_scale")
         values = {key: value for key in keys if (value := getattr(self._configuration, key)) is not None}
         if limits := self._configuration.emergency_limits:
-            values["emergency_limits"] = EmergencyLimits(
-                limits.voltage_min_pu, limits.voltage_max_pu, limits.rating_scale
-            )
+            values["emergency_limits"] = EmergencyLimits(**structs.asdict(limits))
         with self._collect_problems():
             if network and self._configuration.generator_ramps is not None:
                 table = self._read_table(self._configuration.generator_ramps, grid_tables.GENERATOR_RAMP_COLUMNS)

@@ -3,6 +3,7 @@
 Without it, a control with an almost linear cost is sent many times its range, and each step moves one control.
 """
 
+from tdopf.solver.feeder.kernels.excesses import Revision
 from tdopf.solver.feeder.subproblem import Subproblem
 
 
@@ -19,4 +20,5 @@ def take_trusted_step(subproblem: Subproblem, barrier: float, length: float, ful
         if length * distance > options.largest_control_step:
             length = options.largest_control_step / distance
     subproblem.take_step(barrier, length)
+    subproblem.revise_pricing(Revision.RAISE if full_length is None else Revision.ADAPT)
     subproblem.linearize()

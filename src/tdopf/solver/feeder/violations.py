@@ -11,7 +11,7 @@ from tdopf.model.conditions import get_device_names
 from tdopf.model.grid import FeederConditions
 from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps
 from tdopf.model.violations import ViolatedLimits
-from tdopf.solver.feeder.devices import find_held_devices, get_device_settings
+from tdopf.solver.feeder.devices import find_held_devices
 from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.model.formulation import Formulation
@@ -55,9 +55,8 @@ def list_violated_limits(
     else:
         limits = _list_currents(formulation, subproblem, conditions, loadings, rows - len(voltages))
     is_held = find_held_devices(formulation.compiled.devices, conditions, DevicePolicy.OPTIMIZE)
-    settings = np.where(is_held, np.nan, get_device_settings(subproblem, formulation.compiled.devices, conditions))
     held_names = tuple(name.decode() for name in get_device_names(formulation.circuit)[is_held])
-    return replace(limits, held_devices=held_names, device_setting=tuple(settings.tolist()))
+    return replace(limits, held_devices=held_names)
 
 
 def _list_voltages(
@@ -78,7 +77,6 @@ def _list_voltages(
         value,
         bound,
         np.full(len(rows), b"pu"),
-        port_index=formulation.compiled.voltage_order[rows],
     )
 
 

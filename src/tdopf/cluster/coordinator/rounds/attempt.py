@@ -9,7 +9,6 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
 
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
@@ -49,7 +48,6 @@ from tdopf.cluster.protocol.work import (
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
-from tdopf.model.relaxation import LimitRelaxation
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.protocol import Reply
@@ -121,11 +119,6 @@ class Attempt:
         # The workers that have not answered their own request of the newest round.
         self._lagging_workers: set[str] = set()
         self._longest_median_seconds = 0.0
-
-    def relax_limits(self, relaxations: Mapping[int, LimitRelaxation]) -> None:
-        """Call this before the attempt's first request, because a worker sets each feeder up once."""
-        for index, relaxation in relaxations.items():
-            self._setups[index] = structs.replace(self._setups[index], relaxation=relaxation)
 
     def scatter_setups(self) -> None:
         """Send each worker its feeders' forecasts without waiting, so that it prepares while the master does."""

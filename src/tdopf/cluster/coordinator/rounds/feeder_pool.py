@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any, TypeVar
@@ -14,7 +14,6 @@ from tdopf.cluster.coordinator.rounds.round import RoundRules
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders
 from tdopf.model.arrays import FloatArray
-from tdopf.model.relaxation import LimitRelaxation
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
@@ -37,11 +36,9 @@ class FinalizedBatch:
 
 
 class ClusterFeederPool:
-    """``exchange``, ``describe_violations``, ``relax_limits`` and ``run_on_loop`` block their thread; the rest run on
-    the event loop.
+    """``exchange``, ``describe_violations`` and ``run_on_loop`` block their thread; the rest run on the event loop.
 
-    ``create_attempt`` routes the feeders afresh; the pool calls it when every replica of some feeder is lost, and
-    when limits change.
+    ``create_attempt`` routes the feeders afresh; the pool calls it when every replica of some feeder is lost.
     """
 
     def __init__(self, attempt: Attempt, create_attempt: Callable[[], Awaitable[Attempt]]) -> None:
@@ -49,7 +46,6 @@ class ClusterFeederPool:
         self._create_attempt = create_attempt
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
-        self._relaxations: Mapping[int, LimitRelaxation] = {}
         self.restart_count = 0
         # The last round that changed the feeders' state: its replies, and the rows that the master received.
         self._state_replies: list[AcceptedReply] = []
@@ -60,11 +56,6 @@ class ClusterFeederPool:
 
     def describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         return self.run_on_loop(self._describe_violations(feeder_indices))
-
-    def relax_limits(self, relaxations: Mapping[int, LimitRelaxation]) -> None:
-        if relaxations or self._relaxations:
-            self._relaxations = relaxations
-            self.run_on_loop(self._replace_attempt())
 
     async def finalize_feeders(self, task: Finalize, bus_voltage_pu: FloatArray) -> list[FinalizedBatch]:
         """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
@@ -143,4 +134,3 @@ class ClusterFeederPool:
         self.attempts[-1].close()
         # Creating an attempt sends nothing, so one that is created after the pool was closed has no effect.
         self.attempts.append(await self._create_attempt())
-        self.attempts[-1].relax_limits(self._relaxations)

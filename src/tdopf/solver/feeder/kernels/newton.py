@@ -20,6 +20,7 @@ from tdopf.solver.feeder.kernels.layout import (
     unpack_arrays,
 )
 from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS
+from tdopf.solver.feeder.kernels.soft_pairs import center_soft_pairs, step_crossing_pairs
 from tdopf.solver.feeder.kernels.steps import (
     Weights,
     add_scaled,
@@ -84,6 +85,7 @@ def take_step(
     largest = max(find_largest_magnitude(step), radius)
     add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), step)
     if barrier:
+        step_crossing_pairs(arrays, length, barrier)
         step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
     copy_array(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT])
     set_boundary(arrays, voltage, marginal)
@@ -116,3 +118,4 @@ def recenter_iterate(arrays: PackedArrays, barrier: float, voltage: float, margi
     hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
     center_pairs(slack[:hard_count], dual[:hard_count], barrier, problem.options[0].control_dual_per_slack)
     center_pairs(slack[hard_count:], dual[hard_count:], barrier, problem.options[0].limit_dual_per_slack)
+    center_soft_pairs(arrays, barrier)

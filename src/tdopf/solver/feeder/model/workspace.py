@@ -37,8 +37,8 @@ class WorkspaceLayout(NamedTuple):
 def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceLayout:
     sizes = 2 * network.clusters["conductor_count"]
     slot_count, largest_size = int(sizes.sum()), int(sizes.max())
-    inequality_count = INEQUALITIES_PER_CONTROL * control_count + 2 * len(network.voltage_ports)
-    inequality_count += int(network.clusters["limit_count"].sum())
+    limit_count = 2 * len(network.voltage_ports) + int(network.clusters["limit_count"].sum())
+    inequality_count = INEQUALITIES_PER_CONTROL * control_count + limit_count
     stride, all_sizes = compute_stride(largest_size), range(largest_size + 1)
     block_ends = network.clusters["block"] + np.array([compute_block_length(size) for size in all_sizes])[sizes]
     shapes = {
@@ -52,7 +52,7 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
         "control_step": (control_count,),
         "factors": (int(compute_factor_lengths(network.clusters).sum()) + VECTOR_LENGTH,),
         "terms": (inequality_count, TERM_COUNT),
-        "steps": (DUAL_STEP + 1, _round_to_cache_lines(inequality_count)),
+        "steps": (DUAL_STEP + 1, _round_to_cache_lines(inequality_count + limit_count)),  # With emergency limits.
         "limit_blocks": (int(np.bincount(sizes) @ [compute_limit_block_length(size) for size in all_sizes]),),
         "arena": (compute_arena_length(largest_size, stride),),
     }

@@ -1,0 +1,198 @@
+"""The bands of the priced excesses; docs/degraded-results.md defines the cost.
+
+A group of limits whose excesses have the Euclidean norm ``r``, in their units, costs
+``unit_cost * (r**2 / (2 * band) + band_cost)``. The band is a power of four, or 0 while the limits hold.
+It is a discrete variable of the problem: in one band the penalty is quadratic and separable, which suits Newton's
+method, and the minimum over the bands rises by about ``unit_cost / min(max(r, 1), largest_discount)`` per unit.
+"""
+
+import math
+from enum import IntEnum
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.solver.feeder.kernels.inequalities import evaluate_inequalities
+from tdopf.solver.feeder.kernels.layout import (
+    EMERGENCY_GAP,
+    INEQUALITIES_PER_CONTROL,
+    REACH,
+    SOFTNESS,
+    UNIT,
+    Record,
+    RecordArray,
+    unpack_arrays,
+)
+from tdopf.solver.feeder.kernels.soft_pairs import solve_soft_pair
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
+from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.primitives import accumulate_sum
+
+KIND_COUNT = 3  # Lower voltage, upper voltage and current limits.
+GROUP_COUNT = 2 * KIND_COUNT  # The normal limits of each kind, then the emergency limits.
+GROUP = np.dtype(
+    [
+        ("band", np.float64),
+        ("unit_cost", np.float64),  # Divided by Problem.limit_weight, like the duals.
+        ("largest_discount", np.float64),  # A power of two.
+        ("start", np.int32),  # The group's inequalities.
+        ("end", np.int32),
+    ],
+    align=True,
+)
+_SMALLEST_BAND = 1e-4  # A smaller band's excess is within the primal tolerance.
+
+
+class Revision(IntEnum):
+    """Which changes ``revise_bands`` makes."""
+
+    COLD_START = 0  # Also raise the band of a gross excess, which the duals do not show yet.
+    WARM_START = 1  # The same, for a smaller excess.
+    RAISE = 2  # Raise a band whose duals are too large.
+    ADAPT = 3  # Also lower a band whose excess has shrunk. Once per round, so that a feeder cannot cycle by itself.
+
+
+@compile_inline
+def _compute_ideal_band(group: Record, norm: float) -> float:
+    return norm * min(max(norm, 1.0), group.largest_discount)
+
+
+@compile_inline
+def _compute_band_cost(group: Record) -> float:
+    """Return the constant with which two adjacent bands cost the same where the ideal band is their geometric mean."""
+    band, last = group.band, group.largest_discount**2
+    return min(band, 1.0) / 2 + 0.375 * math.log2(min(max(band, 1.0), last)) + max(band / last - 1, 0.0) / 2
+
+
+@compile_in_place
+def sum_band_costs(groups: RecordArray) -> float:
+    total = 0.0
+    for group in groups:
+        total += group.unit_cost * _compute_band_cost(group)
+    return total
+
+
+@compile_subroutine
+def _apply_band(arrays: PackedArrays, group: Record) -> None:
+    pricing = unpack_arrays(arrays)[2].pricing
+    norm = max(min(group.band, math.sqrt(group.band)), group.band / group.largest_discount)
+    # Beyond one unit, the norm also grows because more limits are exceeded.
+    softness, reach = group.band / group.unit_cost, min(norm, math.sqrt(norm))
+    for index in range(group.start, group.end):
+        unit = pricing[UNIT, index]
+        pricing[SOFTNESS, index], pricing[REACH, index] = softness * unit * unit, reach * unit
+
+
+@compile_in_place
+def write_pricing(
+    arrays: PackedArrays, groups: RecordArray, limit_table: FloatArray, cluster_columns: IndexArray
+) -> None:
+    """Fill a zeroed ``Iterate.pricing``, and the groups' ranges.
+
+    ``limit_table`` is [(UNIT, EMERGENCY_GAP), limit], with the voltage limits and then every cluster's current limits,
+    which start at ``cluster_columns``.
+    """
+    network, problem, iterate, _, _ = unpack_arrays(arrays)
+    pricing, rows, count = iterate.pricing, iterate.emergency_rows, len(network.voltage_ports)
+    first = INEQUALITIES_PER_CONTROL * len(problem.controls)
+
+    def copy_limits(start: int, column: int, limit_count: int) -> int:
+        for offset in range(limit_count):
+            pricing[UNIT, start + offset] = limit_table[0, column + offset]
+            pricing[EMERGENCY_GAP, start + offset] = limit_table[1, column + offset]
+        return start + limit_count
+
+    end = copy_limits(first, 0, 2 * count)
+    for cluster in iterate.monitored:
+        end = copy_limits(end, cluster_columns[cluster], network.clusters[cluster].limit_count)
+    position = 0
+    for kind in range(KIND_COUNT):
+        normal, emergency = groups[kind], groups[KIND_COUNT + kind]
+        normal.start, emergency.start = first + kind * count, end + position
+        normal.end = end if kind == KIND_COUNT - 1 else normal.start + count
+        while position < len(rows) and rows[position] < normal.end:
+            row, own = rows[position], end + position
+            pricing[UNIT, own], pricing[EMERGENCY_GAP, own] = pricing[UNIT, row], pricing[EMERGENCY_GAP, row]
+            pricing[EMERGENCY_GAP, row], position = np.inf, position + 1
+        emergency.end = end + position
+    for group in groups:
+        if group.band:
+            _apply_band(arrays, group)
+
+
+@compile_subroutine
+def _compute_relative_price(arrays: PackedArrays, group: Record) -> float:
+    """Return the norm of the group's duals over its undiscounted price. Times the band, it is the excess's norm."""
+    iterate, total = unpack_arrays(arrays)[2], 0.0
+    dual, unit = iterate.dual[group.start : group.end], iterate.pricing[UNIT, group.start : group.end]
+    for index in range(len(dual)):
+        total = accumulate_sum(total, (dual[index] * unit[index]) ** 2)
+    return math.sqrt(total) / group.unit_cost
+
+
+@compile_in_place
+def find_largest_relative_price(arrays: PackedArrays, groups: RecordArray) -> float:
+    largest = 0.0
+    for group in groups:
+        largest = max(largest, _compute_relative_price(arrays, group))
+    return largest
+
+
+@compile_subroutine
+def _compute_excess_norm(arrays: PackedArrays, group: Record) -> float:
+    _, _, iterate, linearization, _ = unpack_arrays(arrays)
+    total = 0.0
+    for index in range(group.start, group.end):
+        total += (min(linearization.values[index], 0.0) / iterate.pricing[UNIT, index]) ** 2
+    return math.sqrt(total)
+
+
+@compile_subroutine
+def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: int) -> float:
+    """Return the next band, before rounding. It changes only as far as both the duals and the values justify."""
+    options, band = unpack_arrays(arrays)[1].options[0], group.band
+    tolerance = 2 * (options.band_hysteresis if barrier < options.band_hysteresis_barrier else 1.0)
+    price = _compute_relative_price(arrays, group)
+    ratio = _compute_ideal_band(group, band * price) / band if band else price
+    is_start = revision < Revision.RAISE
+    is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / tolerance
+    if not (is_start or ratio > tolerance or is_lowered):
+        return band
+    evaluate_inequalities(arrays)
+    norm = _compute_excess_norm(arrays, group)
+    if is_start:
+        threshold = options.cold_gross_excess if revision == Revision.COLD_START else options.gross_excess
+        return max(band, _compute_ideal_band(group, norm)) if norm > threshold else band
+    if is_lowered:
+        ideal = _compute_ideal_band(group, max(norm, band * price))
+        return min(band, max(ideal, band / options.largest_band_decrease)) if ideal > band / 1e3 else band / 1e3
+    norm = max(norm, min(options.first_excess_per_root_barrier * math.sqrt(barrier), 1.0))
+    return max(band, _compute_ideal_band(group, min(norm, band * price) if band else norm))
+
+
+@compile_in_place
+def revise_bands(arrays: PackedArrays, groups: RecordArray, barrier: float, revision: int) -> bool:
+    """Move each group toward its cheapest band. Return whether an emergency limit needs monitoring."""
+    _, problem, iterate, linearization, _ = unpack_arrays(arrays)
+    for group in groups:
+        band, previous = _choose_band(arrays, group, barrier, revision), group.band
+        if band == previous or not math.isfinite(band):
+            continue
+        group.band = 4.0 ** round(math.log2(band) / 2) if band > _SMALLEST_BAND else 0.0
+        _apply_band(arrays, group)
+        if group.band > previous:
+            for index in range(group.start, group.end):
+                value, softness = linearization.values[index], iterate.pricing[SOFTNESS, index]
+                iterate.slack[index], iterate.dual[index] = solve_soft_pair(value, softness, barrier)
+    fraction, near_count = problem.options[0].monitored_emergency_fraction, 0
+    for group in groups[:KIND_COUNT]:
+        if group.band:
+            start, end, pricing = group.start, group.end, iterate.pricing
+            dual, softness, gap = (
+                iterate.dual[start:end],
+                pricing[SOFTNESS, start:end],
+                pricing[EMERGENCY_GAP, start:end],
+            )
+            for index in range(len(dual)):
+                near_count += softness[index] * dual[index] > fraction * gap[index]
+    return near_count > 0
