@@ -77,6 +77,7 @@ def test_ramp_origin_follows_the_generator(tmp_path, has_names, generators, expe
         ([(1, "", "x", "p")] * 2, [(1, "", "y", "q"), (1, "", "x", "p")], [0, 1]),
         ([(1, "", "x", "p")], [(1, "", "y", "q"), (1, "", "z", "r")], [NO_MATCH, NO_MATCH]),
         ([(1, "", "x", "p")], [(1, "", "x", "p")] * 2, [0, NO_MATCH]),
+        ([(1, "", "x", "p"), (1, "", "y", "q")], [(1, "", "z", "p"), (1, "", "x", "q")], [NO_MATCH, NO_MATCH]),
     ],
     ids=[
         "renumbered_bus_and_replaced_unit",
@@ -84,11 +85,19 @@ def test_ramp_origin_follows_the_generator(tmp_path, has_names, generators, expe
         "edited_duplicate",
         "ambiguous",
         "duplicated",
+        "uprated_to_the_previous_limits_of_another",
     ],
 )
 def test_generators_match_across_model_versions(previous, present, expected):
     identities = ([GeneratorIdentity(*row) for row in rows] for rows in (present, previous))
     assert match_generators(*identities).tolist() == expected
+
+
+def test_raised_offers_do_not_exchange_the_origins_of_unnamed_generators(tmp_path):
+    state = derive_next_state(read_ramped_grid(tmp_path, [("a", 400, 20), ("b", 400, 25)], has_names=False))
+    files = solve_from_state(read_ramped_grid(tmp_path, [("a", 400, 25), ("b", 400, 30)], has_names=False), state)
+    assert get_outputs_mw(files) == pytest.approx([300, 0], abs=1e-3)
+    assert any("no ramp limit applies" in text for text in json.loads(files[SUMMARY_FILE])["warnings"])
 
 
 def test_typed_state_can_name_a_generator_without_its_bus(tmp_path):

@@ -51,23 +51,45 @@ def match_generators(present: Sequence[GeneratorIdentity], previous: Sequence[Ge
     index_by_name = {identity.name: index for index, identity in enumerate(previous) if identity.name}
     matches = [index_by_name.get(identity.name, NO_MATCH) for identity in present]
 
-    def match_in_order(*fields: str, needs_equal_counts: bool = True) -> None:
+    def group_unmatched(*fields: str) -> list[tuple[list[int], list[int]]]:
+        """Return the unmatched indices of ``present`` and of ``previous`` that share a bus and ``fields``."""
         get_key = attrgetter("bus", *fields)
         candidates = _group_indices(previous, sorted(set(range(len(previous))) - set(matches)), get_key)
         unmatched = [row for row, index in enumerate(matches) if index == NO_MATCH]
-        for key, rows in _group_indices(present, unmatched, get_key).items():
-            if needs_equal_counts and len(rows) != len(candidates[key]):
+        return [(rows, candidates[key]) for key, rows in _group_indices(present, unmatched, get_key).items()]
+
+    def match_in_order(*fields: str, needs_equal_counts: bool = True) -> None:
+        for rows, indices in group_unmatched(*fields):
+            if needs_equal_counts and len(rows) != len(indices):
                 continue
-            for row, index in zip(rows, candidates[key], strict=False):
+            for row, index in zip(rows, indices, strict=False):
                 if not (present[row].name and previous[index].name):
                     matches[row] = index
 
+    in_place_matches = [
+        pair
+        for rows, indices in group_unmatched()
+        if _is_in_place_edit([present[row] for row in rows], [previous[index] for index in indices])
+        for pair in zip(rows, indices, strict=True)
+    ]
     match_in_order("limits_digest", "cost_digest")
     match_in_order("limits_digest")
     match_in_order("cost_digest")
     match_in_order()
     match_in_order("limits_digest", "cost_digest", needs_equal_counts=False)
+    for row, index in in_place_matches:
+        if matches[row] != index:  # Ambiguous. A wrong origin would force a move beyond the ramp limit.
+            matches[row] = NO_MATCH
     return np.array(matches, np.int64)
+
+
+def _is_in_place_edit(present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity]) -> bool:
+    """Return whether each row keeps its limits or its costs, and the rows are not merely reordered."""
+    get_digests = attrgetter("limits_digest", "cost_digest")
+    if len(present) != len(previous) or sorted(map(get_digests, present)) == sorted(map(get_digests, previous)):
+        return False
+    pairs = zip(present, previous, strict=True)
+    return all(new.limits_digest == old.limits_digest or new.cost_digest == old.cost_digest for new, old in pairs)
 
 
 def _group_indices(
