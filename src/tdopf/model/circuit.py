@@ -163,7 +163,7 @@ class SwitchedCapacitor:
     element_index: int  # In AdmittanceElements; present even when every step is open.
     closed_step_count: int  # As imported.
     admittance_by_setting: ComplexArray  # [step count + 1, node, node]
-    is_locked: bool = False  # Never optimized: DeadTime exceeds one interval.
+    dead_time_seconds: float = 0.0  # It is held in any case with a shorter interval.
 
 
 @dataclass(frozen=True, slots=True)

@@ -46,7 +46,7 @@ def compute_device_bounds(
     position = (device_setting - first) / step
     lowest = np.ceil(np.maximum(position - max_moves, 0.0) - _POSITION_TOLERANCE)
     highest = np.floor(np.minimum(position + max_moves, (last - first) / step) + _POSITION_TOLERANCE)
-    is_locked = np.array([device.is_locked for device in circuit.regulators + circuit.capacitors], np.bool_)
+    is_locked = np.array([item.is_locked for item in circuit.regulators] + [False] * len(circuit.capacitors), np.bool_)
     is_movable = is_optimized & ~is_locked & (lowest < highest) & settings.optimize_discrete_controls
     return (
         np.where(is_movable, first + lowest * step, device_setting),

@@ -76,6 +76,7 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
     columns = overrides.columns.copy()
     previous_mva = columns.pop("previous_mva", None)
     conditions = _override_conditions(feeder, columns, settings, overrides.interval_hours)
+    conditions = _hold_slow_capacitors(feeder, conditions, overrides.interval_hours)
     if overrides.limit_rows:
         conditions = apply_limit_rows(feeder.circuit, conditions, overrides.limit_rows)
     if not overrides.in_service:
@@ -85,6 +86,19 @@ def apply_overrides(feeder: Feeder, overrides: FeederOverrides, settings: GridSe
         bounds: dict[str, Any] = {name: np.where(is_out, 0.0, getattr(conditions, name)) for name in _DER_BOUND_FIELDS}
         conditions = replace(conditions, **bounds)
     return add_feeder_costs(feeder, conditions, settings.secondary_cost_scale, previous_mva)
+
+
+def _hold_slow_capacitors(feeder: Feeder, conditions: FeederConditions, interval_hours: float) -> FeederConditions:
+    """Hold each capacitor whose DeadTime would not let it close in the interval after it opened."""
+    is_slow = [capacitor.dead_time_seconds / 3600 > interval_hours for capacitor in feeder.circuit.capacitors]
+    if not any(is_slow):
+        return conditions
+    is_held = [False] * len(feeder.circuit.regulators) + is_slow
+    return replace(
+        conditions,
+        device_setting_min=np.where(is_held, conditions.device_setting, conditions.device_setting_min),
+        device_setting_max=np.where(is_held, conditions.device_setting, conditions.device_setting_max),
+    )
 
 
 def _override_conditions(

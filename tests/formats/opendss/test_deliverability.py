@@ -2,6 +2,8 @@
 
 import itertools
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -153,8 +155,17 @@ def test_open_elements_stay_off_under_a_forecast(tmp_path):
     assert [*conditions.load_kw, *conditions.load_kvar, *conditions.der_p_max_kw] == [0, 0, 0]
 
 
-@pytest.mark.parametrize(("options", "is_locked"), [(("", ""), False), (("maxtapchange=0", "deadtime=600"), True)])
-def test_locked_devices_are_not_optimized(tmp_path, options, is_locked):
+@pytest.mark.parametrize(
+    ("options", "interval_minutes", "is_locked"),
+    [
+        (("", ""), 5, [False, False]),
+        (("", ""), 2, [False, True]),
+        (("", "deadtime=120"), 2, [False, False]),
+        (("maxtapchange=0", "deadtime=600"), 5, [True, True]),
+        (("maxtapchange=0", "deadtime=600"), 15, [True, False]),
+    ],
+)
+def test_locked_devices_are_not_optimized(tmp_path, options, interval_minutes, is_locked):
     commands = (
         "New Transformer.t buses=[a r] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.1\nNew Capacitor.c bus1=r kv=12.47\n"
         "New RegControl.t transformer=t winding=2 {}\nNew CapControl.c capacitor=c element=line.main {}"
@@ -164,7 +175,10 @@ def test_locked_devices_are_not_optimized(tmp_path, options, is_locked):
     lowest, highest = compute_device_bounds(
         imported.circuit, imported.conditions.device_setting, np.ones(2, bool), settings
     )
-    assert (lowest == highest).tolist() == [is_locked] * 2
+    own = replace(imported.conditions, device_setting_min=lowest, device_setting_max=highest)
+    overrides = FeederOverrides(interval_hours=interval_minutes / 60)
+    conditions = apply_overrides(Feeder("f", 1, 1.0, imported.circuit, own), overrides, settings)
+    assert (conditions.device_setting_min == conditions.device_setting_max).tolist() == is_locked
 
 
 def test_admittance_load_model_gives_the_engines_power_flow(tmp_path):

@@ -7,7 +7,7 @@ from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, Handle, 
 from tdopf.formats.opendss.primitives import read_primitives
 from tdopf.formats.opendss.setpoints import format_capacitor_commands, format_tap_command
 from tdopf.model.arrays import ComplexArray, IndexArray
-from tdopf.model.circuit import INTERVAL_HOURS, AdmittanceElements, Regulator, SwitchedCapacitor
+from tdopf.model.circuit import AdmittanceElements, Regulator, SwitchedCapacitor
 from tdopf.model.errors import InputError
 
 _DEVICE_CLASSES = ("transformer", "capacitor")
@@ -80,15 +80,16 @@ def _read_setting(device: Batch) -> float:
     return 0 if is_terminal_open(device.handles[0], 1) else int(np.count_nonzero(device.get_integer_arrays("states")))
 
 
-def _find_locked_devices(engine: Engine) -> set[Handle]:
-    """Return the transformers whose tap may not move, and the capacitors that may not close in the next interval."""
-    regulators, capacitors = engine.get_batch("regcontrol"), engine.get_batch("capcontrol")
-    return {
-        *regulators.select_objects(regulators.get_integers("maxtapchange") == 0).get_references("transformer"),
-        *capacitors.select_objects(capacitors.get_floats("deadtime") > 3600 * INTERVAL_HOURS).get_references(
-            "capacitor"
-        ),
-    }
+def _find_locked_transformers(engine: Engine) -> set[Handle]:
+    controls = engine.get_batch("regcontrol")
+    return set(controls.select_objects(controls.get_integers("maxtapchange") == 0).get_references("transformer"))
+
+
+def _read_dead_times(engine: Engine) -> dict[Handle, float]:
+    """Return the longest DeadTime, in seconds, among the controls of each capacitor."""
+    controls = engine.get_batch("capcontrol")
+    pairs = zip(controls.get_references("capacitor"), controls.get_floats("deadtime").tolist(), strict=True)
+    return dict(sorted(pairs, key=lambda pair: pair[1]))
 
 
 def read_devices(
@@ -108,16 +109,16 @@ def read_devices(
         name: (_read_setting(devices[name]), rows)
         for name, rows in _read_admittances(engine, devices, node_map).items()
     }
-    locked = _find_locked_devices(engine)
+    locked, dead_times = _find_locked_transformers(engine), _read_dead_times(engine)
     regulators, capacitors = [], []
     for name, samples in _sample_admittances(engine, devices, node_map).items():
         device, (setting, admittance) = devices[name], imported[name]
-        is_locked = device.handles[0] in locked
+        (handle,) = device.handles
         if device.class_name == "capacitor":
             if not np.allclose(samples[int(setting)], admittance, rtol=1e-9, atol=1e-7):
                 raise InputError(f"{name}: a controlled capacitor's steps must close in order and on all phases")
             samples[int(setting)] = admittance
-            capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples, is_locked))
+            capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples, dead_times[handle]))
             continue
         engine.run_command(format_tap_command(name, setting))  # This also selects winding 2 for the tap range.
         tap_min, tap_max = float(device.get_floats("mintap")[0]), float(device.get_floats("maxtap")[0])
@@ -143,7 +144,7 @@ def read_devices(
                 ports,
                 node_terms,
                 rated_terms,
-                is_locked,
+                handle in locked,
                 other_taps,
             )
         )
