@@ -179,6 +179,7 @@ class Circuit:
     voltage_limits: VoltageLimits
     regulators: tuple[Regulator, ...]
     capacitors: tuple[SwitchedCapacitor, ...]
+    ends_in_snapshot_mode: bool = True  # False if the model's files leave the engine in another solution mode.
 
 
 def compute_base_ratios(circuit: Circuit) -> FloatArray:

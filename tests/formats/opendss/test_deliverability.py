@@ -1,7 +1,6 @@
 """The engine's own devices deliver every setpoint within the imported bounds, and the bounds waste nothing."""
 
 import itertools
-
 from dataclasses import replace
 
 import numpy as np

@@ -92,6 +92,17 @@ CONTROLS = {
     "New InvControl.i mode=voltvar vvc_curve1=v deltaq_factor=1",
     "blown_fuse": "New Line.l bus1=a bus2=b\nNew Load.b bus1=b kv=12.47 kw=2000\n"
     "New Fuse.f monitoredobj=line.l ratedcurrent=5",
+    "open_recloser": "New Line.l bus1=sourcebus bus2=a\n"
+    "New Recloser.r monitoredobj=line.l phasetrip=900 groundtrip=900\nOpen Line.l 1",
+}
+SHAPED_LOAD = (
+    "New Loadshape.s npts=2 interval=12 mult=[0.3 0.5]\nNew Load.s bus1=a kv=12.47 kw=900 daily=s yearly=s duty=s"
+)
+CONTROLS |= {
+    "recloser_reset_by_mode": f"{CONTROLS['open_recloser']}\nSet Mode=Snap",
+    "daily_mode": f"{SHAPED_LOAD}\nSet Mode=Daily",
+    "solved_yearly_mode": f"{REGULATOR}band=2\n{SHAPED_LOAD}\nSolve mode=yearly number=3",
+    "solved_duty_mode": f"{SHAPED_LOAD}\nSolve mode=dutycycle number=3",
 }
 
 

@@ -57,7 +57,7 @@ def test_engine_variables_are_refused(tmp_path):
     [
         ("Show voltages\nsho v\nExport voltages out.csv\nexp v\nPlot profile\nSave circuit\nDump\nFileEdit x", []),
         ("Set editor=program showexport=yes demand=yes trace=yes recorder=yes querylog=yes log=yes", []),
-        ("Solve mode=harmonics demandinterval=yes tol=1e-6", ["solve tolerance=1e-6"]),
+        ("Solve mode=harmonics demandinterval=yes tol=1e-6", ["solve mode=snapshot tolerance=1e-6"]),
         ("New Generator.g bus1=a debug=yes 1", ["new generator.g bus1=a balanced=1"]),
         ("New LoadShape.s npts=1 mult=[1] act=dblsave", ["new loadshape.s npts=1 mult=[1]"]),
         ("New EnergyMeter.m line.main 1 zonedump", ["new energymeter.m element=line.main terminal=1"]),

@@ -106,7 +106,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     lines, is_line = build_lines(primitives, node_map)
     elements = build_elements(primitives, node_map, ~is_line)
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
-    circuit = Circuit(*parts, node_data.geometry.select_limits(ports), *read_devices(engine, node_map, elements))
+    limits, devices = node_data.geometry.select_limits(ports), read_devices(engine, node_map, elements)
+    circuit = Circuit(*parts, limits, *devices, script.ends_in_snapshot_mode)
     conditions = _create_conditions(circuit, load_data)
 
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)

@@ -76,6 +76,8 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
 
     The other controls are disabled first, because the engine aborts a script in which they do not settle.
     """
+    if not circuit.ends_in_snapshot_mode:
+        yield "set mode=snapshot"  # Not for every model, because it also resets switches and protection.
     if any(item.other_taps is None and item.tap_min == item.tap_max for item in circuit.regulators):
         yield SOLVE_AS_WRITTEN  # Only the controls reproduce a tap that the stored model lacks.
     yield from (f"batchedit {class_name}..* enabled=no" for class_name in _REPLACED_CONTROLS)

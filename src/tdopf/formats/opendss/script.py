@@ -49,10 +49,11 @@ class Script:
     data_files: dict[str, bytes] = field(default_factory=dict)  # By the generated name that the commands use.
     source_paths: set[str] = field(default_factory=set)  # Every file that was read.
     missing_shape_files: dict[str, str] = field(default_factory=dict)  # The problem, by shape name.
+    ends_in_snapshot_mode: bool = True  # Of the original files; commands sets no other mode.
 
     def compute_digest(self) -> str:
         """Return a digest that ignores comments, file names and the location of the model."""
-        contents = (self.commands, self.data_files, list(self.missing_shape_files))
+        contents = (self.commands, self.data_files, list(self.missing_shape_files), self.ends_in_snapshot_mode)
         return hashlib.sha256(encode_value(contents)).hexdigest()
 
     def list_defined_names(self) -> list[str]:
@@ -261,6 +262,9 @@ class _ScriptReader:
                 yield _format_parameter(option)
             elif option.name == "seasonrating" and option.value.lower().startswith(("y", "t")):
                 raise InputError("Set SeasonRating=yes is not supported; give the season's ratings as NormAmps")
+            elif option.name == "mode":
+                self.script.ends_in_snapshot_mode = option.value.lower().startswith("s")
+                yield "mode=snapshot"  # Setting any mode resets the hour, switches and protection.
             elif option.name == "datapath":
                 self._change_directory(option.value)
             elif option.name in ("object", "element"):
