@@ -24,7 +24,7 @@ model records whether it needs that line.
 | Kind | Examples | Reference | Result |
 |---|---|---|---|
 | Grounding, load voltages, delta coils, `Balanced=yes` | 32 feeders: zigzag, neutral transformer, capacitor and resistor, corner ground, high leg, thin neutral, buried tertiary; balanced units in delta, on a neutral and under `InvControl` | The unscreened OpenDSS engine | 28 agree within 2e-8 pu, and binding coils carry 1.0000 of their rating. Two are refused as documented, and two because the engine does not converge |
-| Exported scripts | 12 further models: solution modes, switches, allocated and fixed loads | The same | Within 1e-10 pu, except the faults here and the fuel below |
+| Exported scripts | 15 further models: solution modes, switches, allocated and fixed loads | The same | Within 1e-10 pu, except the faults here and the fuel below |
 | Public feeders | Six of GRIDAPPSD/Powergrid-Models, up to IEEE 9500, with `Balanced=yes` added to every inverter, limits of 0.85-1.1 pu and no ratings | The same | Within 1e-8 pu |
 | Storage and fuel | 60, 420 and 3,600 s, charging and discharging; five readings out of range | One time step of the engine | The energy ends at its bound, within 1e-7 kWh, where that binds |
 | State and secondary costs | 14 edits of the generators; reordered regulators; ramps and measured origins | Calculation | As documented, except the fault above |
