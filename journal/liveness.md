@@ -25,6 +25,10 @@ With one step of each feeder solver padded to 5 s of CPU time, on four feeders a
 | 2ed56e9 | 5 | 23 | 28.3 |
 | 680aab1 | 1 | 0 | 13.5 |
 
+Its cost, by `benchmarks.main_job --buses 3000 --feeders 600 --workers 16 --forecasts 12 --seeds 77` in three alternating
+runs: the warm p50 went from 1.16, 1.06 and 1.09 s (cb0fed1) to 1.10, 1.23 and 1.12 s (680aab1), and the core-seconds per
+solve from 10.3, 9.7 and 10.4 to 10.5, 11.8 and 10.8.
+
 The meshed feeders no longer test this, because d6cabda made their steps short.
 
 ## Leaders

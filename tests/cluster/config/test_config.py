@@ -158,7 +158,7 @@ def test_replicas_move_one_at_a_time_and_keep_their_count():
     one_moved = layout.move_node(config, "storage-0", "d")
     check_transition(config, one_moved)
     with pytest.raises(InputError, match="one storage node at a time"):
-        check_transition(config, layout.move_node(one_moved, "storage-1", "d"))
+        check_transition(config, layout.move_node(one_moved, "storage-1", "a"))
     with pytest.raises(InputError, match="not added, removed or renamed"):
         check_transition(config, layout.remove_nodes(config, ["etcd-2"]))
     with pytest.raises(InputError, match="still runs etcd-0, storage-0"):
