@@ -107,7 +107,7 @@ def test_unequal_wye_loads_behind_a_delta_are_infeasible(tmp_path):
 
 def test_back_fed_load_behind_an_open_conductor_is_infeasible(tmp_path):
     commands = f"{BANK} buses=[a c]{LINE}New Load.d bus1=d conn=delta kv=4.16 kw=300 model=2\nOpen Line.cd 1 2"
-    with pytest.raises(InfeasibleError, match=r"node d\.\d to d\.2 is at"):
+    with pytest.raises(InfeasibleError, match=r"node d\.\d to d\.2 is at 0\.[45]"):
         solve_grid(read_grid(tmp_path, commands), None, process_count=1)
 
 

@@ -106,7 +106,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     lines, is_line = build_lines(primitives, node_map)
     elements = build_elements(primitives, node_map, ~is_line)
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
-    limits, devices = node_data.geometry.select_limits(ports), read_devices(engine, node_map, elements)
+    is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)
+    limits, devices = node_data.geometry.select_limits(ports, is_open_phase), read_devices(engine, node_map, elements)
     circuit = Circuit(*parts, limits, *devices, script.ends_in_snapshot_mode)
     conditions = _create_conditions(circuit, load_data)
 

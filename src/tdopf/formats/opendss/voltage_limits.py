@@ -6,7 +6,7 @@ import numpy as np
 
 from tdopf.formats.opendss.grounding import find_floating_ports, list_ground_ports
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import Loads, VoltageLimits
+from tdopf.model.circuit import Loads, Nodes, VoltageLimits
 from tdopf.verification.loads import compute_port_voltages
 
 # At no load a phase is near 1 pu. A neutral or an open conductor is near 0, or 0.5 if back-fed between two phases.
@@ -68,7 +68,14 @@ class PhaseGeometry:
         fits_base = loads.rated_voltage_pu.repeat(np.diff(loads.offset)) > MIN_PHASE_VOLTAGE_PU
         return self._is_phase[loads.port].any(axis=1) | (is_back_fed & fits_base)
 
-    def select_limits(self, supplied_ports: IndexArray) -> VoltageLimits:
+    def find_open_delta_phases(self, nodes: Nodes, loads: Loads) -> BoolArray:
+        """Mark the nodes 1 to 3 that have no phase voltage, although a load is rated line to line between them."""
+        ports = loads.port[loads.rated_voltage_pu.repeat(np.diff(loads.offset)) > _MAX_WYE_VOLTAGE_PU]
+        has_phase_number = np.append(np.isin(np.strings.rpartition(nodes.name, b".")[2], [b"1", b"2", b"3"]), False)
+        is_used = np.isin(np.arange(len(self._is_phase)), ports[has_phase_number[ports].all(axis=1)])
+        return is_used & ~self._is_phase
+
+    def select_limits(self, supplied_ports: IndexArray, is_open_phase: BoolArray) -> VoltageLimits:
         """Limit each bus's phases, to ground or else line to line, and each distinct port of ``supplied_ports``."""
         is_reversed = ~self._is_phase[supplied_ports[:, :1]] & self._is_phase[supplied_ports[:, 1:]]
         port = np.vstack([self._bus_ports, np.where(is_reversed, supplied_ports[:, ::-1], supplied_ports)])
@@ -81,5 +88,7 @@ class PhaseGeometry:
             np.where(joins_phases, self._line_pu[port[:, 0]], 1.0),
             np.abs(self._nominal_phasor[port] @ [1, -1]),
         )
+        spans_open_phase = is_open_phase[port].any(axis=1) & (self._is_phase | is_open_phase)[port].all(axis=1)
+        nominal_pu = np.where(spans_open_phase, self._line_pu[port[:, 0]], nominal_pu)
         nearest = np.abs(nominal_pu[:, None] - _NOMINAL_VOLTAGES_PU).argmin(axis=1)
         return VoltageLimits(port, _NOMINAL_VOLTAGES_PU[nearest])
