@@ -52,6 +52,7 @@ def test_expanding_table_is_refused_without_growing_a_node(cluster, client, grid
 
 def test_killed_parser_is_replaced_without_failing_a_forecast(cluster, client, grid):
     publish_forecast(client, grid, 0)
+    client.wait_for_case(client.submit_study(grid, b"feeder,element,scale\n,bus.*,0.9\n"))
     parsers = [
         parser for node in list_parsing_nodes(cluster) for child in node.children() for parser in child.children()
     ]
@@ -59,3 +60,5 @@ def test_killed_parser_is_replaced_without_failing_a_forecast(cluster, client, g
     for parser in parsers:
         parser.kill()
     publish_forecast(client, grid, 1, b"feeder,element,scale\n,bus.*,0.9\n")
+    study = client.submit_study(grid, b"feeder,element,scale\n,bus.*,0.95\n")
+    assert client.wait_for_case(study).status == "published"

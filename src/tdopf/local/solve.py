@@ -7,6 +7,7 @@ from datetime import datetime
 from functools import cached_property
 from typing import Any
 
+from tdopf.formats.forecast.initial_state import resolve_initial_state
 from tdopf.local.pool import LocalPool
 from tdopf.model.element_index import GridIndex, index_grid
 from tdopf.model.forecast import Forecast, create_empty_forecast
@@ -57,7 +58,8 @@ class LocalSolver(LocalPool):
         identity = CaseIdentity(model_digest, forecast_digest, forecast_time)
         case_time = parse_time(forecast_time) if forecast_time else None
         initial_state = scale_ramp_limits(header.settings, self.initial_state, self._origin_time, case_time)
-        case = create_case(self.index, forecast or create_empty_forecast(header), initial_state, identity)
+        resolved_state = resolve_initial_state(self.index, initial_state) if initial_state else None
+        case = create_case(header, forecast or create_empty_forecast(header), resolved_state, identity)
         start_time = time.perf_counter()
         self.call_shards("begin_case", case.forecast.feeders)
         master = case.solve_master(self, self.warm_start, observe_iteration, self.options)

@@ -39,5 +39,5 @@ async def test_inputs_of_large_priority_grids_are_kept_current(monkeypatch):
     inputs = preloader.get_inputs("large")
     inputs.load_model.assert_awaited_with(second["large"].model)
     assert inputs.load_warm_state.await_args_list == [mock.call(None), mock.call("publication")]
-    inputs.load_forecast.assert_awaited_once_with("model", "forecast", 1)
+    inputs.load_forecast.assert_not_called()
     assert not any(preloader.get_inputs(name).mock_calls for name in ("small", "other"))

@@ -14,7 +14,7 @@ ROOT = "tdopf/v1/"
 
 GRIDS = ROOT + "grids/"  # {grid}: GridRecord
 LEADERS = ROOT + "leaders/"  # {grid}: the coordinator's name, under its lease
-ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: the BlobRef of the forecast that was stored last
+ANNOUNCEMENTS = ROOT + "announcements/"  # {grid}: only directory version 2 and earlier wrote it
 PROGRESS = ROOT + "progress/"  # {grid}: Progress
 HEALTH = ROOT + "health/"  # {grid}: GridHealth, under the leader's lease
 ARCHIVES = ROOT + "archives/"  # {grid}: ArchiveRoot

@@ -99,6 +99,7 @@ class _GridLeader:
         if case is None:
             if coordinator := self._services.membership.find_better_coordinator():
                 raise WorkersUnavailableError(f"more workers run the build of {coordinator} than this coordinator's")
+            self._services.background.start(self._inputs.prepare_next_case(grid))
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return
         await run_until_first_completes(self._finish_case(grid, case), self._wait_until_preempted(case, change_count))

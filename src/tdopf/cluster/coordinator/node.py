@@ -4,23 +4,18 @@ import asyncio
 import logging
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
-from msgspec import json
-
-from tdopf.cluster.catalog import keys
 from tdopf.cluster.collection.schedule import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases
 from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ValidationReply, ValidationRequest
 from tdopf.cluster.runtime.context import NodeContext
-from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
+from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.formats.forecast.reader import load_forecast_kernels
-from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.errors import InputError
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.solver.warmup import load_kernels
@@ -38,19 +33,21 @@ class _Coordinator:
     def __init__(self, services: Services, campaign: Campaign) -> None:
         self._services = services
         self.led_grids = campaign.led_grids
+        self._validating_grids: set[str] = set()
 
-    async def prefetch_forecasts(self) -> None:
-        """Fetch and parse each announced forecast while its gateway is still validating it."""
-        revisions: dict[str, int] = {}
-        prefetches: dict[str, asyncio.Future[None]] = {}  # One at a time for each grid, since the table may be invalid.
-        async for snapshot in self._services.etcd.watch_prefix(keys.ANNOUNCEMENTS):
-            for key, item in snapshot.items():
-                grid = key.removeprefix(keys.ANNOUNCEMENTS)
-                is_new = grid in self.led_grids and revisions.get(grid) != item.mod_revision
-                if is_new and (grid not in prefetches or prefetches[grid].done()):
-                    forecast = json.decode(item.value, type=BlobRef)
-                    prefetches[grid] = self._services.background.start(self._prefetch_forecast(grid, forecast))
-                revisions[grid] = item.mod_revision
+    async def validate_forecast(self, request: ValidationRequest) -> ValidationReply:
+        """Parse one table at a time for each led grid, so that invalid tables cannot delay a case."""
+        if request.grid not in self.led_grids or request.grid in self._validating_grids:
+            raise RefusedError(f"this coordinator does not lead grid {request.grid!r}, or is validating another table")
+        inputs = self.led_grids[request.grid]
+        self._validating_grids.add(request.grid)
+        try:
+            warnings = await inputs.validate_submission(request.model, bytes(request.table), request.source)
+        except InputError as error:
+            return ValidationReply(problems=error.problems)
+        finally:
+            self._validating_grids.remove(request.grid)
+        return ValidationReply(warnings)
 
     async def collect_garbage_periodically(self, context: NodeContext) -> None:
         while True:
@@ -61,12 +58,6 @@ class _Coordinator:
                 await collect_garbage_if_due(context, interval_seconds, settings.garbage_grace_seconds)
             except Exception as error:  # No failure of a collection ends this coordinator's terms.
                 logger.warning("cannot run a garbage collection", extra={"error": repr(error)})
-
-    async def _prefetch_forecast(self, grid: str, forecast: BlobRef) -> None:
-        grids = self._services.catalog.watched_grids
-        if grid in grids and grid in self.led_grids:
-            with suppress(InputError, StorageError):
-                await self.led_grids[grid].load_forecast(grids[grid].model, forecast, TABLE_VERSION)
 
 
 def preload() -> None:
@@ -81,8 +72,11 @@ async def run_coordinator(context: NodeContext) -> None:
     services = Services(context)
     preloader = InputPreloader(services)
     campaign = Campaign(services, preloader)
-    handlers: Handlers = {EXPECT_FORECAST: lambda _: services.background_control.expect_forecast()}
     coordinator = _Coordinator(services, campaign)
+    handlers: Handlers = {
+        EXPECT_FORECAST: lambda _: services.background_control.expect_forecast(),
+        VALIDATE_FORECAST: coordinator.validate_forecast,
+    }
     try:
         await run_until_first_completes(
             context.serve(handlers, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
@@ -94,7 +88,6 @@ async def run_coordinator(context: NodeContext) -> None:
             preloader.preload_inputs(),
             campaign.watch_leaders(),
             campaign.campaign_forever(),
-            coordinator.prefetch_forecasts(),
             coordinator.collect_garbage_periodically(context),
         )
     finally:

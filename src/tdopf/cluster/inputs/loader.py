@@ -1,7 +1,8 @@
 """Fetches, decodes and caches a grid's model versions and forecasts."""
 
 import asyncio
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 
 from async_lru import alru_cache
 
@@ -10,16 +11,19 @@ from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.inputs.parser_pool import ParseJob, ParserPool
 from tdopf.cluster.protocol.replication import format_feeder_key
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.formats.codec import decode_value
-from tdopf.formats.forecast.limit_rows import check_limit_rows, raise_row_problems
+from tdopf.formats.forecast.limit_rows import check_limit_rows, list_unchecked_overrides, raise_row_problems
 from tdopf.formats.forecast.reader import compute_forecast_digest
+from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.formats.grid.model_blobs import decode_feeder, decode_header
 from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
+from tdopf.model.errors import InputError
 from tdopf.model.forecast import FeederOverrides, Forecast
 from tdopf.model.grid import GridHeader
 
 _FEEDERS_PER_FETCH = 32
+_STORED_SOURCE = "forecast"
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,6 +40,7 @@ class LoadedModel:
 class LoadedForecast:
     forecast: Forecast
     digest: str  # The SHA-256 of the submitted bytes.
+    source: str  # What the forecast's warnings call the table.
 
 
 class InputLoader:
@@ -47,6 +52,7 @@ class InputLoader:
         self._parsers = parsers
         self.load_model = alru_cache(maxsize=2)(self._read_model)
         self.load_forecast = alru_cache(maxsize=2)(self._read_forecast)
+        self._submissions: dict[tuple[ModelVersion, BlobRef, int], asyncio.Future[LoadedForecast]] = {}
 
     async def validate_table(
         self, version: ModelVersion, table: bytes, source: str, *, is_priority: bool
@@ -54,19 +60,30 @@ class InputLoader:
         """Return the warnings about ``table``, or raise ``InputError`` if it is no valid forecast for ``version``."""
         model = await self.load_model(version)
         job = ParseJob(table, source, model.index, version.manifest.digest, is_priority, returns_forecast=False)
-        reply, problems = await self._parsers.parse_table(job), []
-        refs, unchecked = list(model.blobs.values()), list(reply.unchecked_overrides.items())
+        reply = await self._parsers.parse_table(job)
+        await self._check_limit_rows(model, reply.unchecked_overrides, source)
+        return reply.warnings
+
+    async def validate_submission(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
+        """Like ``validate_table``, and keep the newest forecast, so that ``load_forecast`` does not parse it again."""
+        model, ref = await asyncio.gather(self.load_model(version), asyncio.to_thread(compute_blob_ref, table))
+        parsing = asyncio.ensure_future(self._parse_forecast(model, table, source, TABLE_VERSION))
+        self._submissions = {(version, ref, TABLE_VERSION): parsing}
+        forecast = (await asyncio.shield(parsing)).forecast
+        await self._check_limit_rows(model, list_unchecked_overrides(forecast), source)
+        return forecast.warnings
+
+    async def _check_limit_rows(self, model: LoadedModel, unchecked: dict[int, FeederOverrides], source: str) -> None:
+        refs, indices, problems = list(model.blobs.values()), list(unchecked), []
 
         def check_feeder(data: bytes, overrides: FeederOverrides) -> list[str]:
             return check_limit_rows(decode_feeder(data), overrides, model.header.settings)
 
-        for start in range(0, len(unchecked), _FEEDERS_PER_FETCH):
-            batch = unchecked[start : start + _FEEDERS_PER_FETCH]
-            blobs = await self._blobs.get_many([refs[feeder] for feeder, _ in batch])
-            for data, (_, overrides) in zip(blobs, batch, strict=True):
-                problems += await asyncio.to_thread(check_feeder, data, overrides)
+        for start in range(0, len(indices), _FEEDERS_PER_FETCH):
+            batch = indices[start : start + _FEEDERS_PER_FETCH]
+            for data, index in zip(await self._blobs.get_many([refs[index] for index in batch]), batch, strict=True):
+                problems += await asyncio.to_thread(check_feeder, data, unchecked[index])
         raise_row_problems(source, problems)
-        return reply.warnings
 
     def _has_priority(self, grid_name: str) -> bool:
         """Return whether the grid's stored forecasts are parsed ahead of other tables."""
@@ -86,19 +103,27 @@ class InputLoader:
         )
 
     async def _read_forecast(self, version: ModelVersion, ref: BlobRef, table_version: int) -> LoadedForecast:
+        if parsing := self._submissions.pop((version, ref, table_version), None):
+            with suppress(InputError):  # A gateway has accepted the table, so the fault was that of the parser process.
+                return _remove_source(await parsing)
         model, table = await asyncio.gather(self.load_model(version), self._blobs.get(ref))
-        is_priority = self._has_priority(model.header.name)
-        job = ParseJob(
-            table,
-            "forecast",
-            model.index,
-            version.manifest.digest,
-            is_priority,
-            returns_forecast=True,
-            table_version=table_version,
-        )
+        return await self._parse_forecast(model, table, _STORED_SOURCE, table_version)
+
+    async def _parse_forecast(self, model: LoadedModel, table: bytes, source: str, version: int) -> LoadedForecast:
+        key, is_priority = model.version.manifest.digest, self._has_priority(model.header.name)
+        job = ParseJob(table, source, model.index, key, is_priority, returns_forecast=True, table_version=version)
         reply, digest = await asyncio.gather(
             self._parsers.parse_table(job), asyncio.to_thread(compute_forecast_digest, table)
         )
         assert reply.forecast is not None
-        return LoadedForecast(reply.forecast, digest)
+        return LoadedForecast(reply.forecast, digest, source)
+
+
+def _remove_source(loaded: LoadedForecast) -> LoadedForecast:
+    """Return the forecast as a stored table gives it, whose warnings do not have the submitted file's name."""
+    prefix = f"{loaded.source}: "
+    warnings = tuple(
+        f"{_STORED_SOURCE}: {text.removeprefix(prefix)}" if text.startswith(prefix) else text
+        for text in loaded.forecast.warnings
+    )
+    return LoadedForecast(replace(loaded.forecast, warnings=warnings), loaded.digest, _STORED_SOURCE)

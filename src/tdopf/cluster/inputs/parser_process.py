@@ -15,7 +15,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from tdopf.formats.codec import decode_value, encode_value
-from tdopf.formats.forecast.limit_rows import has_named_rows
+from tdopf.formats.forecast.limit_rows import list_unchecked_overrides
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.memory_limit import limit_memory_growth
 from tdopf.model.element_index import GridIndex
@@ -142,13 +142,10 @@ def _answer_request(connection: socket.socket, request: ParseRequest, index: Gri
     try:
         with limit_memory_growth(memory_limit):
             forecast = parse_forecast(table, index, request.source, request.table_version)
-        unchecked = {
-            feeder: each for feeder, each in enumerate(forecast.feeders) if each.limit_rows and has_named_rows(each)
-        }
         reply = (
             ParseReply(forecast)
             if request.returns_forecast
-            else ParseReply(warnings=forecast.warnings, unchecked_overrides=unchecked)
+            else ParseReply(warnings=forecast.warnings, unchecked_overrides=list_unchecked_overrides(forecast))
         )
     except InputError as error:
         reply = ParseReply(problems=error.problems)

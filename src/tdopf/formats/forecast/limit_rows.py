@@ -16,7 +16,7 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.feeder_limits import LimitRow, find_row_problems
-from tdopf.model.forecast import FeederOverrides, apply_overrides
+from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides
 from tdopf.model.grid import Feeder, GridSettings
 from tdopf.model.name_hashing import NOT_FOUND
 
@@ -78,6 +78,11 @@ def _check_row(row: LimitRow, *, is_wildcard: bool) -> Iterator[str]:
 
 def has_named_rows(overrides: FeederOverrides) -> bool:
     return not all(row.is_class for row in overrides.limit_rows)
+
+
+def list_unchecked_overrides(forecast: Forecast) -> dict[int, FeederOverrides]:
+    """Return the overrides that ``check_limit_rows`` must see, by feeder index."""
+    return {index: each for index, each in enumerate(forecast.feeders) if each.limit_rows and has_named_rows(each)}
 
 
 def check_limit_rows(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> list[str]:

@@ -10,7 +10,12 @@ import numpy as np
 import pyarrow as pa
 from numba import njit
 
-from tdopf.formats.forecast.limit_rows import check_limit_rows, extract_limit_rows, has_named_rows, raise_row_problems
+from tdopf.formats.forecast.limit_rows import (
+    check_limit_rows,
+    extract_limit_rows,
+    list_unchecked_overrides,
+    raise_row_problems,
+)
 from tdopf.formats.forecast.names import (
     ResolvedRows,
     check_names,
@@ -73,7 +78,7 @@ _FEEDER_SECTIONS = {
 def read_forecast(path: Path, grid: Grid) -> Forecast:
     """Read the forecast at ``path`` for a grid that is in memory."""
     forecast = parse_forecast(read_file(path), index_grid(grid), str(path))
-    named = [pair for pair in zip(grid.feeders, forecast.feeders, strict=True) if has_named_rows(pair[1])]
+    named = [(grid.feeders[index], overrides) for index, overrides in list_unchecked_overrides(forecast).items()]
     raise_row_problems(str(path), [text for pair in named for text in check_limit_rows(*pair, grid.header.settings)])
     return forecast
 
@@ -88,7 +93,7 @@ def parse_forecast(
 ) -> Forecast:
     """Validate and resolve CSV or Parquet ``data``; raise ``InputError`` with every problem.
 
-    The caller must still pass each feeder that ``has_named_rows`` to ``check_limit_rows``.
+    The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``.
     """
     header = index.header
     pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.

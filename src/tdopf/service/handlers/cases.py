@@ -30,6 +30,7 @@ from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
+from tdopf.service.leader_validation import validate_on_leader
 from tdopf.service.limits import iterate_body
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
@@ -272,19 +273,13 @@ async def _validate_and_store(
 
     Only a priority forecast is written while it is validated; if invalid, it leaves an unreferenced blob.
     """
-
-    async def store_table() -> BlobRef:
-        forecast = await gateway.context.blobs.put(table)
-        await gateway.catalog.announce_forecast(grid.name, forecast)
-        return forecast
-
     with gateway.reserve_validation(grid.name, is_priority=is_priority):
         if not is_priority:
             warnings = await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
             return await gateway.table_writer.write_table(table), warnings
-        storing = asyncio.create_task(store_table())
+        storing = asyncio.create_task(gateway.context.blobs.put(table))
         try:
-            warnings = await gateway.inputs.validate_table(grid, table, file_name, is_priority=True)
+            warnings = await validate_on_leader(gateway.context, gateway.inputs, grid, table, file_name)
             return await storing, warnings
         finally:
             await cancel_tasks([storing])

@@ -28,6 +28,7 @@ from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.formats.codec import encode_value
+from tdopf.formats.forecast.initial_state import InitialState
 from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast import Forecast
@@ -81,7 +82,7 @@ class CaseRunner:
             self._mark_solving(),
         )
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
-        prepared = await asyncio.to_thread(create_case, model.index, loaded.forecast, initial_state, identity)
+        prepared = await asyncio.to_thread(create_case, model.header, loaded.forecast, initial_state, identity)
 
         progress.start_phase("route")
         create_attempt = partial(self._create_attempt, model, prepared.forecast)
@@ -121,12 +122,12 @@ class CaseRunner:
         manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *self._collect_statistics(pool))
         await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref)
 
-    async def _mark_solving(self) -> bytes | None:
+    async def _mark_solving(self) -> InitialState | None:
         """Record the start of the case, and return its initial state."""
         ref = await self._inputs.store_initial_state(self._grid, self._case)
         start_case = partial(transitions.start_case, case_id=self._case.case_id, initial_state=ref)
         await self._services.catalog.store.update_grid(self._grid.id, start_case, self._leadership)
-        return await self._services.blobs.get(ref) if ref else None
+        return await self._inputs.load_initial_state(self._case.model, ref) if ref else None
 
     async def _create_attempt(self, model: LoadedModel, forecast: Forecast) -> Attempt:
         if model.blobs:

@@ -1,0 +1,22 @@
+"""A gateway's request that a grid's leader validate a forecast, which the leader then solves without a second parse."""
+
+from msgspec import Struct
+
+from tdopf.cluster.catalog.records import ModelVersion
+from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.versions import qualify_with_build
+
+
+class ValidationRequest(Struct, frozen=True, array_like=True):
+    grid: str
+    model: ModelVersion
+    source: str  # What error messages call the table.
+    table: memoryview
+
+
+class ValidationReply(Struct, frozen=True):
+    warnings: tuple[str, ...] = ()
+    problems: tuple[str, ...] = ()
+
+
+VALIDATE_FORECAST = Method(qualify_with_build("coordinator.validate_forecast"), ValidationRequest, ValidationReply)
