@@ -5,7 +5,7 @@ import secrets
 import tempfile
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
@@ -16,7 +16,8 @@ import httpx
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from tdopf.api import types
+from tdopf.api import batches, types
+from tdopf.api.batch_upload import upload_studies
 from tdopf.api.errors import AccessDeniedError, InvalidRequestError, NotFoundError, UnavailableError, create_error
 from tdopf.api.gateways import GatewayPool, format_path
 from tdopf.api.result import Result
@@ -158,6 +159,71 @@ class Client:
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id), "replays")
         return self._gateways.request_json("POST", path, types.Case, query=_create_study_query(deadline))
 
+    def submit_batch(
+        self,
+        grid: str,
+        forecasts: Sequence[ForecastTable] | Mapping[str, ForecastTable],
+        *,
+        batch_id: str | None = None,
+        deadline: float = batches.DEFAULT_DEADLINE_SECONDS,
+        stores_nodes: bool = False,
+        report_progress: ReportProgress | None = None,
+    ) -> batches.Batch:
+        """Submit one study per table, and return once all are durable. The first are solved during the upload.
+
+        A study's label is its key in a mapping, else its file name or index. Repeating the call with the same
+        ``batch_id`` completes an interrupted upload.
+        """
+        if isinstance(forecasts, Mapping):
+            tables = list(forecasts.items())
+        elif isinstance(forecasts, str | bytes):
+            raise InvalidRequestError("forecasts must be a sequence or a mapping of tables, not one table")
+        else:
+            tables = [(_get_file_name(table) or str(index), table) for index, table in enumerate(forecasts)]
+        batch_id = batch_id or uuid.uuid4().hex[-12:]
+        path = format_path("grids", grid, "batches", batch_id)
+        body = msgspec.json.encode(batches.BatchRequest(len(tables), deadline, stores_nodes))
+        self._gateways.request_json(
+            "PUT", path, batches.Batch, headers={"Content-Type": types.JSON_MEDIA_TYPE}, body=body
+        )
+        readers = [(label, partial(_read_table, table)) for label, table in tables]
+        upload_studies(self._gateways, path, readers, report_progress)
+        return self.get_batch(grid, batch_id)
+
+    def get_batch(self, grid: str, batch_id: str, *, wait: float = 0.0) -> batches.Batch:
+        """Return a batch's progress, after waiting up to ``wait`` seconds for it to end."""
+        path = format_path("grids", grid, "batches", batch_id)
+        return self._gateways.request_json("GET", path, batches.Batch, query={"wait": wait}, wait_seconds=wait)
+
+    def wait_for_batch(self, batch: batches.Batch, *, report_progress: ReportProgress | None = None) -> batches.Batch:
+        """Return ``batch`` once it has ended. An outage is waited out for as long as the batch's deadline."""
+        expiry = time.monotonic() + batch.deadline_seconds
+        while batch.status == "running":
+            if report_progress:
+                report_progress(batch.finished_count, batch.study_count)
+            try:
+                batch = self.get_batch(batch.grid, batch.batch_id, wait=_POLL_SECONDS)
+            except UnavailableError:
+                if time.monotonic() > expiry:
+                    raise
+        return batch
+
+    def list_batches(self, grid: str) -> list[batches.Batch]:
+        return self._gateways.request_json("GET", format_path("grids", grid, "batches"), list[batches.Batch])
+
+    def cancel_batch(self, grid: str, batch_id: str) -> batches.Batch:
+        """Withdraw the batch's pending studies, and refuse further ones. Finished studies keep their results."""
+        return self._gateways.request_json("DELETE", format_path("grids", grid, "batches", batch_id), batches.Batch)
+
+    def get_batch_summary(self, grid: str, batch_id: str) -> list[batches.StudySummary]:
+        """Return one row for each submitted study, in the order of submission."""
+        path = format_path("grids", grid, "batches", batch_id, "summary")
+        return self._gateways.request_json("GET", path, list[batches.StudySummary])
+
+    def read_batch_summary(self, grid: str, batch_id: str) -> bytes:
+        """Return the rows of ``get_batch_summary`` as CSV."""
+        return self._gateways.get_bytes(format_path("grids", grid, "batches", batch_id, "summary.csv"))
+
     def get_case(self, grid: str, case_id: CaseId, *, wait: float = 0.0) -> types.Case:
         """Return a case, after waiting up to ``wait`` seconds for a final status."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
@@ -233,9 +299,10 @@ class Client:
         path = format_path("grids", grid, "results", _format_case_id(case_id))
         return Result(self._gateways, self._gateways.request_json("GET", path, types.ResultInfo))
 
-    def get_progress(self, grid: str) -> types.Progress:
-        """Return the iterations of the running case, or of the last one."""
-        return self._gateways.request_json("GET", format_path("grids", grid, "progress"), types.Progress)
+    def get_progress(self, grid: str, case_id: CaseId | None = None) -> types.Progress:
+        """Return the iterations of ``case_id`` while it runs; by default, of a running case or the last one."""
+        query = {"case": case_id and _format_case_id(case_id)}
+        return self._gateways.request_json("GET", format_path("grids", grid, "progress"), types.Progress, query=query)
 
     def get_health(self) -> types.ClusterHealth:
         return self._gateways.request_json("GET", format_path("health"), types.ClusterHealth)
@@ -268,13 +335,19 @@ class Client:
         return token
 
     def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
-        if isinstance(forecast, str | os.PathLike):
-            body = Path(forecast).read_bytes()
-            query = query | {"file_name": os.fsencode(Path(forecast).name).decode(errors="replace")}
-        else:
-            body = forecast if isinstance(forecast, bytes) else forecast.to_parquet(index=False)
+        body, query = _read_table(forecast), query | {"file_name": _get_file_name(forecast)}
         headers = {"Content-Type": types.detect_table_media_type(body)}
         return self._gateways.request_json(method, path, types.Case, query=query, headers=headers, body=body)
+
+
+def _get_file_name(table: ForecastTable) -> str | None:
+    return os.fsencode(Path(table).name).decode(errors="replace") if isinstance(table, str | os.PathLike) else None
+
+
+def _read_table(table: ForecastTable) -> bytes:
+    if isinstance(table, str | os.PathLike):
+        return Path(table).read_bytes()
+    return table if isinstance(table, bytes) else table.to_parquet(index=False)
 
 
 def _format_case_id(case_id: CaseId) -> str:

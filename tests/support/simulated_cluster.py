@@ -9,6 +9,7 @@ import itertools
 import random
 import selectors
 import zlib
+from contextlib import nullcontext
 from functools import partial, wraps
 from types import SimpleNamespace
 
@@ -24,6 +25,7 @@ from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
+from tdopf.cluster.coordinator.studies.routing import StudyRouter
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import Finalize
@@ -139,7 +141,7 @@ class MemoryBlobs(dict):
 
 class SimulatedWorker:
     def __init__(self, cluster, build):
-        self.worker = Worker(cluster, cluster.blobs)
+        self.worker = Worker(cluster, cluster.blobs, cluster.study_memory_bytes)
         # The names of the other methods include the build.
         self.handlers = dict(self.worker.get_handlers()) if build == BUILD_ID else {}
         self.handlers[GET_STATUS] = lambda _: NodeStatus(0, self.worker.get_details(), build)
@@ -152,7 +154,8 @@ class SimulatedWorker:
 class SimulatedCluster:
     """Also stands in for every node's RpcClient. Requests to a worker arrive in order; replies arrive in any order."""
 
-    def __init__(self, seed=0, worker_count=6, domain_count=3, feeder_count=24, **settings):
+    def __init__(self, seed=0, worker_count=6, domain_count=3, feeder_count=24, study_memory_bytes=1000, **settings):
+        self.study_memory_bytes = study_memory_bytes
         self.loop = asyncio.get_running_loop()
         self.random = random.Random(seed)
         self.settings = CoordinatorSettings(**settings)
@@ -287,7 +290,9 @@ class SimulatedLeader:
                 replies = await self._iterate_with_restarts(pool, iteration_count, before_round)
                 if before_round:
                     await before_round(iteration_count)
-                batches = await pool.finalize_feeders(Finalize(100.0, keeps_warm_start=True), np.ones(len(replies)))
+                batches = await pool.finalize_feeders(
+                    Finalize(100.0, keeps_warm_start=not pool.attempts[0].tag.is_study), np.ones(len(replies))
+                )
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
         finally:
             monitor.cancel()
@@ -304,12 +309,16 @@ class SimulatedLeader:
         audits = [audit for attempt in pool.attempts for audit in attempt.audits]
         return SimpleNamespace(attempts=pool.attempts, audits=audits, origins=replies[:, 0], states=replies[:, 1])
 
-    async def _create_attempt(self, errors):
+    async def _route_attempt(self):
         await self.replicator.wait_until_routable()
+        tag = CaseTag("grid", self.cluster.model.version.number, "case", self.epoch, next(self.attempt_numbers))
+        return tag, self.replicator.directory
+
+    async def _create_attempt(self, errors):
+        tag, directory = await self._route_attempt()
         model, settings = self.cluster.model, self.cluster.settings
-        tag = CaseTag("grid", model.version.number, "case", self.epoch, next(self.attempt_numbers))
         overrides = [FeederOverrides()] * len(model.blobs)
-        return Attempt(tag, model, overrides, True, self.membership, self.replicator.directory, settings, errors)
+        return Attempt(tag, model, overrides, not tag.is_study, self.membership, directory, settings, errors)
 
     async def _iterate_with_restarts(self, pool, iteration_count, before_round):
         iterations = iter(range(iteration_count))
@@ -355,3 +364,24 @@ def run_at_round(round_index, *actions):
                 await outcome
 
     return run_actions
+
+
+class SimulatedStudy(SimulatedLeader):
+    """Plays a study coordinator under the claim ``epoch``, beside ``leader``."""
+
+    def __init__(self, leader, case_id, epoch):
+        self.leader, self.case_id, self.epoch = leader, case_id, epoch
+        self.cluster, self.generator, self.tasks = leader.cluster, leader.generator, leader.tasks
+        self.membership = Membership(self.cluster)
+        self.router = StudyRouter(self.membership)
+        self.replicator = SimpleNamespace(hold_placement=nullcontext)
+        self.attempt_numbers = itertools.count(1)
+        self.tasks.start(self.membership.monitor_nodes())
+
+    async def solve_case(self, iteration_count=8, before_round=None):
+        return await super().solve_case(iteration_count, before_round, publishes=False)
+
+    async def _route_attempt(self):
+        grid = SimpleNamespace(name="grid", id=0, model=0, latest=SimpleNamespace(solve_id=self.leader.published_id))
+        tag = CaseTag("grid", 1, self.case_id, self.epoch, next(self.attempt_numbers), is_study=True)
+        return tag, await self.router.read_directory(grid, may_reuse=False)

@@ -43,6 +43,7 @@ COMMAND_SECTIONS = {
         "contingencies": ("contingencies:show_contingencies", "Show the N-1 screening of a result."),
         "export": ("export:command", "Export a result as CSV, or for MATPOWER or OpenDSS."),
         "study": ("cases:submit_study", "Solve a forecast that never becomes the latest result."),
+        "batch": ("batches:command", "Solve many studies at once, and summarize them."),
         "replay": ("cases:replay_case", "Solve a stored case again, as a study."),
     },
 }

@@ -30,10 +30,11 @@ def show_health(client: "Client", as_json: bool) -> None:
 
 @click.command("progress")
 @click.argument("grid")
+@click.option("--case", "case_id", help="One of several running cases, such as a study ID.")
 @pass_client
-def show_convergence(client: "Client", grid: str, as_json: bool) -> None:
+def show_convergence(client: "Client", grid: str, case_id: str | None, as_json: bool) -> None:
     """Show the iterations so far of the running case of GRID, or those of its last case."""
-    progress = client.get_progress(grid)
+    progress = client.get_progress(grid, case_id)
     if as_json:
         print_json(progress)
         return

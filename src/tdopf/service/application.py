@@ -11,7 +11,17 @@ from aiohttp import web
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
-from tdopf.service.handlers import cases, contingencies, explanations, feeders, grids, monitoring, results, tokens
+from tdopf.service.handlers import (
+    batches,
+    cases,
+    contingencies,
+    explanations,
+    feeders,
+    grids,
+    monitoring,
+    results,
+    tokens,
+)
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
@@ -27,6 +37,7 @@ ROUTES = (
     *results.ROUTES,
     *feeders.ROUTES,
     *cases.ROUTES,
+    *batches.ROUTES,
     *grids.ROUTES,
     *tokens.ROUTES,
     *monitoring.ROUTES,
@@ -90,8 +101,8 @@ class _Dispatcher:
     def _find_priority_grid(self, route: Route, request: web.Request) -> str | None:
         if route.handler is not cases.submit_forecast:
             return None
-        grid = self._gateway.catalog.watched_grids.get(request.match_info["grid"])
-        return grid.name if grid and grid.policy.is_priority else None
+        grid = request.match_info["grid"]
+        return grid if self._gateway.priority.is_priority_grid(grid) else None
 
     async def _call_handler(self, route: Route, request: web.Request) -> web.StreamResponse:
         reply = await route.handler(self._gateway, **await route.parse_arguments(request))

@@ -45,6 +45,7 @@ async def run_gateway(context: NodeContext) -> None:
         await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(gateway.catalog.follow_grids())
+            tasks.create_task(gateway.catalog.follow_studies())
             tasks.create_task(gateway.parsers.monitor_launcher())
             tasks.create_task(gateway.access.follow_rotations())
             tasks.create_task(_prefetch_models(gateway))

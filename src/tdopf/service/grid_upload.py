@@ -98,4 +98,5 @@ async def _read_event(process: asyncio.subprocess.Process) -> import_process.Eve
 
 async def _register_model(gateway: Gateway, model: StoredModel) -> GridImport:
     record = await gateway.catalog.register_model(model.manifest)
-    return GridImport(describe_grid(record), model.imported_feeder_count, model.warnings)
+    study_counts = await gateway.catalog.studies.count_studies([record.name])
+    return GridImport(describe_grid(record, study_counts), model.imported_feeder_count, model.warnings)

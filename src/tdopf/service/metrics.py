@@ -77,6 +77,8 @@ def encode_cluster_metrics(health: ClusterHealth, grids: GridList | None, now: f
         for name, value in _collect_grid_values(grid, health, now).items():
             if value is not None:
                 gauges[name].labels(grid.name).set(value)
+    for grid_name, study_count in grids.study_counts.items() if grids else ():
+        gauges["pending_cases"].labels(grid_name).inc(study_count)
     return generate_latest(registry)
 
 

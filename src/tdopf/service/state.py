@@ -12,6 +12,7 @@ from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.manifests import ModelManifest
+from tdopf.cluster.catalog.priority import PriorityControl
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
@@ -43,6 +44,7 @@ class Gateway:
         self.context = context
         self.settings = context.config.get_settings("gateway", GatewaySettings)
         self.catalog = Catalog(context.etcd, context.blobs)
+        self.priority = PriorityControl(self.catalog)
         self._cases = CaseFinder(context, self.catalog)
         self.parsers = ParserPool()
         self.inputs = InputCache(self.catalog, context.blobs, self.parsers)
@@ -61,7 +63,7 @@ class Gateway:
         self._grid_validations: dict[tuple[str, bool], Quota] = defaultdict(
             partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID)
         )
-        self.table_writer = BackgroundTableWriter(self.catalog, context.blobs)
+        self.table_writer = BackgroundTableWriter(self.priority, context.blobs)
         self.bundle_bytes = Quota(
             "max_concurrent_imports * max_bundle_bytes",
             self.settings.max_concurrent_imports * self.settings.max_bundle_bytes,

@@ -28,14 +28,14 @@ def describe_model(model: ModelVersion) -> ModelInfo:
     )
 
 
-def describe_grid(grid: GridRecord) -> GridInfo:
+def describe_grid(grid: GridRecord, study_counts: dict[str, int]) -> GridInfo:
     failure = get_current_failure(grid)
     return GridInfo(
         name=grid.name,
         model=describe_model(grid.model),
         policy=convert_record(grid.policy, GridPolicy),
         latest_forecast_time=grid.latest.case.forecast_time if grid.latest else None,
-        pending_case_count=len(grid.pending),
+        pending_case_count=len(grid.pending) + study_counts.get(grid.name, 0),
         failed_case_id=failure.case_id if failure else None,
     )
 

@@ -11,7 +11,7 @@ import pytest
 from msgspec import json
 from msgspec.structs import asdict, replace
 
-from tdopf.cluster.catalog import case_sweep, errors, keys, transitions
+from tdopf.cluster.catalog import case_sweep, errors, keys, study_queue, transitions
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.grid_store import acquire_leadership
 from tdopf.cluster.catalog.manifests import Extent, ModelManifest, ResultManifest, StoredFile
@@ -77,11 +77,14 @@ class GridDriver:
         }
         result = await self.blobs.put(json.encode(ResultManifest({}, files, (), {}, {})))
         case = replace(case, status=CaseStatus.PUBLISHED, finished_at=time.time(), result=result, tables=tables)
-        publication = Publication(case, 1, tables) if case.kind is CaseKind.FORECAST else None
-        return partial(transitions.publish_case, case=case, publication=publication)
+        return partial(transitions.publish_case, case=case, publication=Publication(case, 1, tables))
 
     async def publish_case(self, case):
-        await self.apply_transition(await self.prepare_publication(case))
+        transition = await self.prepare_publication(case)
+        if case.kind is CaseKind.FORECAST:
+            await self.apply_transition(transition)
+        else:
+            await self.catalog.studies.end_study(self.id, case.case_id, lambda _: transition.keywords["case"])
         return await self.reload_case(case)
 
     async def reload_case(self, case):
@@ -170,7 +173,9 @@ async def test_stale_flag_follows_failures_deadlines_and_age(grid):
     await grid.publish_case(await grid.submit_case(0))
     failing = await grid.submit_case(5)
     assert (await grid.get_latest()).stale_reason is None
-    await grid.apply_transition(transitions.fail_case, case_id=failing.case_id, reason="infeasible: f1", now=0.0)
+    await grid.apply_transition(
+        transitions.write_cases, cases=[transitions.mark_failed(failing, "infeasible: f1", 0.0)]
+    )
     assert "infeasible: f1" in (await grid.get_latest()).stale_reason
     await grid.submit_case(10, deadline=1e-9)
     assert "missed its deadline" in (await grid.get_latest()).stale_reason
@@ -195,7 +200,7 @@ async def test_studies_never_affect_latest(grid):
 
 @run_with_grid
 async def test_full_study_queue_refuses_studies_but_not_forecasts(grid):
-    for _ in range(transitions.MAX_PENDING_STUDIES):
+    for _ in range(study_queue.MAX_PENDING_STUDIES):
         await grid.submit_case(0, accept=grid.catalog.accept_study)
     with pytest.raises(errors.QueueFullError):
         await grid.submit_case(0, accept=grid.catalog.accept_study)

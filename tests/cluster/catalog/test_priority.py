@@ -6,43 +6,29 @@ from types import SimpleNamespace
 
 import pytest
 
-from tdopf.cluster.catalog.priority import pause_for_priority_cases
-from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.model.case_status import CaseKind
 from tdopf.service.table_writer import BackgroundTableWriter
 from tests.support.simulated_cluster import run_in_virtual_time
+from tests.support.watched_catalog import WatchedCatalog, create_case
 
 
-def create_case(grid_name, kind):
-    return SimpleNamespace(grid=grid_name, kind=kind, received_at=0.0, deadline_seconds=90.0)
+def create_priority(is_priority, kind, pending_seconds):
+    catalog = WatchedCatalog()
+    catalog.add_pending_case(is_priority, kind)
+    asyncio.get_running_loop().call_later(pending_seconds, catalog.end_pending_case)
+    return catalog.priority
 
 
-async def measure_pause(catalog, case):
-    await pause_for_priority_cases(catalog, case)
+async def measure_pause(case, *pending_case):
+    await create_priority(*pending_case).pause_case(case)
     return asyncio.get_running_loop().time()
-
-
-class FakeCatalog:
-    """One grid with one case, which is pending for ``pending_seconds``."""
-
-    def __init__(self, is_priority, kind, pending_seconds):
-        self.case = create_case("grid", kind)
-        grid = SimpleNamespace(policy=GridPolicy(is_priority=is_priority), pending=[self.case])
-        self.watched_grids = {"grid": grid}
-        self._pending_seconds = pending_seconds
-
-    async def watch_grids(self):
-        yield self.watched_grids
-        await asyncio.sleep(self._pending_seconds)
-        self.watched_grids["grid"].pending = []
-        yield self.watched_grids
 
 
 @pytest.mark.parametrize(
     ("is_priority", "kind", "pending_seconds", "age_seconds", "expected_seconds"),
     [
         (True, CaseKind.FORECAST, 2.0, 0.0, 2.0),
-        (True, CaseKind.FORECAST, 60.0, 0.0, 5.0),
+        (True, CaseKind.FORECAST, 60.0, 0.0, 6.0),
         (True, CaseKind.FORECAST, 60.0, 44.0, 1.0),
         (True, CaseKind.FORECAST, 60.0, 46.0, 0.0),
         (True, CaseKind.STUDY, 60.0, 0.0, 0.0),
@@ -54,23 +40,23 @@ def test_pause_lasts_while_a_priority_forecast_is_pending_within_its_limits(
     monkeypatch, is_priority, kind, pending_seconds, age_seconds, expected_seconds
 ):
     monkeypatch.setattr(time, "time", lambda: age_seconds)
-    pause = measure_pause(FakeCatalog(is_priority, kind, pending_seconds), create_case("other", CaseKind.FORECAST))
+    pause = measure_pause(create_case("other", CaseKind.FORECAST), is_priority, kind, pending_seconds)
     assert run_in_virtual_time(pause) == pytest.approx(expected_seconds)
 
 
 def test_forecast_whose_grid_gets_priority_during_its_solve_does_not_wait_for_itself(monkeypatch):
     monkeypatch.setattr(time, "time", lambda: 0.0)
-    catalog = FakeCatalog(True, CaseKind.FORECAST, 60.0)
-    assert run_in_virtual_time(measure_pause(catalog, catalog.case)) == 0
+    pause = measure_pause(create_case("grid", CaseKind.FORECAST), True, CaseKind.FORECAST, 60.0)
+    assert run_in_virtual_time(pause) == 0
 
 
 @pytest.mark.parametrize(
-    ("table_count", "pending_seconds", "expected_seconds"), [(4, 60.0, 0.2), (20, 2.0, 2.9), (20, 60.0, 4.9)]
+    ("table_count", "pending_seconds", "expected_seconds"), [(4, 60.0, 0.2), (20, 2.0, 2.9), (20, 60.0, 6.9)]
 )
 def test_only_a_backlog_of_tables_waits_for_a_priority_forecast(table_count, pending_seconds, expected_seconds):
     async def write_tables():
-        catalog = FakeCatalog(True, CaseKind.FORECAST, pending_seconds)
-        writer = BackgroundTableWriter(catalog, SimpleNamespace(put=lambda _: asyncio.sleep(0.1)))
+        priority = create_priority(True, CaseKind.FORECAST, pending_seconds)
+        writer = BackgroundTableWriter(priority, SimpleNamespace(put=lambda _: asyncio.sleep(0.1)))
         await asyncio.gather(*(writer.write_table(b"") for _ in range(table_count)))
         return asyncio.get_running_loop().time()
 

@@ -18,6 +18,7 @@ from tests.support.simulated_cluster import (
     simulate,
     start_warm_cluster,
 )
+from tests.support.watched_catalog import WatchedCatalog
 
 DOMAIN_0 = ("worker-0", "worker-3")
 EXECUTE_COMMAND = HashingSolver.execute_command
@@ -137,23 +138,24 @@ async def start_refill():
     cluster.start_worker("worker-0")
     while count_loaded_models(cluster, "worker-0") < 8:
         await asyncio.sleep(0.1)
-    control = BackgroundControl(cluster)
+    catalog = WatchedCatalog()
+    control = BackgroundControl(cluster, catalog.priority)
     leader.tasks.start(control.pause_for_forecasts())
-    return cluster, leader, control
+    return cluster, leader, control, catalog
 
 
 @simulate
 async def test_replication_pauses_for_a_forecast_which_uses_what_is_loaded_and_then_completes():
-    cluster, leader, control = await start_refill()
+    cluster, leader, control, catalog = await start_refill()
     with control.control_replicator(leader.replicator):
-        control.expect_forecast()
+        catalog.priority.expect_forecast()
         await asyncio.sleep(0.6)
         loaded_count = count_loaded_models(cluster, "worker-0")
-        control.set_priority_case(True)
+        catalog.add_pending_case()
         outcome = await leader.solve_case(40, publishes=False)
         assert count_loaded_models(cluster, "worker-0") == loaded_count < 20
         assert len(outcome.attempts[0].home_batches["worker-0"]) >= 8
-        control.set_priority_case(False)
+        catalog.end_pending_case()
         await asyncio.sleep(1)
         assert count_loaded_models(cluster, "worker-0") > loaded_count
         await asyncio.sleep(10)
@@ -163,9 +165,9 @@ async def test_replication_pauses_for_a_forecast_which_uses_what_is_loaded_and_t
 @pytest.mark.parametrize("cause", ["endless forecasts", "abandoned upload", "lost coordinator"])
 @simulate
 async def test_no_pause_starves_the_replication(cause):
-    cluster, leader, control = await start_refill()
+    cluster, leader, control, catalog = await start_refill()
     with control.control_replicator(leader.replicator):
-        control.expect_forecast() if cause == "abandoned upload" else control.set_priority_case(True)
+        catalog.priority.expect_forecast() if cause == "abandoned upload" else catalog.add_pending_case()
         await asyncio.sleep(0.1)
         if cause == "lost coordinator":
             await leader.tasks.cancel_all()

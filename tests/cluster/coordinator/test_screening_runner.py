@@ -14,6 +14,7 @@ from tdopf.formats.codec import decode_value
 from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.model.case_status import CaseKind, CaseStatus
 from testbed.cluster import wait_until_async
+from tests.support.watched_catalog import WatchedCatalog
 
 CASE = CaseRecord("a", "1", CaseKind.FORECAST, datetime.now(UTC), None, None, 0, 0, 90, CaseStatus.PUBLISHED)
 GRID = GridRecord("a", None, GridPolicy(screens_contingencies=True), latest=Publication(CASE, 1, None))
@@ -31,11 +32,6 @@ class FakeCatalog:
     async def wait_for_change(self, grid, since, timeout_seconds):
         await asyncio.sleep(0.001)
 
-    async def watch_grids(self):
-        while True:
-            await asyncio.sleep(0.001)
-            yield self.watched_grids
-
     async def update_grid(self, grid, transition, leadership):
         self.watched_grids[grid.name] = transition(self.watched_grids[grid.name]).grid
 
@@ -49,12 +45,15 @@ class FakeCatalog:
 
 def test_screening_waits_for_priority_forecasts_and_records_an_error_once():
     async def run_scenario():
-        catalog = FakeCatalog(a=GRID, b=GridRecord("b", None, GridPolicy(), pending=(CASE,)))
-        services = SimpleNamespace(catalog=catalog, blobs=catalog, screening_slots=asyncio.Semaphore())
+        catalog, other_grids = FakeCatalog(a=GRID), WatchedCatalog()
+        other_grids.add_pending_case()
+        services = SimpleNamespace(
+            catalog=catalog, blobs=catalog, priority=other_grids.priority, screening_slots=asyncio.Semaphore()
+        )
         task = asyncio.create_task(ScreeningRunner(services, GRID.id, Leadership("a", 1, 1), catalog).screen_results())
         await asyncio.sleep(0.1)
         assert catalog.load_count == 0
-        del catalog.watched_grids["b"]
+        other_grids.end_pending_case()
         report = await wait_until_async(lambda: catalog.watched_grids["a"].latest.case.contingencies)
         await asyncio.sleep(0.1)
         assert decode_value(report, ContingencyReport) == ContingencyReport(reason="ValueError: bad model")

@@ -37,5 +37,9 @@ class LeadershipLostError(CatalogError):
     """The writer no longer leads the grid."""
 
 
+class ClaimLostError(CatalogError):
+    """The writer no longer holds the study's claim."""
+
+
 class CaseEndedError(CatalogError):
     """The case already has a final status."""

@@ -95,7 +95,7 @@ class GridStore:
         while True:
             mark = await self._get_mark(name)
             read_started = time.monotonic()
-            item = await self._reread_if_damaged(await self._etcd.get(keys.GRIDS + name))
+            item = await self.reread_if_damaged(await self._etcd.get(keys.GRIDS + name))
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
                 tombstone = 0 if record else decode_tombstone(await self._etcd.get(keys.TOMBSTONES + name))
@@ -111,7 +111,7 @@ class GridStore:
 
     async def check_exists(self, grid: GridId) -> None:
         """Raise ``GridDeletedError``, or confirm that every key that was read since ``grid`` was known is its own."""
-        item = await self._reread_if_damaged(await self._etcd.get(keys.GRIDS + grid.name))
+        item = await self.reread_if_damaged(await self._etcd.get(keys.GRIDS + grid.name))
         _check_identity(grid, decode_grid(item) if item else None)
 
     async def read_all_grids(self) -> list[GridRecord]:
@@ -121,20 +121,20 @@ class GridStore:
     async def read_grids_by_name(self) -> dict[str, GridRecord | None]:
         """Like ``read_all_grids``, with None for each damaged record."""
         read_started, grids = time.monotonic(), dict[str, GridRecord | None]()
-        for item in await self._list_intact_items(await self._etcd.get_prefix(keys.GRIDS)):
+        for item in await self.list_intact_items(await self._etcd.get_prefix(keys.GRIDS)):
             grids[name := item.key.removeprefix(keys.GRIDS)] = None
             with suppress(DamagedRecordError):
                 grids[name] = self._observe_grid(item, read_started)
         return grids
 
     async def read_models(self, grid: GridId) -> list[ModelVersion]:
-        items = await self._list_intact_items(await self._etcd.get_prefix(keys.format_model_prefix(grid.name)))
+        items = await self.list_intact_items(await self._etcd.get_prefix(keys.format_model_prefix(grid.name)))
         await self.check_exists(grid)
         return [json.decode(item.value, type=ModelVersion) for item in items]
 
     async def read_case(self, grid: GridId, case_id: str) -> CaseRecord | None:
         key = keys.format_case_key(grid.name, case_id)
-        item = await self._reread_if_damaged(await self._etcd.get(key))
+        item = await self.reread_if_damaged(await self._etcd.get(key))
         case = json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid.name, key)
         await self.check_exists(grid)
         return case
@@ -144,7 +144,7 @@ class GridStore:
     ) -> list[CaseRecord]:
         prefix = keys.format_list_prefix(grid.name, studies=studies)
         start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
-        items = await self._list_intact_items(await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit)))
+        items = await self.list_intact_items(await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit)))
         end = items[-1].key if items and len(items) == limit else get_prefix_end(prefix)
         cases = await self.archive.read_cases(grid.name, start, end, limit)
         await self.check_exists(grid)
@@ -257,7 +257,7 @@ class GridStore:
             {item.key.removeprefix(keys.TOMBSTONES): Mark(decode_tombstone(item)) for item in items}
         )
 
-    async def _reread_if_damaged(self, item: KeyValue | None) -> KeyValue | None:
+    async def reread_if_damaged(self, item: KeyValue | None) -> KeyValue | None:
         if item is None or not has_wrong_checksum(item.value):
             return item
         revision = (await self._etcd.get_range(Get(item.key))).revision
@@ -268,8 +268,8 @@ class GridStore:
             await reader.close()
         return next(iter(items), None)
 
-    async def _list_intact_items(self, result: RangeResult) -> list[KeyValue]:
-        return [intact for item in result.items if (intact := await self._reread_if_damaged(item))]
+    async def list_intact_items(self, result: RangeResult) -> list[KeyValue]:
+        return [intact for item in result.items if (intact := await self.reread_if_damaged(item))]
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:
         stored = await self.get_marks()
@@ -295,6 +295,8 @@ class GridStore:
         """
         prefixes = (keys.GRIDS, keys.LEADERS, keys.HEALTH, keys.PROGRESS, keys.ANNOUNCEMENTS)
         writes: list[Operation] = [Delete(prefix + name) for prefix in prefixes]
+        for prefix in (keys.STUDY_CLAIMS, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS):
+            writes.append(Delete(f"{prefix}{name}/", get_prefix_end(f"{prefix}{name}/")))
         writes += [*list_range_deletions(name), Put(keys.TOMBSTONES + name, json.encode(next_incarnation))]
         await self._etcd.transact(_require_unchanged_name(name, grid, tombstone), writes)
 

@@ -25,6 +25,15 @@ COLLECTION_REPORT = ROOT + "collection-report"  # CollectionReport
 COLLECTOR = ROOT + "collector"  # The name of the coordinator that is collecting garbage, under a lease
 RESTORATION = ROOT + "restoration"  # Exists, under a lease, while a backup is being restored
 
+# study_keys.py formats the keys under these prefixes.
+STUDY_QUEUE = ROOT + "study-queue/"
+STUDY_ENTRIES = STUDY_QUEUE + "entries/"  # {grid}/{single or batch}/{case}: exists while the study is pending
+STUDY_CLAIMS = STUDY_QUEUE + "claims/"  # {grid}/{case}: the study coordinator's name, under its lease
+STUDY_ADMISSIONS = ROOT + "study-admissions/"  # {grid}/single: rewritten whenever a single study is queued
+STUDY_PROGRESS = ROOT + "study-progress/"  # {grid}/{case or last}: Progress
+BATCHES = ROOT + "batches/"  # {grid}/{batch}: BatchRecord
+BATCH_STATUSES = ROOT + "batch-statuses/"  # {grid}/{batch}/{status}/{case}: exists while the study has that status
+
 STUDY_ID_PREFIX = "study-"
 
 
@@ -60,6 +69,7 @@ def list_grid_ranges(grid: str) -> list[tuple[str, str]]:
     """Return the [start, end) ranges of the keys that, with its GridRecord, are a grid's durable state."""
     prefixes = [format_list_prefix(grid, studies=studies) for studies in (False, True)]
     prefixes += [format_case_key(grid, STUDY_ID_PREFIX), format_model_prefix(grid)]
+    prefixes += [f"{prefix}{grid}/" for prefix in (BATCHES, BATCH_STATUSES, STUDY_ENTRIES)]
     return [*((prefix, get_prefix_end(prefix)) for prefix in prefixes), (ARCHIVES + grid, f"{ARCHIVES}{grid}\0")]
 
 

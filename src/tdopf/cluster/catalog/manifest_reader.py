@@ -59,7 +59,10 @@ class ManifestReader:
         if file_name not in files:
             raise NotFoundError(f"a result has no file {file_name!r}; its files are {', '.join(sorted(files))}")
         if file_name == NODES_FILE and case.nodes_expired:
-            raise ExpiredError(f"{file_name} of case {case.case_id} of grid {case.grid!r} is past its retention period")
+            cause = (
+                "is past its retention period" if case.label is None else "was not stored by its batch, or has expired"
+            )
+            raise ExpiredError(f"{file_name} of case {case.case_id} of grid {case.grid!r} {cause}")
         return files[file_name]
 
     async def _read_extent(self, stored: StoredFile, extent_index: int) -> bytes:

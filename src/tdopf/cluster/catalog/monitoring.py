@@ -5,13 +5,17 @@ from msgspec import json
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import GridHealth, Progress
+from tdopf.cluster.catalog.study_keys import format_progress_key
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Put
+from tdopf.cluster.etcd.messages import Get, Put, get_prefix_end
 
 
-async def get_progress(etcd: EtcdClient, grid: str) -> Progress | None:
-    item = await etcd.get(keys.PROGRESS + grid)
-    return json.decode(item.value, type=Progress) if item else None
+async def list_progress(etcd: EtcdClient, grid: str) -> list[Progress]:
+    """Return the reports of the last forecast, the running studies and the last study, the most recent first."""
+    studies = format_progress_key(grid, "")
+    reads = (await etcd.transact([], [Get(keys.PROGRESS + grid), Get(studies, get_prefix_end(studies))])).reads
+    items = sorted(reads[0] + reads[1], key=lambda item: -item.mod_revision)
+    return [json.decode(item.value, type=Progress) for item in items]
 
 
 async def get_health(etcd: EtcdClient, grid: str) -> GridHealth | None:

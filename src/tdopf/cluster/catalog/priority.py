@@ -1,46 +1,91 @@
-"""Makes other cases wait for the priority grids' forecasts. See journal/priority.md."""
+"""Decides which work has priority, and how long all other work waits for it. See journal/priority.md."""
 
 import asyncio
-from collections.abc import Callable
-from contextlib import aclosing, suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.transport.tasks import wait_for_event
 from tdopf.model.case_status import CaseKind
 
-# Longer than most solves at full scale, so that a case pauses once per priority forecast.
-_MAX_PAUSE_SECONDS = 5.0
+# The longest pause of any other work. It covers a solve at full scale that loses its leader, and is below the timeout
+# of a client whose upload pauses.
+MAX_PAUSE_SECONDS = 6.0
+_UPLOAD_TIMEOUT_SECONDS = 2.0  # Ends the pause for an upload that does not become a case.
+# A leader's solves share its GIL, so more of them at once only delay each other, and the lease renewal. Cases that
+# pause have slots of their own, so that they never hold the one that a priority forecast needs.
+_PRIORITY_SLOT_COUNT = 8
+_OTHER_SLOT_COUNT = 4
 
 
 def is_priority_case(grid: GridRecord, case: CaseRecord) -> bool:
     return grid.policy.is_priority and case.kind is CaseKind.FORECAST
 
 
-def has_priority_case(grids: dict[str, GridRecord]) -> bool:
-    return any(is_priority_case(grid, case) for grid in grids.values() for case in grid.pending)
+def list_priority_cases(grid: GridRecord) -> list[CaseRecord]:
+    return [case for case in grid.pending if is_priority_case(grid, case)]
 
 
-def _must_pause(grids: dict[str, GridRecord], case: CaseRecord) -> bool:
-    # The grid of ``case`` can get priority during the solve, and the case would then wait for itself.
-    has_priority = case.grid in grids and is_priority_case(grids[case.grid], case)
-    return not has_priority and has_priority_case(grids)
+class PriorityControl:
+    """One process's view of the priority forecasts. One is *active* while it is being uploaded, queued or solved."""
 
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._loop = asyncio.get_running_loop()
+        self._upload_expected_until = 0.0
+        self._is_changed = asyncio.Event()
+        self._slots = {True: asyncio.Semaphore(_PRIORITY_SLOT_COUNT), False: asyncio.Semaphore(_OTHER_SLOT_COUNT)}
+        self.has_pending_forecast = False
+        catalog.grid_listeners.append(self._read_grids)
 
-async def pause_for_priority_cases(catalog: Catalog, case: CaseRecord) -> None:
-    """Return when no priority forecast is pending, after ``_MAX_PAUSE_SECONDS``, or at half of ``case``'s deadline."""
-    if not _must_pause(catalog.watched_grids, case):
-        return
-    timeout_seconds = min(_MAX_PAUSE_SECONDS, case.received_at + case.deadline_seconds / 2 - CLUSTER_CLOCK.get_time())
-    await wait_while(catalog, lambda grids: _must_pause(grids, case), timeout_seconds)
+    @property
+    def is_forecast_active(self) -> bool:
+        return self.has_pending_forecast or self._loop.time() < self._upload_expected_until
 
+    def is_priority_grid(self, name: str) -> bool:
+        grid = self._catalog.watched_grids.get(name)
+        return grid is not None and grid.policy.is_priority
 
-async def wait_while(
-    catalog: Catalog, condition: Callable[[dict[str, GridRecord]], bool], timeout_seconds: float
-) -> None:
-    """Return when the watched grids do not meet ``condition``, or after ``timeout_seconds``."""
-    with suppress(TimeoutError):
-        async with asyncio.timeout(timeout_seconds), aclosing(catalog.watch_grids()) as snapshots:
-            async for grids in snapshots:
-                if not condition(grids):
-                    return
+    def expect_forecast(self) -> None:
+        """Record that the upload of a priority forecast has begun."""
+        self._upload_expected_until = self._loop.time() + _UPLOAD_TIMEOUT_SECONDS
+        self._notify_waiters()
+
+    async def wait_until_active(self) -> None:
+        while not self.is_forecast_active:
+            await self._is_changed.wait()
+
+    async def wait_until_pending(self, is_pending: bool) -> None:
+        while self.has_pending_forecast != is_pending:
+            await self._is_changed.wait()
+
+    async def wait_for_forecasts(self, timeout_seconds: float = MAX_PAUSE_SECONDS) -> None:
+        """Return when no priority forecast is active, or at the timeout. Other work calls this before each step."""
+        timeout_at = self._loop.time() + min(timeout_seconds, MAX_PAUSE_SECONDS)
+        while self.is_forecast_active and self._loop.time() < timeout_at:
+            wake_at = timeout_at if self.has_pending_forecast else min(timeout_at, self._upload_expected_until)
+            await wait_for_event(self._is_changed, wake_at - self._loop.time())
+
+    async def pause_case(self, case: CaseRecord) -> None:
+        """Wait for the priority forecasts, unless ``case`` is one of them by now, or past half of its deadline."""
+        if not (case.kind is CaseKind.FORECAST and self.is_priority_grid(case.grid)):
+            await self.wait_for_forecasts(case.received_at + case.deadline_seconds / 2 - CLUSTER_CLOCK.get_time())
+
+    @asynccontextmanager
+    async def admit_case(self, grid: GridRecord, case: CaseRecord) -> AsyncIterator[None]:
+        """Bound the cases that this process solves at the same time."""
+        async with self._slots[is_priority_case(grid, case)]:
+            yield
+
+    def _read_grids(self) -> None:
+        is_pending = any(map(list_priority_cases, self._catalog.watched_grids.values()))
+        if is_pending and not self.has_pending_forecast:
+            self._upload_expected_until = 0.0
+        self.has_pending_forecast = is_pending
+        self._notify_waiters()
+
+    def _notify_waiters(self) -> None:
+        self._is_changed.set()
+        self._is_changed.clear()

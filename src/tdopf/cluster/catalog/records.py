@@ -46,7 +46,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     # The generator outputs and device settings that this case moves from; fixed when it starts.
     initial_state: BlobRef | None = None
     replay_of: str | None = None
-    start_count: int = field(default=0, name="attempt_count")  # How often a leader has started the case.
+    start_count: int = field(default=0, name="attempt_count")  # How often a coordinator has started the case.
     finished_at: float | None = None
     # Set on publication.
     result: BlobRef | None = None  # A ResultManifest.
@@ -55,7 +55,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     master_iterations: int | None = None
     # A time that a majority of clocks had not passed when the case ended. Directory version 1 did not record it.
     finished_before: float | None = None
-    # Set by retention.
+    # Set by retention. A study whose node voltages are not stored has nodes_expired from the start.
     nodes_expired: bool = False
     result_expired: bool = False
     revision: int = 0  # From 1 for the corrections of a forecast.
@@ -64,10 +64,23 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     # Set if the case failed as infeasible.
     violations: BlobRef | None = None  # violations.parquet.
     violation_count: int = 0
+    label: str | None = None  # The name of a batch's study in its summary.
 
     @property
     def sequence_time(self) -> datetime:
         return compute_sequence_time(self.forecast_time, self.revision)
+
+
+class BatchRecord(Struct, frozen=True, omit_defaults=True):
+    batch_id: str
+    study_count: int
+    model: ModelVersion
+    created_at: float
+    deadline_seconds: float  # From created_at, for every study.
+    stores_nodes: bool
+    is_cancelled: bool = False
+    is_started: bool = False  # The first study that starts fixes initial_state for all.
+    initial_state: BlobRef | None = None
 
 
 class Publication(Struct, frozen=True):

@@ -9,7 +9,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, decode_index, decode_page
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.manifests import ModelManifest
-from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, ModelVersion
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import map_concurrently
@@ -52,6 +52,9 @@ class ReferenceWalker:
                 yield [index_blob, *(page.blob for page in index.pages)]
         if record.latest:
             yield [record.latest.warm_state]
+        batches = [json.decode(value, type=BatchRecord) for value in grid.select_values(keys.BATCHES)]
+        models.update(batch.model for batch in batches)
+        yield [batch.initial_state for batch in batches if batch.initial_state]
         async for cases in self._iterate_cases(grid, index):
             models.update(case.model for case in cases)
             blob_lists = await map_concurrently(self.list_case_blobs, cases, _CONCURRENT_READS)

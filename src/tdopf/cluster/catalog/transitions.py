@@ -3,8 +3,9 @@
     queued --> solving --> published | failed | missed_deadline | withdrawn
        '-----> superseded | missed_deadline | withdrawn
 
-Only a case in ``GridRecord.pending`` can change status, and a final status removes it from there. Since each change
-is committed by compare-and-swap on the grid record, a case reaches exactly one final status.
+Only a forecast in ``GridRecord.pending`` can change status, and a final status removes it from there. Since each
+change is committed by compare-and-swap on the grid record, it reaches exactly one final status. ``study_queue``
+applies the ``mark_`` functions to studies.
 """
 
 from collections.abc import Iterable, Sequence
@@ -12,13 +13,12 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, QueueFullError
+from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
 
-MAX_PENDING_STUDIES = 32
 _MAX_REASON_LENGTH = 4000
 
 
@@ -54,36 +54,51 @@ def accept_forecast(grid: GridRecord, case: CaseRecord) -> Change:
         for older in grid.pending
         if older.kind is CaseKind.FORECAST and older.status is CaseStatus.QUEUED
     ]
-    return _write_cases(replace(grid, newest_accepted_time=case.sequence_time), [case, *superseded])
-
-
-def accept_study(grid: GridRecord, case: CaseRecord) -> Change:
-    """Queue a study case or a replay that has no record yet."""
-    if sum(pending.kind is not CaseKind.FORECAST for pending in grid.pending) >= MAX_PENDING_STUDIES:
-        raise QueueFullError(f"grid {grid.name!r} already has the maximum of {MAX_PENDING_STUDIES} pending study cases")
-    return _write_cases(grid, [case])
+    return write_cases(replace(grid, newest_accepted_time=case.sequence_time), [case, *superseded])
 
 
 def select_next_case(grid: GridRecord) -> CaseRecord | None:
-    """Return the oldest pending forecast, else the oldest pending study case."""
-    return min(grid.pending, key=lambda case: case.kind is not CaseKind.FORECAST, default=None)
+    """Return the oldest pending forecast."""
+    return next((case for case in grid.pending if case.kind is CaseKind.FORECAST), None)
+
+
+def list_pending_studies(grid: GridRecord) -> list[CaseRecord]:
+    """Return the studies that were accepted under directory version 1 or 2, and are not in the study queue yet."""
+    return [case for case in grid.pending if case.kind is not CaseKind.FORECAST]
+
+
+def mark_solving(case: CaseRecord, initial_state: BlobRef | None) -> CaseRecord:
+    """Start ``case``, and record the ``initial_state`` that its ramp and device limits apply from."""
+    return replace(case, status=CaseStatus.SOLVING, start_count=case.start_count + 1, initial_state=initial_state)
+
+
+def mark_failed(
+    case: CaseRecord, reason: str, now: float, violations: BlobRef | None = None, violation_count: int = 0
+) -> CaseRecord:
+    case = replace(case, violations=violations, violation_count=violation_count)
+    return replace(case, status=CaseStatus.FAILED, reason=reason[:_MAX_REASON_LENGTH], finished_at=now)
+
+
+def mark_missed(case: CaseRecord, now: float) -> CaseRecord:
+    reason = f"still {case.status} at its deadline of {case.deadline_seconds:g} s"
+    return replace(case, status=CaseStatus.MISSED_DEADLINE, reason=reason, finished_at=now)
+
+
+def mark_withdrawn(case: CaseRecord, now: float) -> CaseRecord:
+    return replace(case, status=CaseStatus.WITHDRAWN, finished_at=now)
 
 
 def start_case(grid: GridRecord, case_id: str, initial_state: BlobRef | None) -> Change:
-    """Start the case, and record the ``initial_state`` that its ramp and device limits apply from."""
-    case = replace(get_pending_case(grid, case_id), initial_state=initial_state)
-    return _write_cases(grid, [replace(case, status=CaseStatus.SOLVING, start_count=case.start_count + 1)])
+    return write_cases(grid, [mark_solving(get_pending_case(grid, case_id), initial_state)])
 
 
-def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication | None) -> Change:
-    """Record the published ``case``. A forecast comes with its ``publication``, which becomes ``latest``."""
+def publish_case(grid: GridRecord, case: CaseRecord, publication: Publication) -> Change:
+    """Record the published forecast ``case``, whose ``publication`` becomes ``latest``."""
     get_pending_case(grid, case.case_id)
-    if case.kind is CaseKind.FORECAST:
-        if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
-            raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
-        withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
-        grid = replace(grid, latest=publication, withdrawn_times=withdrawn_times)
-    return _write_cases(grid, [case])
+    if grid.latest is not None and case.sequence_time <= grid.latest.case.sequence_time:
+        raise ConflictError(f"case {case.case_id} is not newer than the latest result, {grid.latest.case.case_id}")
+    withdrawn_times = tuple(time for time in grid.withdrawn_times if time > case.sequence_time)
+    return write_cases(replace(grid, latest=publication, withdrawn_times=withdrawn_times), [case])
 
 
 def select_case_to_screen(grid: GridRecord) -> CaseRecord | None:
@@ -99,36 +114,8 @@ def attach_contingencies(grid: GridRecord, case_id: str, report: BlobRef) -> Cha
     return Change(replace(grid, latest=replace(grid.latest, case=case)), (case,))
 
 
-def fail_case(
-    grid: GridRecord,
-    case_id: str,
-    reason: str,
-    now: float,
-    violations: BlobRef | None = None,
-    violation_count: int = 0,
-) -> Change:
-    case = replace(
-        get_pending_case(grid, case_id),
-        status=CaseStatus.FAILED,
-        reason=reason[:_MAX_REASON_LENGTH],
-        finished_at=now,
-        violations=violations,
-        violation_count=violation_count,
-    )
-    return _write_cases(grid, [case])
-
-
 def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) -> Change:
-    missed = [
-        replace(
-            case,
-            status=CaseStatus.MISSED_DEADLINE,
-            reason=f"still {case.status} at its deadline of {case.deadline_seconds:g} s",
-            finished_at=now,
-        )
-        for case in overdue
-    ]
-    return _write_cases(grid, missed)
+    return write_cases(grid, [mark_missed(case, now) for case in overdue])
 
 
 def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence[CaseRecord], now: float) -> Change:
@@ -138,7 +125,7 @@ def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence
     """
     if case.status is CaseStatus.PUBLISHED:
         raise ConflictError(f"case {case.case_id} of grid {grid.name!r} is published; it can only be corrected")
-    ended = [] if case.status.is_final else [replace(case, status=CaseStatus.WITHDRAWN, finished_at=now)]
+    ended = [] if case.status.is_final else [mark_withdrawn(case, now)]
     published_until = grid.latest.case.sequence_time if grid.latest else grid.lost_until
     if case.kind is CaseKind.FORECAST and (published_until is None or case.sequence_time > published_until):
         withdrawn_times = tuple(sorted({*grid.withdrawn_times, case.sequence_time}))
@@ -154,7 +141,7 @@ def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence
             newest_accepted_time=max(times, default=None),
             last_failure=_find_last_failure(remaining),
         )
-    return _write_cases(grid, ended)
+    return write_cases(grid, ended)
 
 
 def get_current_failure(grid: GridRecord) -> CaseRecord | None:
@@ -226,7 +213,7 @@ def _find_last_failure(cases: Iterable[CaseRecord | None]) -> CaseRecord | None:
     return max(failures, key=lambda case: case.sequence_time, default=None)
 
 
-def _write_cases(grid: GridRecord, cases: list[CaseRecord]) -> Change:
+def write_cases(grid: GridRecord, cases: list[CaseRecord]) -> Change:
     pending = {case.case_id: case for case in (*grid.pending, *cases)}
     grid = replace(
         grid,

@@ -1,4 +1,4 @@
-"""One term as a grid's leader: runs its cases one at a time, and keeps its feeders replicated."""
+"""One term as a grid's leader: runs its forecasts one at a time, and keeps its feeders replicated."""
 
 import asyncio
 import itertools
@@ -7,26 +7,22 @@ from contextlib import suppress
 from functools import partial
 
 from tdopf.cluster.catalog import transitions
-from tdopf.cluster.catalog.errors import CaseEndedError, GridDeletedError, LeadershipLostError, MetadataBehindError
+from tdopf.cluster.catalog.errors import GridDeletedError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_health
-from tdopf.cluster.catalog.priority import is_priority_case
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
+from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
-from tdopf.cluster.coordinator.cases.runner import CaseRunner
+from tdopf.cluster.coordinator.cases.runner import TRANSIENT_ERRORS, CaseRunner
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
-from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
+from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.transport.tasks import run_until_first_completes
-from tdopf.formats.result.violations import count_violations, encode_violations
 from tdopf.model.case_status import CaseStatus
-from tdopf.model.errors import InputError
 from tdopf.results.warm_starts import COLD_START
-from tdopf.solver.interface import FeederStateLostError, InfeasibleError, SolveError
 
 logger = logging.getLogger(__name__)
 
@@ -37,8 +33,6 @@ _HEALTH_INTERVAL_SECONDS = 0.25
 _RETRY_SECONDS = 0.2
 # A leader that reaches etcd but not the workers or the storage nodes resigns, in case another coordinator does.
 _FAILURES_BEFORE_RESIGNATION = 2
-
-_TRANSIENT_ERRORS = (EtcdError, StorageUnavailableError, FeederStateLostError)
 
 
 async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInputs) -> None:
@@ -64,7 +58,7 @@ class _GridLeader:
         self._leadership = leadership
         self._inputs = inputs
         self._replicator = replicator
-        self._create_runner = partial(CaseRunner, services, leadership, inputs, replicator, itertools.count(1))
+        self._create_owner = partial(ForecastOwner, services, leadership, inputs, replicator, itertools.count(1))
 
     async def run_cases(self) -> None:
         failure_count = 0
@@ -72,7 +66,7 @@ class _GridLeader:
             try:
                 await self._run_next_case()
                 failure_count = 0
-            except _TRANSIENT_ERRORS as error:
+            except TRANSIENT_ERRORS as error:
                 failure_count += 1
                 if failure_count >= _FAILURES_BEFORE_RESIGNATION:
                     raise
@@ -95,6 +89,8 @@ class _GridLeader:
         change_count = self._catalog.get_change_count(name)
         grid = await self._catalog.get_grid(self._grid_id)
         self._replicator.set_target(await _load_target(self._inputs, grid))
+        if transitions.list_pending_studies(grid):
+            await self._catalog.studies.adopt_pending_studies(grid.id)
         case = transitions.select_next_case(grid)
         if case is None:
             if coordinator := self._services.membership.find_better_coordinator():
@@ -102,44 +98,12 @@ class _GridLeader:
             self._services.background.start(self._inputs.prepare_next_case(grid))
             await self._catalog.wait_for_change(name, change_count, _IDLE_POLL_SECONDS)
             return
-        await run_until_first_completes(self._finish_case(grid, case), self._wait_until_preempted(case, change_count))
+        runner = CaseRunner(self._services, self._create_owner(grid, case), self._inputs, grid, case)
+        await run_until_first_completes(runner.finish_case(), self._wait_until_abandoned(case, change_count))
         self._services.background.start(self._advance_mark())
 
-    async def _finish_case(self, grid: GridRecord, case: CaseRecord) -> None:
-        """Publish or fail ``case``. An exception leaves it pending."""
-        violations, violation_count = None, 0
-        try:
-            async with self._services.case_slots[is_priority_case(grid, case)]:
-                await self._create_runner(grid, case).publish_case()
-            return
-        except CaseEndedError:
-            return
-        except (*_TRANSIENT_ERRORS, WorkersUnavailableError, LeadershipLostError, MetadataBehindError):
-            raise
-        except InfeasibleError as error:
-            reason = str(error)
-            with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
-                table = await asyncio.to_thread(encode_violations, error.violations)
-                violations, violation_count = await self._services.blobs.put(table), count_violations(error.violations)
-        except (SolveError, InputError, BlobNotFoundError) as error:
-            reason = str(error)
-        except Exception as error:
-            logger.exception("unexpected error in a case", extra={"grid": grid.name, "case": case.case_id})
-            reason = f"internal error: {type(error).__name__}: {error}"
-        logger.warning("case failed", extra={"grid": grid.name, "case": case.case_id, "reason": reason})
-        fail_case = partial(
-            transitions.fail_case,
-            case_id=case.case_id,
-            reason=reason,
-            now=CLUSTER_CLOCK.get_time(),
-            violations=violations,
-            violation_count=violation_count,
-        )
-        with suppress(CaseEndedError):
-            await self._catalog.store.update_grid(grid.id, fail_case, self._leadership)
-
-    async def _wait_until_preempted(self, case: CaseRecord, change_count: int) -> None:
-        """Return when ``case`` has missed its deadline or, being a study, is preempted by a forecast."""
+    async def _wait_until_abandoned(self, case: CaseRecord, change_count: int) -> None:
+        """Return when ``case`` has missed its deadline or has been withdrawn."""
         while True:
             await self._catalog.wait_for_change(case.grid, change_count, _BUSY_POLL_SECONDS)
             change_count = self._catalog.get_change_count(case.grid)

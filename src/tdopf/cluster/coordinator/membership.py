@@ -128,6 +128,10 @@ class Membership:
         """Return a value that changes when ``worker`` restarts, and so loses its state."""
         return self._members[worker].incarnation
 
+    def has_probed_workers(self) -> bool:
+        """Return whether each worker has answered or missed a heartbeat."""
+        return all(self._members[name].build or self._members[name].has_missed_heartbeat for name in self.workers)
+
     def list_live_nodes(self) -> list[NodeConfig]:
         """Return the nodes that answered their last heartbeat, whatever their build."""
         return [member.node for member in self._members.values() if member.build]

@@ -69,12 +69,12 @@ def preload() -> None:
 async def run_coordinator(context: NodeContext) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
-    services = Services(context)
+    services = Services(context, context.node.name)
     preloader = InputPreloader(services)
     campaign = Campaign(services, preloader)
     coordinator = _Coordinator(services, campaign)
     handlers: Handlers = {
-        EXPECT_FORECAST: lambda _: services.background_control.expect_forecast(),
+        EXPECT_FORECAST: lambda _: services.priority.expect_forecast(),
         VALIDATE_FORECAST: coordinator.validate_forecast,
     }
     try:
@@ -91,5 +91,4 @@ async def run_coordinator(context: NodeContext) -> None:
             coordinator.collect_garbage_periodically(context),
         )
     finally:
-        services.parsers.close()
-        await services.background.cancel_all()
+        await services.close()

@@ -1,35 +1,39 @@
-"""What the grids led by one coordinator process share."""
+"""What the cases of one coordinator process share."""
 
 import asyncio
 
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.priority import PriorityControl
 from tdopf.cluster.coordinator.background_control import BackgroundControl
-from tdopf.cluster.coordinator.cases.slots import create_case_slots
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds.audit import AuditLog
 from tdopf.cluster.coordinator.settings import CoordinatorSettings
 from tdopf.cluster.inputs.parser_pool import ParserPool
-from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.tasks import BackgroundTasks
 
 _CONCURRENT_SCREENINGS = 2
 
 
 class Services:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: ClusterContext, node_name: str) -> None:
         self._context = context
-        self.node_name = context.node.name
+        self.node_name = node_name
         self.rpc = context.rpc
         self.etcd = context.etcd
         self.blobs = context.blobs
         self.catalog = Catalog(context.etcd, context.blobs)
         self.parsers = ParserPool()
-        self.case_slots = create_case_slots()
+        self.priority = PriorityControl(self.catalog)
         self.screening_slots = asyncio.Semaphore(_CONCURRENT_SCREENINGS)
         self.membership = Membership(context)
-        self.background_control = BackgroundControl(context)
-        self.audit_log = AuditLog(context.data_directory)
+        self.background_control = BackgroundControl(context, self.priority)
+        self.audit_log = AuditLog(context.directory.get_node_directory(node_name))
         self.background = BackgroundTasks()
+
+    async def close(self) -> None:
+        self.parsers.close()
+        await self.background.cancel_all()
 
     def get_settings(self) -> CoordinatorSettings:
         """Return the current settings: an edit of cluster.toml applies from the next case."""

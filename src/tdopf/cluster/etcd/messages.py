@@ -131,6 +131,7 @@ class TransactionResult:
     revision: int
     reads: list[list[KeyValue]]  # One entry per Get of the branch that ran.
     was_retried: bool = False  # If so, another attempt of this same transaction may have been applied.
+    counts: Sequence[int] = ()  # The keys in each Get's range, whatever its limit.
 
 
 def encode_transaction(

@@ -16,7 +16,7 @@ from tdopf.cluster.runtime.clock import (
     compute_bounds,
     update_clock_state,
 )
-from tdopf.cluster.runtime.context import ClusterContext, NodeContext
+from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.method import Method, RpcError
 
 _INTERVAL_SECONDS = 2.0
@@ -61,18 +61,18 @@ class ClockKeeper:
             await asyncio.sleep(_get_interval(self._state))
 
 
-async def fetch_clock_state(context: NodeContext) -> None:
+async def fetch_clock_state(context: ClusterContext) -> None:
     """Set ``CLUSTER_CLOCK`` from this host's supervisor, waiting until it answers."""
     while True:
         with suppress(RpcError):
-            host = context.config.get_host(context.node.host)
+            host = context.config.get_host(context.directory.read_host_name())
             call = context.rpc.call(host.address, GET_CLOCK_STATE, None, timeout=2 * _TIMEOUT_SECONDS)
             CLUSTER_CLOCK.state = await call
             return
         await asyncio.sleep(_RETRY_SECONDS)
 
 
-async def follow_clock_state(context: NodeContext) -> None:
+async def follow_clock_state(context: ClusterContext) -> None:
     while True:
         await asyncio.sleep(_get_interval(CLUSTER_CLOCK.state))
         await fetch_clock_state(context)

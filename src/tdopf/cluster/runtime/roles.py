@@ -13,6 +13,9 @@ ENTRY_POINTS = {
     Role.RELAY: "tdopf.cluster.relay.node:run_relay",
     Role.WORKER: "tdopf.cluster.worker.node:run_worker",
 }
+# A study coordinator is no node of the configuration, and has no port. Its name is this prefix and an index.
+STUDY_COORDINATOR_PREFIX = "studies+"
+STUDY_ENTRY_POINT = "tdopf.cluster.coordinator.studies.node:run_study_coordinator"
 # These roles start once the supervisor has given them cluster time.
 ROLES_WITH_CLOCK = (Role.COORDINATOR, Role.GATEWAY)
 # The roles of each fork server. Storage nodes have their own, so that they serve while the solver is compiled.

@@ -11,6 +11,7 @@ SETTINGS_TYPES = {
     "etcd": "tdopf.cluster.etcd.process:EtcdSettings",
     "gateway": "tdopf.service.limits:GatewaySettings",
     "storage": "tdopf.cluster.storage.node:StorageSettings",
+    "studies": "tdopf.cluster.supervisor.study_coordinators:StudySettings",
     "worker": "tdopf.cluster.worker.node:WorkerSettings",
 }
 

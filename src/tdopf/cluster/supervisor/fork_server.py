@@ -20,11 +20,12 @@ from typing import NoReturn
 import msgspec
 
 from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock_exchange import fetch_clock_state, follow_clock_state
-from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.runtime.context import ClusterContext, NodeContext
 from tdopf.cluster.runtime.logs import configure_logging
 from tdopf.cluster.runtime.process import run_until_terminated
-from tdopf.cluster.runtime.roles import ENTRY_POINTS, ROLES_WITH_CLOCK
+from tdopf.cluster.runtime.roles import ENTRY_POINTS, ROLES_WITH_CLOCK, STUDY_COORDINATOR_PREFIX, STUDY_ENTRY_POINT
 from tdopf.cluster.supervisor.messages import ForkEvent
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.filesystem.durability import create_directory
@@ -35,6 +36,8 @@ logger = logging.getLogger("tdopf.cluster.supervisor.fork_server")
 
 def preload_roles(directory: ClusterDirectory, served_roles: Collection[str]) -> None:
     roles = {node.role for node in directory.read_config().get_host_nodes(directory.read_host_name())}
+    if Role.WORKER in roles:  # Such a host also runs study coordinators.
+        roles.add(Role.COORDINATOR)
     for role, entry_point in ENTRY_POINTS.items():
         if role in roles and role in served_roles:
             module = importlib.import_module(entry_point.partition(":")[0])
@@ -103,8 +106,9 @@ class ForkServer:
                     os.dup2(source.fileno(), target.fileno())
             set_process_name(node_name)
             configure_logging(node_name)
+            run_process = _run_study_coordinator if node_name.startswith(STUDY_COORDINATOR_PREFIX) else _run_node
             # Unlike asyncio.run, this does not wait for threads that are still computing.
-            asyncio.Runner().run(run_until_terminated(_run_node(self._directory, node_name)))
+            asyncio.Runner().run(run_until_terminated(run_process(self._directory, node_name)))
             exit_status = 0
         except BaseException:
             logger.exception("node failed")
@@ -122,6 +126,14 @@ async def _run_node(directory: ClusterDirectory, node_name: str) -> None:
             await run_until_first_completes(run_role(context), follow_clock_state(context))
         else:
             await run_role(context)
+
+
+async def _run_study_coordinator(directory: ClusterDirectory, name: str) -> None:
+    async with ClusterContext(directory) as context:
+        create_directory(directory.get_node_directory(name))
+        await fetch_clock_state(context)
+        run_coordinator = pkgutil.resolve_name(STUDY_ENTRY_POINT)
+        await run_until_first_completes(run_coordinator(context, name), follow_clock_state(context))
 
 
 def main() -> None:

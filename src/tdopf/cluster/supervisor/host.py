@@ -16,6 +16,7 @@ from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_exchange import adopt_config, pull_config
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
+from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks
 
@@ -54,6 +55,7 @@ class Supervisor:
                 tasks.create_task(_run_periodically(lambda: pull_config(self._context), _CONFIG_PULL_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._rotate_logs, _LOG_ROTATION_INTERVAL_SECONDS))
                 tasks.create_task(self._clock.compare_clocks_periodically())
+                tasks.create_task(_run_periodically(self._run_study_coordinators, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
         finally:
             # etcd stops last, so that the other nodes can release their leases.
@@ -112,11 +114,16 @@ class Supervisor:
                 if node.role is Role.ETCD:
                     await self._etcd_members.run_member(node, state)
                 else:
-                    (roles,) = (roles for roles in FORK_GROUPS if node.role in roles)
-                    state.record_exit(await self._fork_clients[roles].run_node(state))
+                    state.record_exit(await self._get_fork_client(node.role).run_node(state))
             except Exception as error:
                 state.record_failure(f"cannot start: {error}")
             await backoff.wait()
+
+    def _get_fork_client(self, role: Role) -> ForkClient:
+        return next(client for roles, client in self._fork_clients.items() if role in roles)
+
+    async def _run_study_coordinators(self) -> None:
+        await run_study_coordinators(self._context, self._host_name, self._get_fork_client(Role.COORDINATOR))
 
     async def _rotate_logs(self) -> None:
         await asyncio.to_thread(rotate_logs, self._directory.log_directory)

@@ -39,10 +39,10 @@ from tdopf.service.views import describe_case
 
 ROUTES = RouteTable("Cases")
 
-_TABLE_MEDIA_TYPES = (CSV_MEDIA_TYPE, PARQUET_MEDIA_TYPE)
+TABLE_MEDIA_TYPES = (CSV_MEDIA_TYPE, PARQUET_MEDIA_TYPE)
 _MIN_FUTURE_LIMIT_SECONDS = 600.0
 _NOTICE_TIMEOUT_SECONDS = 1.0
-_SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types": _TABLE_MEDIA_TYPES}
+_SUBMISSION = {"status": 202, "other_statuses": (409, 413), "request_media_types": TABLE_MEDIA_TYPES}
 
 ForecastTime = Annotated[str, Meta(description="The forecast time (RFC 3339).")]
 Revision = Annotated[str, Meta(description="The forecast time (RFC 3339); for a correction, with -r1, -r2 and so on.")]
@@ -71,7 +71,7 @@ async def submit_forecast(
     plan = await gateway.catalog.plan_submission(record.id, forecast_time, revision)
     if record.policy.is_priority and plan.new_revision is not None:
         _pause_background_work(gateway)
-    async with _receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
+    async with receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
         if plan.existing_cases:  # A repetition is not validated again, because the model may have changed.
             ref = await asyncio.to_thread(compute_blob_ref, table)
             if existing := next((case for case in plan.existing_cases if case.forecast == ref), None):
@@ -129,7 +129,7 @@ async def list_forecasts(
     "/v1/grids/{grid}/forecasts/{time}/table",
     Access.READ,
     other_statuses=(410,),
-    response_media_types=_TABLE_MEDIA_TYPES,
+    response_media_types=TABLE_MEDIA_TYPES,
 )
 async def get_forecast_table(
     gateway: Gateway, request: web.Request, grid: GridName, time: CaseName
@@ -202,7 +202,7 @@ async def submit_study(
     now = datetime.fromtimestamp(CLUSTER_CLOCK.get_time(), UTC)
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
-    async with _receive_table(gateway, request, is_priority=False) as table:
+    async with receive_table(gateway, request, is_priority=False) as table:
         forecast, warnings = await _validate_and_store(gateway, record, table, file_name, is_priority=False)
     case = await gateway.catalog.accept_study(
         record.id,
@@ -235,6 +235,7 @@ async def _resolve_case(gateway: Gateway, grid_name: str, case_name: str) -> tup
 
 def _pause_background_work(gateway: Gateway) -> None:
     """Have the coordinators free the network for the table's upload. Nothing depends on their replies."""
+    gateway.priority.expect_forecast()
     for coordinator in gateway.context.config.get_nodes(Role.COORDINATOR):
         gateway.context.rpc.call(coordinator.address, EXPECT_FORECAST, None, timeout=_NOTICE_TIMEOUT_SECONDS)
 
@@ -252,7 +253,7 @@ def _check_not_too_far_ahead(gateway: Gateway, grid: GridRecord, forecast_time: 
 
 
 @asynccontextmanager
-async def _receive_table(gateway: Gateway, request: web.Request, *, is_priority: bool) -> AsyncIterator[bytes]:
+async def receive_table(gateway: Gateway, request: web.Request, *, is_priority: bool) -> AsyncIterator[bytes]:
     """Yield the request body, which counts against ``max_buffered_bytes`` until the context exits."""
     with ExitStack() as reservations:
         chunks, quota = [], gateway.buffered_bytes[is_priority]

@@ -38,7 +38,10 @@ async def list_grids(gateway: Gateway) -> list[GridInfo]:
     A grid whose requests are refused because etcd has lost data has an `error`, and no `latest_forecast_time`.
     """
     grids = await gateway.catalog.list_grids()
-    return [replace(describe_grid(record), error=grids.errors.get(record.name)) for record in grids.records]
+    return [
+        replace(describe_grid(record, grids.study_counts), error=grids.errors.get(record.name))
+        for record in grids.records
+    ]
 
 
 @ROUTES.add(
@@ -69,7 +72,7 @@ async def add_grid(gateway: Gateway, request: web.Request, grid: GridName) -> we
 @ROUTES.add("GET", "/v1/grids/{grid}", Access.READ)
 async def get_grid(gateway: Gateway, grid: GridName) -> GridInfo:
     """Get a grid's current model version and its settings."""
-    return describe_grid(await gateway.catalog.get_grid(grid))
+    return describe_grid(await gateway.catalog.get_grid(grid), await gateway.catalog.studies.count_studies([grid]))
 
 
 @ROUTES.add("DELETE", "/v1/grids/{grid}", Access.ADMIN, status=204)
@@ -106,7 +109,8 @@ async def list_feeders(
 @ROUTES.add("PATCH", "/v1/grids/{grid}/policy", Access.ADMIN)
 async def update_policy(gateway: Gateway, grid: GridName, body: PolicyUpdate) -> GridInfo:
     """Change a grid's priority, interval, retention periods or N-1 screening."""
-    return describe_grid(await gateway.catalog.update_policy(grid, **msgspec.to_builtins(body)))
+    record = await gateway.catalog.update_policy(grid, **msgspec.to_builtins(body))
+    return describe_grid(record, await gateway.catalog.studies.count_studies([grid]))
 
 
 @ROUTES.add("POST", "/v1/grids/{grid}/acknowledge-loss", Access.ADMIN, status=204)

@@ -12,22 +12,27 @@ from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
-from tdopf.service.handlers.parameters import GridName
+from tdopf.service.handlers.parameters import CaseName, GridName
 from tdopf.service.metrics import encode_cluster_metrics, encode_collection_metrics
 from tdopf.service.routing import RouteTable
-from tdopf.service.state import Gateway
+from tdopf.service.state import Gateway, parse_case_id
 from tdopf.service.views import convert_record
 
 ROUTES = RouteTable("Monitoring")
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/progress", Access.READ)
-async def get_progress(gateway: Gateway, grid: GridName) -> Progress:
-    """Get the iterations so far of the running case, or those of the last one."""
-    await gateway.catalog.get_grid(grid)
-    if progress := await monitoring.get_progress(gateway.context.etcd, grid):
-        return convert_record(progress, Progress)
-    raise NotFoundError(f"grid {grid!r} has not started any case")
+async def get_progress(gateway: Gateway, grid: GridName, case: CaseName | None = None) -> Progress:
+    """Get the iterations so far of a running case, or those of the last one.
+
+    Without `case`, a running forecast precedes the studies.
+    """
+    pending_ids = {pending.case_id for pending in (await gateway.catalog.get_grid(grid)).pending}
+    reports = await monitoring.list_progress(gateway.context.etcd, grid)
+    for report in sorted(reports, key=lambda report: report.case_id not in pending_ids):
+        if case is None or report.case_id == parse_case_id(case):
+            return convert_record(report, Progress)
+    raise NotFoundError(f"grid {grid!r} is not solving {case}" if case else f"grid {grid!r} has not started any case")
 
 
 @ROUTES.add("GET", "/v1/health", Access.READ)

@@ -5,23 +5,21 @@ import math
 import time
 from contextlib import suppress
 
-from tdopf.cluster.catalog.grid_store import Leadership
-from tdopf.cluster.catalog.monitoring import put_progress
 from tdopf.cluster.catalog.records import IterationRecord, Progress
-from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.coordinator.cases.owner import CaseOwner
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.transport.tasks import wait_for_event
 from tdopf.solver.interface import IterationReport
 
-_REPORT_INTERVAL_SECONDS = 0.25
+FINISHED_PHASE = "finished"
+
 _MAX_REPORTED_ITERATIONS = 500
 _MEASURED_FIELDS = ("objective", "primal_residual", "dual_residual", "boundary_mismatch_pu", "step_length")
 
 
 class ProgressTracker:
-    def __init__(self, etcd: EtcdClient, leadership: Leadership, case_id: str) -> None:
-        self._etcd = etcd
-        self._leadership = leadership
+    def __init__(self, owner: CaseOwner, case_id: str) -> None:
+        self._owner = owner
         self._case_id = case_id
         self._started = self._phase_started = time.monotonic()
         self._phase = "load"
@@ -31,6 +29,9 @@ class ProgressTracker:
 
     def get_elapsed_seconds(self) -> float:
         return time.monotonic() - self._started
+
+    def get_progress(self) -> Progress:
+        return Progress(self._case_id, self._phase, tuple(self.iterations[-_MAX_REPORTED_ITERATIONS:]))
 
     def start_phase(self, phase: str) -> None:
         now = time.monotonic()
@@ -47,15 +48,14 @@ class ProgressTracker:
         )
 
     def mark_finished(self) -> None:
-        self._phase = "finished"
+        self._phase = FINISHED_PHASE
         self._is_finished.set()
 
     async def report_until_finished(self) -> None:
         while True:
             is_final_report = self._is_finished.is_set()
-            progress = Progress(self._case_id, self._phase, tuple(self.iterations[-_MAX_REPORTED_ITERATIONS:]))
             with suppress(EtcdError):
-                await put_progress(self._etcd, self._leadership, progress)
+                await self._owner.report_progress(self.get_progress())
             if is_final_report:
                 return
-            await wait_for_event(self._is_finished, _REPORT_INTERVAL_SECONDS)
+            await wait_for_event(self._is_finished, self._owner.progress_interval_seconds)

@@ -2,68 +2,102 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 
 from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import transitions
-from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.errors import (
+    CaseEndedError,
+    ClaimLostError,
+    GridDeletedError,
+    LeadershipLostError,
+    MetadataBehindError,
+)
 from tdopf.cluster.catalog.manifests import ResultManifest
-from tdopf.cluster.catalog.priority import is_priority_case, pause_for_priority_cases
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Publication
+from tdopf.cluster.catalog.priority import is_priority_case
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
+from tdopf.cluster.coordinator.cases.owner import CaseOwner
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
 from tdopf.cluster.coordinator.cases.result_storage import store_files
 from tdopf.cluster.coordinator.replication.placement import update_costs
-from tdopf.cluster.coordinator.replication.replicator import Replicator
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.inputs.loader import LoadedModel
-from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import Finalize
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.formats.codec import encode_value
 from tdopf.formats.forecast.initial_state import InitialState
 from tdopf.formats.result.files import SUMMARY_FILE
+from tdopf.formats.result.violations import count_violations, encode_violations
 from tdopf.model.case_status import CaseKind, CaseStatus
+from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast
 from tdopf.model.forecast_time import format_time
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
-from tdopf.solver.interface import IterationReport, MasterResult
+from tdopf.solver.interface import FeederStateLostError, InfeasibleError, IterationReport, MasterResult, SolveError
 
 logger = logging.getLogger(__name__)
 
-_ROUTING_TIMEOUT_SECONDS = 8.0
+TRANSIENT_ERRORS = (EtcdError, StorageUnavailableError, FeederStateLostError)
+# These say nothing about the case, which therefore stays pending.
+INTERRUPTIONS = (*TRANSIENT_ERRORS, WorkersUnavailableError, LeadershipLostError, ClaimLostError, MetadataBehindError)
 
 
 class CaseRunner:
     def __init__(
-        self,
-        services: Services,
-        leadership: Leadership,
-        inputs: CaseInputs,
-        replicator: Replicator,
-        attempt_numbers: Iterator[int],
-        grid: GridRecord,
-        case: CaseRecord,
+        self, services: Services, owner: CaseOwner, inputs: CaseInputs, grid: GridRecord, case: CaseRecord
     ) -> None:
         self._services = services
-        self._leadership = leadership
+        self._owner = owner
         self._inputs = inputs
-        self._replicator = replicator
-        self._attempt_numbers = attempt_numbers
         self._grid = grid
         self._case = case
         self._is_priority = is_priority_case(grid, case)
         self._worker_errors = WorkerErrors()
-        self._progress = ProgressTracker(services.etcd, leadership, case.case_id)
+        self._progress = ProgressTracker(owner, case.case_id)
 
-    async def publish_case(self) -> None:
+    def get_progress(self) -> Progress:
+        return self._progress.get_progress()
+
+    async def finish_case(self) -> None:
+        """Publish or fail the case. An exception leaves it pending."""
+        violations, violation_count, details = None, 0, {"grid": self._grid.name, "case": self._case.case_id}
+        try:
+            async with self._services.priority.admit_case(self._grid, self._case):
+                await self._publish_case()
+            return
+        except CaseEndedError:
+            return
+        except (*INTERRUPTIONS, GridDeletedError):
+            raise
+        except InfeasibleError as error:
+            reason = str(error)
+            with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
+                table = await asyncio.to_thread(encode_violations, error.violations)
+                violations, violation_count = await self._services.blobs.put(table), count_violations(error.violations)
+        except (SolveError, InputError, BlobNotFoundError) as error:
+            reason = str(error)
+        except Exception as error:
+            logger.exception("unexpected error in a case", extra=details)
+            reason = f"internal error: {type(error).__name__}: {error}"
+        logger.warning("case failed", extra=details | {"reason": reason})
+        with suppress(CaseEndedError):
+            await self._owner.end_case(
+                lambda case: transitions.mark_failed(
+                    case, reason, CLUSTER_CLOCK.get_time(), violations, violation_count
+                )
+            )
+
+    async def _publish_case(self) -> None:
         """Publish the case, or raise the reason for which it was not; nothing is visible before the last step."""
         self._services.background.start(self._progress.report_until_finished())
         try:
@@ -74,7 +108,7 @@ class CaseRunner:
     async def _run_phases(self) -> None:
         case, progress, blobs = self._case, self._progress, self._services.blobs
         if not self._is_priority:
-            await pause_for_priority_cases(self._services.catalog, case)
+            await self._services.priority.pause_case(case)
         model, loaded, warm_state, initial_state = await asyncio.gather(
             self._inputs.load_model(case.model),
             self._inputs.load_forecast(case.model, case.forecast, case.table_version),
@@ -90,7 +124,7 @@ class CaseRunner:
         demotion_seconds = self._services.get_settings().demotion_seconds
         try:
             progress.start_phase("solve")
-            with self._replicator.hold_placement():
+            with self._owner.hold_placement():
                 master = await self._solve_case(prepared, warm_state, pool)
                 progress.start_phase("verify")
                 task = Finalize(
@@ -124,24 +158,12 @@ class CaseRunner:
 
     async def _mark_solving(self) -> InitialState | None:
         """Record the start of the case, and return its initial state."""
-        ref = await self._inputs.store_initial_state(self._grid, self._case)
-        start_case = partial(transitions.start_case, case_id=self._case.case_id, initial_state=ref)
-        await self._services.catalog.store.update_grid(self._grid.id, start_case, self._leadership)
+        ref = await self._owner.start_case()
         return await self._inputs.load_initial_state(self._case.model, ref) if ref else None
 
     async def _create_attempt(self, model: LoadedModel, forecast: Forecast) -> Attempt:
-        if model.blobs:
-            try:
-                async with asyncio.timeout(_ROUTING_TIMEOUT_SECONDS):
-                    await self._replicator.wait_until_routable()
-            except TimeoutError:
-                raise WorkersUnavailableError(
-                    f"too few workers answered within {_ROUTING_TIMEOUT_SECONDS:g} s"
-                ) from None
-            await self._replicator.wait_for_bulk_load()
-        case, services = self._case, self._services
-        tag = CaseTag(case.grid, case.model.number, case.case_id, self._leadership.epoch, next(self._attempt_numbers))
-        directory, settings = self._replicator.directory, services.get_settings()
+        tag, directory = await self._owner.route_attempt(model)
+        services, settings = self._services, self._services.get_settings()
         return Attempt(
             tag,
             model,
@@ -168,7 +190,7 @@ class CaseRunner:
         self._progress.record_iteration(report)
         pool.check_open()
         if not self._is_priority:
-            pool.run_on_loop(pause_for_priority_cases(self._services.catalog, self._case))
+            pool.run_on_loop(self._services.priority.pause_case(self._case))
 
     async def _store_warm_state(
         self, model: LoadedModel, previous: WarmState, master: MasterResult, batches: list[FinalizedBatch]
@@ -208,9 +230,9 @@ class CaseRunner:
     async def _commit_result(self, manifest: ResultManifest, solve_id: int, warm_state: BlobRef | None) -> None:
         manifest_ref = await self._services.blobs.put(json.encode(manifest))
 
-        def publish_case(grid: GridRecord) -> transitions.Change:
-            case = replace(
-                transitions.get_pending_case(grid, self._case.case_id),
+        def mark_published(case: CaseRecord) -> CaseRecord:
+            return replace(
+                case,
                 status=CaseStatus.PUBLISHED,
                 finished_at=CLUSTER_CLOCK.get_time(),
                 result=manifest_ref,
@@ -219,8 +241,7 @@ class CaseRunner:
                 master_iterations=manifest.summary["master_iterations"],
                 violation_count=manifest.summary["violation_count"],
             )
-            return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state) if warm_state else None)
 
-        await self._services.catalog.store.update_grid(self._grid.id, publish_case, self._leadership)
+        await self._owner.end_case(mark_published, solve_id, warm_state)
         details = {"grid": self._grid.name, "case": self._case.case_id, "phase_seconds": manifest.phase_seconds}
         logger.info("case published", extra=details | manifest.counters)

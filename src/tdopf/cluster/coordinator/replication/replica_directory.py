@@ -50,6 +50,10 @@ class ReplicaDirectory:
         self._costs = costs
         self.placement = plan_placement(costs, previous, failure_domains)
 
+    def infer_placement(self) -> None:
+        """Adopt the placement that the inventories show, without balancing it."""
+        self.placement = {key: self._infer_replicas(key) for key in self._holders}
+
     def plan_inventories(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> dict[str, WorkerPlan]:
         """Return what each ``reachable`` worker should hold next.
 

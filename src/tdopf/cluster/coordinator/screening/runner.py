@@ -8,7 +8,6 @@ from functools import partial
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.grid_store import Leadership
-from tdopf.cluster.catalog.priority import has_priority_case, wait_while
 from tdopf.cluster.catalog.records import CaseRecord, GridId
 from tdopf.cluster.coordinator.screening.dispatch import dispatch_outages
 from tdopf.cluster.coordinator.services import Services
@@ -30,7 +29,6 @@ logger = logging.getLogger(__name__)
 
 _WATCH_TIMEOUT_SECONDS = 60.0
 _RETRY_SECONDS = 2.0
-_MAX_PAUSE_SECONDS = 30.0  # Before each batch.
 _BATCH_TIMEOUT_SECONDS = 60.0
 _MAX_WORKER_COUNT = 64  # Each one fetches the operating point and analyzes its graph.
 _TRANSIENT_ERRORS = (EtcdError, StorageError, RpcError, CatalogError)
@@ -80,11 +78,11 @@ class ScreeningRunner:
 
     async def _compute_report(self, case: CaseRecord) -> ContingencyReport:
         start_time = time.monotonic()
-        await self._pause_for_forecasts()
+        await self._services.priority.wait_for_forecasts()
         point = await self._load_operating_point(case)
         screen_batch = partial(self._screen_batch, await self._services.blobs.put(encode_value(point)))
         results = await dispatch_outages(list_outages(point.network), self._list_workers, screen_batch)
-        await self._pause_for_forecasts()
+        await self._services.priority.wait_for_forecasts()
         return await asyncio.to_thread(create_report, results, time.monotonic() - start_time)
 
     async def _load_operating_point(self, case: CaseRecord) -> OperatingPoint:
@@ -101,10 +99,6 @@ class ScreeningRunner:
         return sorted(membership.reachable_workers - demoted or membership.reachable_workers)[:_MAX_WORKER_COUNT]
 
     async def _screen_batch(self, point: BlobRef, worker: str, outages: list[Outage]) -> list[OutageResult]:
-        await self._pause_for_forecasts()
+        await self._services.priority.wait_for_forecasts()
         request = ScreeningRequest(point, outages)
         return await self._services.membership.call_node(worker, SCREEN_OUTAGES, request, _BATCH_TIMEOUT_SECONDS)
-
-    async def _pause_for_forecasts(self) -> None:
-        if has_priority_case(self._catalog.watched_grids):
-            await wait_while(self._catalog, has_priority_case, _MAX_PAUSE_SECONDS)

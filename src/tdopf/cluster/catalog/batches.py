@@ -1,0 +1,131 @@
+"""Batches: studies that share a model version, an initial state and a deadline."""
+
+from collections import Counter
+from datetime import UTC, datetime
+from functools import partial
+
+from msgspec import json
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checksums import encode_record
+from tdopf.cluster.catalog.errors import ConflictError, NotFoundError, QueueFullError
+from tdopf.cluster.catalog.grid_store import GridStore
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridId
+from tdopf.cluster.catalog.study_keys import (
+    StudyName,
+    format_batch_key,
+    format_batch_study_id,
+    format_batch_study_prefix,
+    format_queue_prefix,
+    format_status_prefix,
+)
+from tdopf.cluster.catalog.study_queue import StudyQueue
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import Compare, Delete, Operation, Put, get_prefix_end
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.transport.tasks import map_concurrently
+from tdopf.formats.forecast.versions import TABLE_VERSION
+from tdopf.model.case_status import CaseKind, CaseStatus
+
+# For each grid. A further batch replaces the oldest one without a pending study, whose studies remain.
+MAX_BATCHES = 100
+_CONCURRENT_OPERATIONS = 4  # Half of what the etcd client sends at once.
+
+
+def is_past_deadline(batch: BatchRecord) -> bool:
+    return CLUSTER_CLOCK.get_bounds().earliest >= batch.created_at + batch.deadline_seconds
+
+
+class BatchStore:
+    def __init__(self, etcd: EtcdClient, store: GridStore, queue: StudyQueue) -> None:
+        self._etcd, self._store, self._queue = etcd, store, queue
+
+    async def create_batch(self, grid: GridId, batch: BatchRecord) -> None:
+        """Store ``batch``, unless an equal request has done so."""
+        key = format_batch_key(grid.name, batch.batch_id)
+        while True:
+            current, batches = await self._store.read_grid(grid), await self.list_batches(grid)
+            if existing := next((other for other in batches if other.batch_id == batch.batch_id), None):
+                if (existing.study_count, existing.stores_nodes) != (batch.study_count, batch.stores_nodes):
+                    raise ConflictError(f"grid {grid.name!r} already has a different batch {batch.batch_id}")
+                return
+            writes = [*await self._list_evictions(grid.name, batches), Put(key, encode_record(batch))]
+            conditions = [Compare.mod_revision(keys.GRIDS + grid.name, current.revision), Compare.mod_revision(key, 0)]
+            if (await self._etcd.transact(conditions, writes)).succeeded:
+                return
+
+    async def get_batch(self, grid: GridId, batch_id: str) -> BatchRecord:
+        return (await self._read_batch(grid, batch_id))[0]
+
+    async def list_batches(self, grid: GridId) -> list[BatchRecord]:
+        """Return the grid's batches, newest first."""
+        items = await self._store.list_intact_items(await self._etcd.get_prefix(format_batch_key(grid.name, "")))
+        await self._store.check_exists(grid)
+        batches = [json.decode(item.value, type=BatchRecord) for item in items]
+        return sorted(batches, key=lambda batch: batch.created_at, reverse=True)
+
+    async def accept_study(
+        self, grid: GridId, batch: BatchRecord, index: int, label: str, forecast: BlobRef
+    ) -> CaseRecord:
+        identity = (grid.name, format_batch_study_id(batch.batch_id, index), CaseKind.STUDY)
+        content = (datetime.fromtimestamp(int(batch.created_at), UTC), forecast, batch.model)
+        timing = (batch.created_at, CLUSTER_CLOCK.get_time(), batch.deadline_seconds)
+        case = CaseRecord(*identity, *content, *timing, CaseStatus.QUEUED, table_version=TABLE_VERSION, label=label)
+        return await self._queue.accept_study(grid, replace(case, nodes_expired=not batch.stores_nodes))
+
+    async def count_statuses(self, grid: GridId, batch: BatchRecord) -> Counter[CaseStatus]:
+        """Count the submitted studies, after ending those of a ``batch`` that is cancelled or past its deadline."""
+        if batch.is_cancelled or is_past_deadline(batch):
+            prefix = format_queue_prefix(grid.name, is_batch=True) + format_batch_study_prefix(batch.batch_id)
+            case_ids = [StudyName.from_key(item.key).case_id for item in (await self._etcd.get_prefix(prefix)).items]
+            end_study = self._queue.withdraw_study if batch.is_cancelled else self._queue.expire_study
+            await map_concurrently(partial(end_study, grid), case_ids, _CONCURRENT_OPERATIONS)
+        counts = await self._etcd.count_keys([format_status_prefix(grid.name, batch.batch_id, s) for s in CaseStatus])
+        return Counter(dict(zip(CaseStatus, counts, strict=True)))
+
+    async def cancel_batch(self, grid: GridId, batch_id: str) -> BatchRecord:
+        """Refuse further studies. The pending ones are withdrawn by whoever counts or claims them next."""
+        key = format_batch_key(grid.name, batch_id)
+        while True:
+            batch, revision = await self._read_batch(grid, batch_id)
+            if batch.is_cancelled:
+                return batch
+            value = encode_record(replace(batch, is_cancelled=True))
+            await self._etcd.transact([Compare.mod_revision(key, revision)], [Put(key, value)])
+
+    async def list_studies(self, grid: GridId, batch: BatchRecord) -> list[CaseRecord]:
+        """Return the submitted studies, in the order of their indices."""
+        await self.count_statuses(grid, batch)
+        statuses = await self._etcd.get_prefix(format_status_prefix(grid.name, batch.batch_id))
+        stored = await self._etcd.get_prefix(keys.format_case_key(grid.name, format_batch_study_prefix(batch.batch_id)))
+        cases = {
+            item.key: json.decode(item.value, type=CaseRecord) for item in await self._store.list_intact_items(stored)
+        }
+        case_keys = sorted(keys.format_case_key(grid.name, item.key.rpartition("/")[2]) for item in statuses.items)
+        studies = [cases.get(key) or await self._store.archive.read_case(grid.name, key) for key in case_keys]
+        await self._store.check_exists(grid)
+        return list(filter(None, studies))
+
+    async def _read_batch(self, grid: GridId, batch_id: str) -> tuple[BatchRecord, int]:
+        item = await self._store.reread_if_damaged(await self._etcd.get(format_batch_key(grid.name, batch_id)))
+        await self._store.check_exists(grid)
+        if item is None:
+            raise NotFoundError(f"grid {grid.name!r} has no batch {batch_id}")
+        return json.decode(item.value, type=BatchRecord), item.mod_revision
+
+    async def _list_evictions(self, grid: str, batches: list[BatchRecord]) -> list[Operation]:
+        """Return the deletions after which one more batch can be added to ``batches``."""
+        if (excess := len(batches) + 1 - MAX_BATCHES) <= 0:
+            return []
+        batch_ids, prefix = [batch.batch_id for batch in reversed(batches)], format_queue_prefix(grid, is_batch=True)
+        counts = await self._etcd.count_keys([prefix + format_batch_study_prefix(each) for each in batch_ids])
+        idle_ids = [batch_id for batch_id, count in zip(batch_ids, counts, strict=True) if not count]
+        if len(idle_ids) < excess:
+            raise QueueFullError(f"grid {grid!r} already has the maximum of {MAX_BATCHES} running batches")
+        deletions: list[Operation] = []
+        for batch_id in idle_ids[:excess]:
+            statuses = format_status_prefix(grid, batch_id)
+            deletions += [Delete(format_batch_key(grid, batch_id)), Delete(statuses, get_prefix_end(statuses))]
+        return deletions

@@ -1,0 +1,70 @@
+"""A forecast's ``CaseOwner``: its fence is the leader's term, and its routes are the replicator's."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from functools import partial
+
+from tdopf.cluster.catalog import transitions
+from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.monitoring import put_progress
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress, Publication
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
+from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
+from tdopf.cluster.coordinator.replication.replicator import Replicator
+from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.inputs.loader import LoadedModel
+from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.storage.digest import BlobRef
+
+
+@dataclass
+class ForecastOwner:
+    services: Services
+    leadership: Leadership
+    inputs: CaseInputs
+    replicator: Replicator
+    attempt_numbers: Iterator[int]
+    grid: GridRecord
+    case: CaseRecord
+    progress_interval_seconds: float = 0.25
+
+    async def start_case(self) -> BlobRef | None:
+        ref = await self.inputs.store_initial_state(self.grid, self.case)
+        start_case = partial(transitions.start_case, case_id=self.case.case_id, initial_state=ref)
+        await self.services.catalog.store.update_grid(self.grid.id, start_case, self.leadership)
+        return ref
+
+    async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
+        if model.blobs:
+            try:
+                async with asyncio.timeout(ROUTING_TIMEOUT_SECONDS):
+                    await self.replicator.wait_until_routable()
+            except TimeoutError:
+                raise WorkersUnavailableError(
+                    f"too few workers answered within {ROUTING_TIMEOUT_SECONDS:g} s"
+                ) from None
+            await self.replicator.wait_for_bulk_load()
+        case = self.case
+        tag = CaseTag(case.grid, case.model.number, case.case_id, self.leadership.epoch, next(self.attempt_numbers))
+        return tag, self.replicator.directory
+
+    def hold_placement(self) -> AbstractContextManager[None]:
+        return self.replicator.hold_placement()
+
+    async def report_progress(self, progress: Progress) -> None:
+        await put_progress(self.services.etcd, self.leadership, progress)
+
+    async def end_case(
+        self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
+    ) -> None:
+        def apply_ending(grid: GridRecord) -> transitions.Change:
+            case = end_case(transitions.get_pending_case(grid, self.case.case_id))
+            if warm_state:
+                return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state))
+            return transitions.write_cases(grid, [case])
+
+        await self.services.catalog.store.update_grid(self.grid.id, apply_ending, self.leadership)

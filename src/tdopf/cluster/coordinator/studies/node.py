@@ -1,0 +1,171 @@
+"""A study coordinator's entry point. A supervisor starts it while studies are queued, and it exits when it is idle."""
+
+import asyncio
+import logging
+import os
+import random
+from collections.abc import Callable
+from contextlib import suppress
+from functools import lru_cache
+
+from tdopf.cluster.catalog import keys, transitions
+from tdopf.cluster.catalog.errors import CaseEndedError, ClaimLostError, NotFoundError
+from tdopf.cluster.catalog.records import Progress
+from tdopf.cluster.catalog.study_claims import Claim, claim_study, release_claim, select_candidates
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.runner import INTERRUPTIONS, CaseRunner
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.coordinator.studies.owner import StudyOwner
+from tdopf.cluster.coordinator.studies.routing import StudyRouter
+from tdopf.cluster.etcd.client import Snapshot
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.transport.tasks import run_until_first_completes
+
+logger = logging.getLogger(__name__)
+
+# Longer than a leader's lease, because this process has a lower CPU priority, on a busy machine.
+_LEASE_SECONDS = 5
+_IDLE_SECONDS = 60.0
+_RETRY_SECONDS = 1.0
+_WATCH_DELAY_SECONDS = 0.01
+_NICENESS = 5  # Below a leader's priority, and above that of the workers, which wait for this process's rounds.
+_MAX_START_COUNT = 10  # Ends a study that stops each process that solves it.
+
+
+class StudyCoordinator:
+    def __init__(self, services: Services, owner_name: str) -> None:
+        self._services, self._catalog, self._etcd = services, services.catalog, services.etcd
+        self._owner_name = owner_name
+        self._router = StudyRouter(services.membership)
+        self._get_inputs = lru_cache(2)(lambda _grid: CaseInputs(services.catalog, services.blobs, services.parsers))
+        self._queue: Snapshot = {}
+        self._queue_changed = asyncio.Event()
+        self._has_claimed = asyncio.Event()
+        self._is_idle = False
+
+    async def watch_queue(self) -> None:
+        async for snapshot in self._etcd.watch_prefix(keys.STUDY_QUEUE):
+            self._queue = snapshot
+            self._queue_changed.set()
+            self._queue_changed.clear()
+
+    async def monitor_workers(self) -> None:
+        """Connect to the workers only once there is a study to solve, since most processes may never get one."""
+        await self._has_claimed.wait()
+        await self._services.membership.monitor_nodes()
+
+    async def solve_until_idle(self) -> None:
+        while True:
+            try:
+                await self._solve_under_new_lease()
+            except EtcdError as error:
+                logger.warning("cannot claim studies", extra={"error": str(error)})
+            if self._is_idle:
+                return
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _solve_under_new_lease(self) -> None:
+        """The revocation also ends a claim whose creation or release had an unknown outcome."""
+        lease = await self._etcd.grant_lease(_LEASE_SECONDS)
+        try:
+            await run_until_first_completes(self._solve_studies(lease), self._etcd.hold_lease(lease, _LEASE_SECONDS))
+        finally:
+            with suppress(EtcdError):
+                await self._etcd.revoke_lease(lease, timeout=1.0)
+
+    async def _solve_studies(self, lease: int) -> None:
+        while claim := await self._claim_next_study(lease):
+            self._has_claimed.set()
+            progress = None
+            try:
+                progress = await self._finish_study(claim)
+            except (CaseEndedError, ClaimLostError):
+                pass
+            except NotFoundError:
+                await self._catalog.studies.delete_orphaned_entry(claim.study)
+                await asyncio.sleep(_RETRY_SECONDS)
+            except INTERRUPTIONS as error:
+                logger.warning("returning a study to the queue", extra=claim.study._asdict() | {"error": repr(error)})
+                await asyncio.sleep(_RETRY_SECONDS)
+            await release_claim(self._etcd, claim, progress)
+        self._is_idle = True
+
+    async def _claim_next_study(self, lease: int) -> Claim | None:
+        """Return None after ``_IDLE_SECONDS`` without a study to claim."""
+        window, grids = 1, self._catalog.watched_grids
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_IDLE_SECONDS):
+                while True:
+                    await self._wait_until(lambda: bool(select_candidates(self._queue.values(), lease, grids)))
+                    await self._services.priority.wait_for_forecasts()
+                    # The window grows with each conflict, so that many idle processes soon choose different studies.
+                    if candidates := select_candidates(self._queue.values(), lease, grids)[:window]:
+                        if claim := await claim_study(self._etcd, random.choice(candidates), self._owner_name, lease):
+                            return claim
+                        window = 4 * len(candidates)
+                        await asyncio.sleep(_WATCH_DELAY_SECONDS)
+        return None
+
+    async def _finish_study(self, claim: Claim) -> Progress | None:
+        """Give the study a final status, and return the progress of its solve. An exception leaves it in the queue."""
+        study, studies = claim.study, self._catalog.studies
+        grid = await self._catalog.get_grid(study.grid)
+        case = await self._catalog.find_case(grid, study.case_id)
+        if case.status.is_final:
+            await studies.delete_orphaned_entry(study)
+            return None
+        batch = None
+        with suppress(NotFoundError):
+            batch = await self._catalog.batches.get_batch(grid.id, study.batch_id) if study.batch_id else None
+        inputs = self._get_inputs(grid.id)
+        owner = StudyOwner(self._services, claim, inputs, self._router, grid, case, batch)
+        if study.batch_id and (batch is None or batch.is_cancelled):
+            await studies.withdraw_study(grid.id, case.case_id)
+            return None
+        if case.start_count >= _MAX_START_COUNT:
+            reason = f"the solve was interrupted {case.start_count} times"
+            await owner.end_case(lambda case: transitions.mark_failed(case, reason, CLUSTER_CLOCK.get_time()))
+            return None
+        if case.model.feeder_count:
+            await self._router.wait_for_workers()
+        runner = CaseRunner(self._services, owner, inputs, grid, case)
+        age_seconds = max(CLUSTER_CLOCK.get_bounds().earliest - case.received_at, 0.0)
+        try:
+            async with asyncio.timeout(case.deadline_seconds - age_seconds):
+                await run_until_first_completes(runner.finish_case(), self._wait_until_ended(claim))
+        except TimeoutError:
+            await studies.expire_study(grid.id, case.case_id)
+        return runner.get_progress()
+
+    async def _wait_until_ended(self, claim: Claim) -> None:
+        """Return once the watch has shown ``claim``, and then its end or that of its study."""
+
+        def has_claim() -> bool:
+            item = self._queue.get(claim.study.claim_key)
+            return item is not None and item.create_revision == claim.epoch
+
+        await self._wait_until(has_claim)
+        await self._wait_until(lambda: not has_claim() or claim.study.entry_key not in self._queue)
+        await asyncio.sleep(_RETRY_SECONDS)  # The cause may be this process's own commit, whose reply is on its way.
+
+    async def _wait_until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            await self._queue_changed.wait()
+
+
+async def run_study_coordinator(context: ClusterContext, name: str) -> None:
+    os.nice(_NICENESS)
+    services = Services(context, name)
+    coordinator = StudyCoordinator(services, f"{context.directory.read_host_name()}/{name}")
+    try:
+        await run_until_first_completes(
+            coordinator.solve_until_idle(),
+            coordinator.watch_queue(),
+            coordinator.monitor_workers(),
+            services.catalog.follow_grid_records(),
+            services.parsers.monitor_launcher(),
+        )
+    finally:
+        await services.close()

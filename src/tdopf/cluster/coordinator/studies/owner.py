@@ -1,0 +1,67 @@
+"""A study's ``CaseOwner``: its fence is the claim, and its routes follow the workers' inventories."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
+
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridRecord, Progress
+from tdopf.cluster.catalog.study_claims import Claim, put_study_progress
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.progress import FINISHED_PHASE
+from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.coordinator.studies.routing import StudyRouter
+from tdopf.cluster.inputs.loader import LoadedModel
+from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.formats.forecast.limit_rows import has_named_rows
+
+
+@dataclass
+class StudyOwner:
+    services: Services
+    claim: Claim
+    inputs: CaseInputs
+    router: StudyRouter
+    grid: GridRecord
+    case: CaseRecord
+    batch: BatchRecord | None
+    progress_interval_seconds: float = 1.0
+    attempt_count: int = 0
+
+    async def start_case(self) -> BlobRef | None:
+        is_fixed = self.batch and self.batch.is_started
+        ref = None if is_fixed else await self.inputs.store_initial_state(self.grid, self.case)
+        started = await self.services.catalog.studies.start_study(self.grid.id, self.claim, ref)
+        if self.batch:
+            await self._check_named_rows()
+        return started.initial_state
+
+    async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
+        self.attempt_count += 1
+        case = self.case
+        tag = CaseTag(case.grid, case.model.number, case.case_id, self.claim.epoch, self.attempt_count, is_study=True)
+        if not model.blobs:
+            return tag, ReplicaDirectory()
+        grid = await self.services.catalog.get_grid(self.grid.id)
+        return tag, await self.router.read_directory(grid, may_reuse=self.attempt_count == 1)
+
+    def hold_placement(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    async def report_progress(self, progress: Progress) -> None:
+        if progress.phase != FINISHED_PHASE:  # The release of the claim stores the final report.
+            await put_study_progress(self.services.etcd, self.claim, progress)
+
+    async def end_case(
+        self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
+    ) -> None:
+        await self.services.catalog.studies.end_study(self.grid.id, self.case.case_id, end_case, self.claim)
+
+    async def _check_named_rows(self) -> None:
+        """No gateway validates a batch's tables. Loading one checks all but the rows that need a feeder's model."""
+        case = self.case
+        forecast = (await self.inputs.load_forecast(case.model, case.forecast, case.table_version)).forecast
+        if any(overrides.limit_rows and has_named_rows(overrides) for overrides in forecast.feeders):
+            table = await self.services.blobs.get(case.forecast)
+            await self.inputs.validate_table(case.model, table, "forecast", is_priority=False)

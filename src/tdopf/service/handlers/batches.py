@@ -1,0 +1,167 @@
+"""Batches of studies: their creation, upload, progress, cancellation and summary."""
+
+import io
+from datetime import UTC, datetime
+from typing import Annotated
+
+import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+from aiohttp import web
+from msgspec import Meta
+
+from tdopf.api.batches import Batch, BatchRequest, BatchStatus, StudySummary
+from tdopf.api.types import CSV_MEDIA_TYPE, Case
+from tdopf.cluster.catalog.batches import is_past_deadline
+from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.records import BatchRecord, GridId
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.formats.result.csv_output import encode_csv_chunks
+from tdopf.model.case_status import CaseStatus
+from tdopf.model.errors import InputError
+from tdopf.service.access import Access
+from tdopf.service.handlers.cases import TABLE_MEDIA_TYPES, receive_table
+from tdopf.service.handlers.parameters import GridName, Wait
+from tdopf.service.responses import send_file
+from tdopf.service.routing import RouteTable
+from tdopf.service.state import Gateway
+from tdopf.service.views import describe_case
+
+ROUTES = RouteTable("Batches")
+
+_BATCH_PATH = "/v1/grids/{grid}/batches/{batch}"
+
+BatchId = Annotated[
+    str, Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$(?!\n)", description="Chosen by the client: letters, digits, - and _.")
+]
+StudyIndex = Annotated[int, Meta(ge=0, description="From 0, below the batch's study_count.")]
+Label = Annotated[str, Meta(max_length=255, description="The study's name in the summary.")]
+
+
+@ROUTES.add("PUT", _BATCH_PATH, Access.SUBMIT, status=202, other_statuses=(409,))
+async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: BatchRequest) -> Batch:
+    """Create a batch on the grid's current model version. The same request again gives the same batch."""
+    record, now = await gateway.catalog.get_grid(grid), CLUSTER_CLOCK.get_time()
+    created = BatchRecord(batch, body.study_count, record.model, now, body.deadline_seconds, body.stores_nodes)
+    await gateway.catalog.batches.create_batch(record.id, created)
+    return await _describe_batch(gateway, record.id, await gateway.catalog.batches.get_batch(record.id, batch))
+
+
+@ROUTES.add(
+    "PUT",
+    _BATCH_PATH + "/studies/{index}",
+    Access.SUBMIT,
+    status=202,
+    other_statuses=(409, 413),
+    request_media_types=TABLE_MEDIA_TYPES,
+)
+async def submit_batch_study(
+    gateway: Gateway, request: web.Request, grid: GridName, batch: BatchId, index: StudyIndex, label: Label = ""
+) -> Case:
+    """Submit one table of a batch.
+
+    Replies once the table is on a majority of the storage nodes. It is validated when its study starts, and an invalid
+    one fails that study. A full queue gives 429. Other bytes for the same `index` give 409.
+    """
+    grid_id, record = await _find_batch(gateway, grid, batch)
+    if index >= record.study_count:
+        raise InputError(f"index {index} is not below study_count = {record.study_count} of batch {batch}")
+    if record.is_cancelled or is_past_deadline(record):
+        state = "cancelled" if record.is_cancelled else "past its deadline"
+        raise ConflictError(f"batch {batch} of grid {grid!r} is {state}")
+    await gateway.catalog.studies.check_capacity(grid, is_batch=True)
+    await gateway.priority.wait_for_forecasts()
+    async with receive_table(gateway, request, is_priority=False) as table:
+        forecast = await gateway.table_writer.write_table(table)
+    return describe_case(await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast))
+
+
+@ROUTES.add("GET", _BATCH_PATH, Access.READ)
+async def get_batch(gateway: Gateway, request: web.Request, grid: GridName, batch: BatchId, wait: Wait = 0.0) -> Batch:
+    """Get the progress of a batch.
+
+    With `wait`, the request is held until the batch has ended.
+    """
+
+    async def read_batch() -> Batch:
+        return await _describe_batch(gateway, *await _find_batch(gateway, grid, batch))
+
+    return await gateway.long_polls.poll_until(request, grid, read_batch, lambda each: each.status != "running", wait)
+
+
+@ROUTES.add("GET", "/v1/grids/{grid}/batches", Access.READ)
+async def list_batches(gateway: Gateway, grid: GridName) -> list[Batch]:
+    """List a grid's batches, newest first."""
+    grid_id = (await gateway.catalog.get_grid(grid)).id
+    records = await gateway.catalog.batches.list_batches(grid_id)
+    return [await _describe_batch(gateway, grid_id, record) for record in records]
+
+
+@ROUTES.add("DELETE", _BATCH_PATH, Access.SUBMIT)
+async def cancel_batch(gateway: Gateway, grid: GridName, batch: BatchId) -> Batch:
+    """Cancel a running batch: withdraw its pending studies, and refuse further ones."""
+    grid_id, record = await _find_batch(gateway, grid, batch)
+    if (await _describe_batch(gateway, grid_id, record)).status == "running":
+        record = await gateway.catalog.batches.cancel_batch(grid_id, batch)
+    return await _describe_batch(gateway, grid_id, record)
+
+
+@ROUTES.add("GET", _BATCH_PATH + "/summary", Access.READ)
+async def get_batch_summary(gateway: Gateway, grid: GridName, batch: BatchId) -> list[StudySummary]:
+    """Get one row for each submitted study of a batch."""
+    return [
+        StudySummary(
+            index=int(case.case_id.rpartition(".")[2]),
+            label=case.label or "",
+            case_id=case.case_id,
+            status=case.status,
+            objective=case.objective,
+            violation_count=case.violation_count,
+            master_iterations=case.master_iterations,
+            reason=case.reason,
+        )
+        for case in await gateway.catalog.batches.list_studies(*await _find_batch(gateway, grid, batch))
+    ]
+
+
+@ROUTES.add("GET", _BATCH_PATH + "/summary.csv", Access.READ, response_media_types=(CSV_MEDIA_TYPE,))
+async def download_batch_summary(
+    gateway: Gateway, request: web.Request, grid: GridName, batch: BatchId
+) -> web.StreamResponse:
+    """Download the summary of a batch as CSV."""
+    table = await gateway.compute_view(_encode_summary, await get_batch_summary(gateway, grid, batch))
+    return await send_file(request, table, CSV_MEDIA_TYPE)
+
+
+def _encode_summary(studies: list[StudySummary]) -> bytes:
+    rows, file = msgspec.to_builtins(studies), io.BytesIO()
+    pq.write_table(pa.table({name: [row[name] for row in rows] for name in StudySummary.__struct_fields__}), file)
+    return b"".join(encode_csv_chunks(file.getvalue()))
+
+
+async def _find_batch(gateway: Gateway, grid: str, batch_id: str) -> tuple[GridId, BatchRecord]:
+    grid_id = (await gateway.catalog.get_grid(grid)).id
+    return grid_id, await gateway.catalog.batches.get_batch(grid_id, batch_id)
+
+
+async def _describe_batch(gateway: Gateway, grid: GridId, record: BatchRecord) -> Batch:
+    is_late = is_past_deadline(record)
+    counts = await gateway.catalog.batches.count_statuses(grid, record)
+    finished_count = sum(count for status, count in counts.items() if status.is_final)
+    status: BatchStatus = "missed_deadline" if is_late else "running"
+    if record.is_cancelled:
+        status = "cancelled"
+    elif finished_count == record.study_count:
+        status = "missed_deadline" if counts[CaseStatus.MISSED_DEADLINE] else "finished"
+    return Batch(
+        grid=grid.name,
+        batch_id=record.batch_id,
+        status=status,
+        created_at=datetime.fromtimestamp(record.created_at, UTC),
+        deadline_seconds=record.deadline_seconds,
+        model_number=record.model.number,
+        stores_nodes=record.stores_nodes,
+        study_count=record.study_count,
+        finished_count=finished_count,
+        status_counts={status.value: count for status, count in counts.items() if count},
+    )

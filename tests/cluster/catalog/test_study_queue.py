@@ -1,0 +1,165 @@
+"""Claims, batches and the study queue against real etcd members. No study coordinator runs."""
+
+import asyncio
+import time
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from tdopf.cluster.catalog import batches, case_sweep, errors, keys, study_queue, transitions
+from tdopf.cluster.catalog.records import BatchRecord
+from tdopf.cluster.catalog.study_claims import claim_study, release_claim, select_candidates
+from tdopf.cluster.catalog.study_keys import StudyName
+from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.etcd.messages import KeyValue
+from tests.cluster.catalog.test_catalog import run_with_grid
+
+fail_case = partial(transitions.mark_failed, reason="infeasible", now=0.0)
+
+
+async def submit_study(grid, catalog=None):
+    return await grid.submit_case(0, accept=(catalog or grid.catalog).accept_study)
+
+
+async def claim_case(grid, case):
+    return await claim_study(grid.etcd, StudyName(grid.name, case.case_id), "owner", await grid.etcd.grant_lease(600))
+
+
+async def submit_batch(grid, batch_id="b", study_count=3, deadline_seconds=600.0):
+    model = (await grid.catalog.get_grid(grid.id)).model
+    batch = BatchRecord(batch_id, study_count + 1, model, time.time(), deadline_seconds, stores_nodes=False)
+    await grid.catalog.batches.create_batch(grid.id, batch)
+    accept = partial(grid.catalog.batches.accept_study, grid.id, batch)
+    return batch, [await accept(index, f"table {index}", await grid.put_text(index)) for index in range(study_count)]
+
+
+async def list_study_keys(grid):
+    items = (await grid.etcd.get_prefix(keys.ROOT)).items
+    return [item.key for item in items if f"/{grid.name}/" in item.key]
+
+
+@run_with_grid
+async def test_lost_claim_cannot_write_and_its_successor_ends_the_study_once(grid):
+    case, queue = await submit_study(grid), grid.catalog.studies
+    (first,) = filter(None, await asyncio.gather(*(claim_case(grid, case) for _ in range(6))))
+    await queue.start_study(grid.id, first, None)
+    await grid.etcd.revoke_lease(first.lease)
+    second = await claim_case(grid, case)
+    assert second.epoch > first.epoch
+    with pytest.raises(errors.ClaimLostError):
+        await queue.start_study(grid.id, first, None)
+    with pytest.raises(errors.ClaimLostError):
+        await queue.end_study(grid.id, case.case_id, fail_case, first)
+    await release_claim(grid.etcd, first)
+    assert (await queue.start_study(grid.id, second, None)).start_count == 2
+    ended = await queue.end_study(grid.id, case.case_id, fail_case, second)
+    with pytest.raises(errors.CaseEndedError):
+        await queue.end_study(grid.id, case.case_id, fail_case, second)
+    await release_claim(grid.etcd, second)
+    assert await claim_case(grid, case) is None
+    assert await grid.catalog.withdraw_case(grid.id, case.case_id) == ended
+
+
+@run_with_grid
+async def test_studies_do_not_write_the_grid_record_and_a_withdrawal_precedes_the_result(grid):
+    revision = (await grid.catalog.store.read_grid(grid.id)).revision
+    case = await submit_study(grid)
+    claim = await claim_case(grid, case)
+    await grid.catalog.studies.start_study(grid.id, claim, None)
+    assert (await grid.catalog.withdraw_case(grid.id, case.case_id)).status == "withdrawn"
+    with pytest.raises(errors.CaseEndedError):
+        await grid.catalog.studies.end_study(grid.id, case.case_id, fail_case, claim)
+    assert (await grid.catalog.store.read_grid(grid.id)).revision == revision
+
+
+@run_with_grid
+async def test_concurrent_gateways_respect_the_bound_which_a_batch_does_not_use_up(grid):
+    with patch.multiple(study_queue, MAX_PENDING_STUDIES=3, MAX_PENDING_BATCH_STUDIES=4):
+        with pytest.raises(errors.QueueFullError, match="4 pending batch studies"):
+            await submit_batch(grid, study_count=5)
+        submissions = [submit_study(grid, grid.create_catalog()) for _ in range(8)]
+        outcomes = await asyncio.gather(*submissions, return_exceptions=True)
+    assert sum(isinstance(outcome, errors.QueueFullError) for outcome in outcomes) == 5
+    assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 7}
+
+
+@run_with_grid
+async def test_study_in_a_grid_record_of_the_previous_release_moves_to_the_queue(grid):
+    case = replace(await submit_study(grid), case_id="study-old")
+    await grid.apply_transition(transitions.write_cases, cases=[case])
+    forecast = await grid.submit_case(0)
+    assert await claim_case(grid, case) is None
+    await grid.catalog.studies.adopt_pending_studies(grid.id)
+    assert (await grid.catalog.get_grid(grid.id)).pending == (forecast,)
+    assert (await grid.catalog.studies.start_study(grid.id, await claim_case(grid, case), None)).status == "solving"
+
+
+@run_with_grid
+async def test_first_start_fixes_a_batchs_initial_state_and_cancellation_withdraws_the_rest(grid):
+    batch, cases = await submit_batch(grid)
+    starts = [(await claim_case(grid, case), await grid.put_text(case.case_id)) for case in cases[:2]]
+    first, second = await asyncio.gather(*(grid.catalog.studies.start_study(grid.id, *start) for start in starts))
+    assert first.initial_state == second.initial_state is not None
+    await grid.publish_case(first)
+    count_statuses = partial(grid.catalog.batches.count_statuses, grid.id)
+    assert +await count_statuses(batch) == {"published": 1, "solving": 1, "queued": 1}
+    cancelled = await grid.catalog.batches.cancel_batch(grid.id, "b")
+    assert +await count_statuses(cancelled) == {"published": 1, "withdrawn": 2}
+    with pytest.raises(errors.ConflictError, match="cancelled"):
+        await grid.catalog.batches.accept_study(grid.id, batch, 3, "late", first.forecast)
+
+
+@run_with_grid
+async def test_study_is_not_published_after_its_batchs_deadline(grid):
+    batch, cases = await submit_batch(grid, deadline_seconds=1e-9)
+    assert (await grid.publish_case(cases[0])).status == "missed_deadline"
+    assert +await grid.catalog.batches.count_statuses(grid.id, batch) == {"missed_deadline": 3}
+
+
+@run_with_grid
+async def test_summary_includes_archived_studies(grid):
+    batch, cases = await submit_batch(grid)
+    published = [await grid.publish_case(case) for case in cases]
+    with patch.object(case_sweep, "RECENT_CASE_COUNT", 1):
+        await collect_garbage(grid.context, 3600)
+    assert len((await grid.etcd.get_prefix(keys.format_case_key(grid.name, "study-"))).items) == 1
+    assert await grid.catalog.batches.list_studies(grid.id, batch) == published
+
+
+@run_with_grid
+async def test_new_batch_replaces_the_oldest_idle_one_and_deletion_of_the_grid_leaves_no_key(grid):
+    with patch.object(batches, "MAX_BATCHES", 2):
+        _, cases = await submit_batch(grid, "running")
+        finished = await grid.publish_case((await submit_batch(grid, "idle", 1))[1][0])
+        await submit_batch(grid, "new")
+        with pytest.raises(errors.QueueFullError, match="2 running batches"):
+            await submit_batch(grid, "refused")
+    assert [batch.batch_id for batch in await grid.catalog.batches.list_batches(grid.id)] == ["new", "running"]
+    assert await grid.reload_case(finished) == finished
+    await submit_study(grid)
+    claim = await claim_case(grid, cases[0])
+    await grid.catalog.store.delete_grid(grid.name)
+    with pytest.raises(errors.GridDeletedError):
+        await grid.catalog.studies.start_study(grid.id, claim, None)
+    assert await list_study_keys(grid) == []
+
+
+@pytest.mark.parametrize(
+    ("entries", "claims", "expected"),
+    [
+        (["a/study-x.0", "a/study-x.1", "a/study-1"], {}, ["a/study-1"]),
+        (["a/study-x.1", "a/study-x.0", "a/study-y.0"], {}, ["a/study-x.1", "a/study-x.0"]),
+        (["a/study-x.0", "a/study-x.1", "a/study-y.0"], {"a/study-x.0": 2}, ["a/study-y.0"]),
+        (["a/study-1", "a/study-2", "b/study-3"], {"a/study-1": 2}, ["b/study-3"]),
+        (["a/study-1", "a/study-2"], {"a/study-1": 1, "a/study-2": 2}, ["a/study-1"]),
+        (["deleted/study-1", "a/study-x.0"], {}, ["a/study-x.0"]),
+        (["a/study-1"], {"a/study-1": 2}, []),
+    ],
+    ids=["single first", "oldest first", "batches share", "grids share", "own claim", "unknown grid", "all claimed"],
+)
+def test_order_of_claims(entries, claims, expected):
+    items = [KeyValue(StudyName(*name.split("/")).entry_key, b"", index, 0, 1, 0) for index, name in enumerate(entries)]
+    items += [KeyValue(StudyName(*name.split("/")).claim_key, b"", 9, 9, 1, lease) for name, lease in claims.items()]
+    assert ["/".join(study) for study in select_candidates(items, 1, {"a", "b"})] == expected
