@@ -27,7 +27,9 @@ def read_examples(page_name):
 
 def test_examples_run(tmp_path):
     *quick_start, shutdown = read_examples("quick-start")
-    script = "".join([*quick_start, *read_examples("api"), *read_examples("studies"), *read_examples("operations"), shutdown])
+    script = "".join(
+        [*quick_start, *read_examples("api"), *read_examples("studies"), *read_examples("operations"), shutdown]
+    )
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
     try:
         process = subprocess.run(["bash", "-euxo", "pipefail", "-c", script], cwd=tmp_path, env=environment)

@@ -324,7 +324,8 @@ async def test_old_records_leave_etcd_and_read_as_before(grid):
             expected = [case for case in reversed(cases) if (case.kind is CaseKind.STUDY) == studies]
             assert await list_all_cases(grid, studies) == expected
     stored = [item for item in (await grid.etcd.get_prefix(keys.ROOT)).items if f"/{grid.name}/" in item.key]
-    assert len(stored) == 1 + 2 + 2 * 3  # The model, two forecasts, and two keys for each of three studies.
+    # The model, two forecasts, two keys for each of three studies, the pending one's entry, and the admission key.
+    assert len(stored) == 1 + 2 + 2 * 3 + 2
     for case in cases[1:]:
         assert await grid.create_catalog().read_result_file(case, "nodes.parquet") == b"desno"
     assert await grid.submit_case(0) == cases[1]

@@ -64,6 +64,7 @@ class Finalize(Struct, frozen=True, tag=True):
 
     base_mva: float
     keeps_warm_start: bool
+    stores_nodes: bool = True  # If not, the node voltages are only verified.
 
 
 Task = Prepare | Exchange | DescribeViolations | Finalize
@@ -104,7 +105,7 @@ class WorkRequest(Struct, frozen=True, array_like=True):
 
 
 class FinalizedFeeders(Struct, frozen=True):
-    node_parts: BlobRef  # The feeders' node parts, concatenated.
+    node_parts: BlobRef | None  # The feeders' node parts, concatenated, if they are stored.
     results: list[FeederResult]
     cpu_seconds: list[float]  # The CPU time that each feeder took in the whole solve.
 

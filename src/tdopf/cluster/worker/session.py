@@ -224,7 +224,8 @@ class Session:
 
         async def upload_outputs(outputs: list[tuple[FeederResult, bytes, float]]) -> FinalizedFeeders:
             results, node_parts, cpu_seconds = zip(*outputs, strict=True)
-            return FinalizedFeeders(await self._blobs.put(b"".join(node_parts)), list(results), list(cpu_seconds))
+            blob = await self._blobs.put(b"".join(node_parts)) if task.stores_nodes else None
+            return FinalizedFeeders(blob, list(results), list(cpu_seconds))
 
         feeder_count, uploads = len(request.feeder_indices), []
         blob_count = min(max(feeder_count // _MIN_FEEDERS_PER_BLOB, 1), _MAX_BLOBS_PER_REQUEST)

@@ -18,6 +18,9 @@ async def store_files(
         files[name] = StoredFile((tables,), (Extent(0, offset, len(data)),))
         offset += len(data)
 
+    node_blobs = [batch.feeders.node_parts for batch in batches if batch.feeders.node_parts]
+    if len(node_blobs) < len(batches):
+        return files | {NODES_FILE: StoredFile((), ())}
     parts: dict[int, Extent] = {}
     for blob_index, batch in enumerate(batches):
         offset = 0
@@ -25,7 +28,7 @@ async def store_files(
             parts[feeder_index] = Extent(blob_index, offset, result.node_part_sizes[feeder_index])
             offset += result.node_part_sizes[feeder_index]
     files[NODES_FILE] = StoredFile(
-        (*(batch.feeders.node_parts for batch in batches), footer),
+        (*node_blobs, footer),
         (*(parts[index] for index in range(len(result.node_part_sizes))), Extent(len(batches), 0, footer.size)),
     )
     return files

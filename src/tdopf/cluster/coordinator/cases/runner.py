@@ -128,7 +128,9 @@ class CaseRunner:
                 master = await self._solve_case(prepared, warm_state, pool)
                 progress.start_phase("verify")
                 task = Finalize(
-                    prepared.forecast.transmission.base_mva, keeps_warm_start=case.kind is CaseKind.FORECAST
+                    prepared.forecast.transmission.base_mva,
+                    keeps_warm_start=case.kind is CaseKind.FORECAST,
+                    stores_nodes=not case.nodes_expired,
                 )
                 batches = await pool.finalize_feeders(task, prepared.get_bus_voltages(master))
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
