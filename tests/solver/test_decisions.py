@@ -98,8 +98,8 @@ def test_barrier_falls_less_after_a_short_step_and_never_below_the_final_one():
 
 
 def test_large_omitted_product_raises_the_barrier_by_a_bounded_factor():
-    assert raise_barrier(2e-5, 1e-4, 1e-5, 0.0, OPTIONS) == 2e-5
-    assert raise_barrier(2e-5, 1e-4, 1e3, 0.0, OPTIONS) == OPTIONS.barrier_growth * 1e-4
+    assert raise_barrier(2e-5, 1e-4, 1e-5, OPTIONS) == 2e-5
+    assert raise_barrier(2e-5, 1e-4, 1e3, OPTIONS) == OPTIONS.barrier_growth * 1e-4
 
 
 def test_iterate_is_centered_only_if_its_worst_feeder_is():

@@ -228,7 +228,7 @@ def test_costs_that_extreme_prices_scale_down_give_the_same_result(grid):
         with LocalSolver(grid, 1, options=SolverOptions(extreme_price_ratio=ratio)) as solver:
             solver.solve_forecast(None)
             files = solver.solve_forecast(None)
-            scale = np.frombuffer(solver.warm_start)[1]
+            scale = np.frombuffer(solver.warm_start)[2]
         results.append(
             (json.loads(files["summary.json"]), decode_table(files["buses.parquet"])["price_per_mwh"], scale)
         )

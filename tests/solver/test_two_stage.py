@@ -156,10 +156,10 @@ def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, 
 
 
 def test_run_at_extreme_prices_scales_its_dual_tolerances_with_its_costs(grid, expected_objective, monkeypatch):
-    strategies = fail_attempts(monkeypatch, failure_count=0)
+    strategies = fail_attempts(monkeypatch, failure_count=1)
 
     statistics = RecordingPool(grid, options=replace(DEFAULT_OPTIONS, extreme_price_ratio=0.0)).solve_grid().statistics
 
     assert statistics.objective == expected_objective
-    assert statistics.solve_path[1].startswith("second_start:converged:")
+    assert statistics.solve_path[-1].startswith("tightened:converged:")
     assert [options.dual_tolerance for options in strategies] == pytest.approx([1e-6, 1e-7])

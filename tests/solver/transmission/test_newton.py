@@ -83,7 +83,7 @@ def point():
 
 def test_negative_voltage_curvature_is_regularized(point):
     system = NewtonSystem(point, curvature=np.full(BUS_COUNT, -1e5))
-    assert 1e4 < system.regularization <= 1e7
+    assert 0.5 < system.regularization <= 2
 
 
 def test_non_finite_matrix_raises_convergence_error(point):
