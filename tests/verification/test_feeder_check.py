@@ -186,3 +186,13 @@ def test_degenerate_voltages_are_rejected(solved, voltage):
     solution.voltage_pu[:] = voltage
     limits = {limit for _, limit in find_violations(feeder, solution, bus_voltage_pu)}
     assert limits & {"power_flow_voltage", "non_finite_value"}
+
+
+@pytest.mark.parametrize(
+    ("field", "limit"),
+    [("voltage_max_pu", "voltage_max"), ("ampacity_scale", "current_max"), ("der_q_min_kvar", "q_min")],
+)
+def test_limit_of_nan_is_violated(solved, field, limit):
+    feeder, solution, bus_voltage_pu = solved.get_feeder("radial")
+    changes = {field: getattr(feeder.conditions, field) * np.nan}
+    assert {found for _, found in find_violations(feeder, solution, bus_voltage_pu, **changes)} == {limit}

@@ -4,7 +4,9 @@ import pytest
 from tdopf.verification.sparse import analyze_pattern, solve_sparse
 
 
-@pytest.mark.parametrize(("size", "loop_count", "island_count"), [(1, 0, 1), (60, 0, 1), (60, 3, 3), (40, 200, 1)])
+@pytest.mark.parametrize(
+    ("size", "loop_count", "island_count"), [(1, 0, 1), (60, 0, 1), (60, 3, 3), (40, 200, 1), (300, 150, 1)]
+)
 def test_solution_matches_dense_solver(size, loop_count, island_count):
     rng = np.random.default_rng(size + loop_count)
     edges = [(node, rng.integers(node)) for node in range(island_count, size)]
@@ -25,3 +27,10 @@ def test_solution_matches_dense_solver(size, loop_count, island_count):
 
     for solution, right_hand_side in zip(solutions, right_hand_sides, strict=True):
         assert solution == pytest.approx(np.linalg.solve(dense, right_hand_side.view(float)).view(complex), abs=1e-12)
+
+
+def test_mesh_has_little_fill():
+    node = np.arange(900, dtype=np.int32).reshape(30, 30)
+    first, second = np.hstack([[node[:-1].ravel(), node[1:].ravel()], [node[:, :-1].ravel(), node[:, 1:].ravel()]])
+    pattern = analyze_pattern(np.append(first, second), np.append(second, first), node.size, 0)
+    assert len(pattern.target) < 12 * node.size  # Breadth-first order needs 20 per unknown.

@@ -85,7 +85,8 @@ def verify_result(
         violations.append(Violation(None, "summary", "digest", None, detail=detail))
     if report.passed and not violations:  # Otherwise the recomputed limits are those of invalid tables.
         violations = verify_binding_limits(stated_limits, expected_limits)
-        violations += verify_excesses(summary, stated_excesses, {check.feeder: check.excesses for check in checks})
+        excesses = {check.feeder: check.excesses for check in checks if check.excesses}
+        violations += verify_excesses(summary, stated_excesses, excesses)
     return replace(report, violations=(*report.violations, *violations))
 
 

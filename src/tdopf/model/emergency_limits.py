@@ -25,16 +25,3 @@ class EmergencyLimits:
     rating_scale: float  # Multiplies each normal current limit.
     voltage_price_per_pu_h: float = DEFAULT_VOLTAGE_PRICE_PER_PU_H
     overload_price_per_mvah: float = DEFAULT_OVERLOAD_PRICE_PER_MVAH
-
-
-@dataclass(frozen=True, slots=True)
-class ExceededLimit:
-    """A row of a degraded result's violations.parquet, without its feeder."""
-
-    element: str
-    limit: str
-    value: float
-    bound: float
-    unit: str
-    emergency_bound: float
-    exceeds_emergency: bool

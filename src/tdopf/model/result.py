@@ -32,6 +32,8 @@ FEEDER_SCHEMAS: dict[str, Schema] = {
     "nodes": {"node": bytes, "vm_pu": float, "va_deg": float},
 }
 LIMITS_SCHEMA: Schema = {"element": bytes, "limit": bytes, "value": float, "bound": float, "unit": bytes}
+# The rows of one feeder in a degraded result's violations.parquet.
+EXCESS_SCHEMA: Schema = LIMITS_SCHEMA | {"emergency_bound": float, "exceeds_emergency": bool}
 # The last columns of buses.parquet, ders.parquet and limits.parquet. Earlier results lack them, and the digest and the
 # release check do not cover them.
 BUS_PRICE_SCHEMA: Schema = {"price_per_mvarh": float}
@@ -55,7 +57,8 @@ def build_feeder_tables(circuit: Circuit, solution: FeederSolution) -> Tables:
 def build_feeder_solution(tables: Tables) -> FeederSolution:
     """Invert ``build_feeder_tables``; the rows must be in the circuit's order."""
     nodes, ders = tables["nodes"], tables["ders"]
-    voltage = nodes["vm_pu"] * np.exp(1j * np.radians(nodes["va_deg"]))
+    voltage, angle = np.empty(len(nodes["va_deg"]), np.complex128), nodes["va_deg"] * (np.pi / 180)
+    voltage.real, voltage.imag = nodes["vm_pu"] * np.cos(angle), nodes["vm_pu"] * np.sin(angle)
     return FeederSolution(voltage, ders["p_kw"], ders["q_kvar"], tables["devices"]["setting"])
 
 

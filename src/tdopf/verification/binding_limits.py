@@ -1,12 +1,20 @@
-"""The comparison of a result's stated binding limits with the recomputed ones."""
+"""The comparison of a result's stated binding or exceeded limits with the recomputed ones."""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.result import LIMITS_SCHEMA, Columns
-from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings, Violation
+from tdopf.model.result import LIMITS_SCHEMA, Columns, Schema
+from tdopf.verification.findings import TOLERANCE_PU, Elements, Findings, RowCollector, Violation
 
-_NUMBER_COLUMNS = ("value", "bound")
-_NO_ROWS: Columns = {name: np.empty(0, column_type) for name, column_type in LIMITS_SCHEMA.items()}
+
+class LimitTable(NamedTuple):
+    name: str
+    limit_prefix: str  # Of the violation that a wrong number is.
+    schema: Schema
+
+
+_BINDING_TABLE = LimitTable("limits", "binding", LIMITS_SCHEMA)
 
 
 def verify_binding_limits(stated: dict[str, Columns], expected: dict[str, Columns]) -> list[Violation]:
@@ -14,19 +22,29 @@ def verify_binding_limits(stated: dict[str, Columns], expected: dict[str, Column
     return [
         violation
         for feeder in expected | stated
-        for violation in _compare_rows(feeder or None, stated.get(feeder, _NO_ROWS), expected.get(feeder, _NO_ROWS))
+        for violation in compare_rows(_BINDING_TABLE, feeder or None, stated.get(feeder), expected.get(feeder))
     ]
 
 
-def _compare_rows(feeder: str | None, stated: Columns, expected: Columns) -> list[Violation]:
+@np.errstate(all="ignore")
+def compare_rows(
+    table: LimitTable, feeder: str | None, stated: Columns | None, expected: Columns | None
+) -> list[Violation]:
+    """Match the rows by their text and flags, and compare their numbers. None stands for no rows."""
+    no_rows = RowCollector(table.schema).get_columns()
+    stated, expected = stated or no_rows, expected or no_rows
     findings, elements = Findings(feeder), Elements(_build_row_keys(expected))
-    rows = findings.align_rows("limits", {"key": _build_row_keys(stated), **stated}, elements)
-    if not findings.violations:
-        for name in _NUMBER_COLUMNS:
-            error = (rows[name] - expected[name]) / np.maximum(np.abs(expected["bound"]), 1)
-            findings.check_errors(elements, f"binding_{name}", error, TOLERANCE_PU, "relative")
+    keys = {"key": _build_row_keys(stated), "row": np.arange(len(stated["element"]))}
+    order = findings.align_rows(table.name, keys, elements)["row"]
+    number_columns = [name for name, column_type in table.schema.items() if column_type is float]
+    for name in [] if findings.violations else number_columns:
+        values = stated[name][order]
+        error = (values - expected[name]) / np.maximum(np.abs(expected["bound"]), 1)
+        error[values == expected[name]] = 0  # An emergency bound can be infinite.
+        findings.check_errors(elements, f"{table.limit_prefix}_{name}", error, TOLERANCE_PU, "relative")
     return findings.violations
 
 
 def _build_row_keys(rows: Columns) -> np.ndarray:
-    return rows["element"] + b" " + rows["limit"] + b" in " + rows["unit"]
+    suffix = np.where(rows.get("exceeds_emergency", False), b" beyond its emergency limit", b"")
+    return rows["element"] + b" " + rows["limit"] + b" in " + rows["unit"] + suffix

@@ -28,9 +28,9 @@ def compute_followed_voltages(ders: Ders, voltage_pu: ComplexArray) -> ComplexAr
 
 def compute_der_port_kva(ders: Ders, solution: FeederSolution) -> ComplexArray:
     """Return the power that each DER port delivers."""
-    port_counts = np.diff(ders.offset)
-    kva: ComplexArray = np.repeat((solution.der_p_kw + 1j * solution.der_q_kvar) / port_counts, port_counts)
-    if ders.is_balanced.any():
+    port_counts = ders.offset[1:] - ders.offset[:-1]
+    kva: ComplexArray = ((solution.der_p_kw + 1j * solution.der_q_kvar) / port_counts).repeat(port_counts)
+    if np.count_nonzero(ders.is_balanced):
         balanced = list_balanced_ports(ders)
         voltage = compute_port_voltages(ders.port, solution.voltage_pu)[balanced]
         kva[balanced] *= voltage / (voltage @ POSITIVE_SEQUENCE.T)

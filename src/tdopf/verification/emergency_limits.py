@@ -1,17 +1,19 @@
 """The release check of a feeder that may exceed its normal limits."""
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from math import isclose
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.model.emergency_limits import EmergencyLimits, ExceededLimit
-from tdopf.verification.findings import RELATIVE_TOLERANCE, TOLERANCE_PU, Elements, Violation
+from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.model.result import EXCESS_SCHEMA, Columns
+from tdopf.verification.binding_limits import LimitTable, compare_rows
+from tdopf.verification.findings import RELATIVE_TOLERANCE, TOLERANCE_PU, Elements, RowCollector, Violation
 
-Excesses = Mapping[str, Sequence[ExceededLimit]]  # By feeder.
+Excesses = Mapping[str, Columns]  # By feeder, in EXCESS_SCHEMA.
+
+_EXCESS_TABLE = LimitTable("violations", "violation", EXCESS_SCHEMA)
 
 
 class ExcessRecorder:
@@ -19,7 +21,11 @@ class ExcessRecorder:
 
     def __init__(self, limits: EmergencyLimits) -> None:
         self._limits = limits
-        self.rows: list[ExceededLimit] = []
+        self._rows = RowCollector(EXCESS_SCHEMA)
+
+    def get_excesses(self) -> Columns | None:
+        columns = self._rows.get_columns()
+        return columns if len(columns["value"]) else None
 
     def record_voltages(
         self, ports: Elements, voltage_pu: FloatArray, lower: FloatArray, upper: FloatArray
@@ -45,28 +51,20 @@ class ExcessRecorder:
         tolerance: FloatArray | float,
     ) -> FloatArray:
         sign = -1.0 if limit.endswith("_min") else 1.0
-        value, normal, emergency = np.broadcast_arrays(value, normal, emergency)
-        is_exceeded, exceeds_emergency = sign * (value - normal) > tolerance, sign * (value - emergency) > tolerance
-        self.rows += [
-            ExceededLimit(
-                elements.get_name(index),
-                limit,
-                float(value[index]),
-                float(normal[index]),
-                unit,
-                float(emergency[index]),
-                bool(exceeds_emergency[index]),
-            )
-            for index in np.flatnonzero(is_exceeded).tolist()
-        ]
+        is_exceeded = sign * (value - normal) > tolerance
+        if not len(indices := is_exceeded.nonzero()[0]):
+            return normal
+        exceeds_emergency = sign * (value - emergency) > tolerance
+        bounds = {"bound": normal, "emergency_bound": emergency, "exceeds_emergency": exceeds_emergency}
+        self._rows.add_rows(elements, indices, limit=limit, value=value, unit=unit, **bounds)
         enforced = np.where(is_exceeded, emergency, normal)
         return np.where(exceeds_emergency, sign * np.inf, enforced)
 
 
 def summarize_excesses(excesses: Excesses) -> dict[str, Any]:
     """Return the fields of summary.json that describe ``excesses``."""
-    count = sum(map(len, excesses.values()))
-    emergency_count = sum(any(row.exceeds_emergency for row in rows) for rows in excesses.values())
+    count = sum(len(rows["value"]) for rows in excesses.values())
+    emergency_count = sum(bool(np.count_nonzero(rows["exceeds_emergency"])) for rows in excesses.values())
     return {"degraded": count > 0, "violation_count": count, "emergency_feeder_count": emergency_count}
 
 
@@ -78,22 +76,5 @@ def verify_excesses(summary: Mapping[str, Any], stated: Excesses, expected: Exce
         if summary.get(name, 0) != value
     ]
     for feeder in sorted(stated.keys() | expected.keys()):
-        violations += _compare_rows(feeder, stated.get(feeder, ()), expected.get(feeder, ()))[:1]
+        violations += compare_rows(_EXCESS_TABLE, feeder, stated.get(feeder), expected.get(feeder))[:1]
     return violations
-
-
-def _compare_rows(feeder: str, stated: Sequence[ExceededLimit], expected: Sequence[ExceededLimit]) -> list[Violation]:
-    def get_key(row: ExceededLimit) -> tuple[str, str, str, bool]:
-        return row.element, row.limit, row.unit, row.exceeds_emergency
-
-    stated_keys, expected_keys = Counter(map(get_key, stated)), Counter(map(get_key, expected))
-    problems = [(key, "missing_row") for key in expected_keys - stated_keys]
-    problems += [(key, "unknown_row") for key in stated_keys - expected_keys]
-    if not problems:
-        problems = [
-            (get_key(first), f"violation_{name}")
-            for first, second in zip(sorted(stated, key=get_key), sorted(expected, key=get_key), strict=True)
-            for name in ("value", "bound", "emergency_bound")
-            if not isclose(getattr(first, name), getattr(second, name), rel_tol=TOLERANCE_PU)
-        ]
-    return [Violation(feeder, f"{key[0]} {key[1]}", limit, None, detail="in violations") for key, limit in problems]

@@ -4,18 +4,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.model.circuit import GROUND, Circuit, compute_base_ratios
+from tdopf.model.arrays import FloatArray
+from tdopf.model.circuit import GROUND, Circuit
 from tdopf.model.conditions import get_device_names
-from tdopf.model.emergency_limits import ExceededLimit
-from tdopf.model.feeder_limits import compute_voltage_bounds
 from tdopf.model.grid import Feeder, FeederConditions
-from tdopf.model.ratings import describe_rating, scale_ratings
 from tdopf.model.result import Columns, Tables, build_feeder_solution
-from tdopf.model.solution import FeederSolution
 from tdopf.verification.emergency_limits import ExcessRecorder
+from tdopf.verification.feeder_limits import check_currents, check_ders, check_voltage_limits
 from tdopf.verification.findings import (
-    RELATIVE_TOLERANCE,
     SETTING_TOLERANCE,
     TOLERANCE_PU,
     Elements,
@@ -26,9 +22,6 @@ from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
 from tdopf.verification.secondary_costs import compute_control_cost, compute_operation_cost
 from tdopf.verification.sparse import SparsePattern
-
-_MIN_CHECKED_LOADING = 0.99  # A current below this fraction of its limit neither violates it nor binds.
-_SMALLEST_DER_BASE_KVA = 1e-3  # Gives a DER with all limits at zero a tolerance above rounding error.
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,7 +43,7 @@ class FeederCheck:
     feeder: str
     violations: tuple[Violation, ...]
     totals: FeederTotals | None  # None if violations in the rows prevent evaluating the equations.
-    excesses: tuple[ExceededLimit, ...] = ()  # Over the normal limits, where the policy admits that.
+    excesses: Columns | None = None  # The exceeded normal limits, if any, in EXCESS_SCHEMA.
 
 
 @np.errstate(all="ignore")
@@ -75,7 +68,7 @@ def verify_feeder(
         "nodes": Elements(circuit.nodes.name, "node."),
     }
     tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
-    if not findings.violations:
+    if not findings.violations and len(conditions.device_setting):
         _check_devices(findings, circuit, conditions, expected["devices"], tables["devices"]["setting"])
     totals = None
     if not findings.violations and not conditions.in_service:
@@ -85,9 +78,9 @@ def verify_feeder(
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
-        _check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
-        _check_currents(findings, circuit, conditions, flow, recorder)
-        _check_ders(findings, circuit, conditions, solution)
+        check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
+        check_currents(findings, circuit, conditions, flow, recorder)
+        check_ders(findings, circuit, conditions, solution)
         low, high = flow.draw_range_mva
         der_mw = solution.der_p_kw / 1e3
         totals = FeederTotals(
@@ -100,7 +93,7 @@ def verify_feeder(
             max_voltage_error_pu=float(flow.voltage_error_pu.max()),
             max_limit_violation_pu=findings.max_limit_violation_pu,
         )
-    excesses = tuple(recorder.rows) if recorder else ()
+    excesses = recorder.get_excesses() if recorder else None
     return FeederCheck(feeder.name, tuple(findings.violations), totals, excesses), findings.get_binding_limits()
 
 
@@ -135,7 +128,7 @@ def _check_devices(
     findings: Findings, circuit: Circuit, conditions: FeederConditions, devices: Elements, setting: FloatArray
 ) -> None:
     lowest, highest = conditions.device_setting_min, conditions.device_setting_max
-    findings.check_errors(devices, "move_limit", setting - np.clip(setting, lowest, highest), SETTING_TOLERANCE, "")
+    findings.check_errors(devices, "move_limit", setting - setting.clip(lowest, highest), SETTING_TOLERANCE, "")
     # A fixed device stays at its present setting, whole or not. The bounds of any other device are whole positions.
     step = np.array([regulator.tap_step for regulator in circuit.regulators] + [1.0] * len(circuit.capacitors))
     first = np.array([regulator.tap_min for regulator in circuit.regulators] + [0.0] * len(circuit.capacitors))
@@ -149,78 +142,8 @@ def _check_equations(findings: Findings, circuit: Circuit, flow: PowerFlow, base
     # Voltages between nodes are exact even where rounding leaves the voltages to ground undetermined.
     limits = circuit.voltage_limits
     joins_nodes = limits.port[:, 1] != GROUND
-    if len(port := limits.port[joins_nodes]):
+    if len(port := limits.port.compress(joins_nodes, axis=0)):
         error = np.abs(compute_port_voltages(port, flow.correction_pu)) / limits.nominal_pu[joins_nodes]
         findings.check_errors(Elements(nodes.keys, "node.", port), "power_flow_voltage", error, TOLERANCE_PU, "pu")
     findings.check_errors(nodes, "p_balance", flow.mismatch_mva.real, TOLERANCE_PU * base_mva, "MW")
     findings.check_errors(nodes, "q_balance", flow.mismatch_mva.imag, TOLERANCE_PU * base_mva, "Mvar")
-
-
-def _check_voltage_limits(
-    findings: Findings,
-    circuit: Circuit,
-    conditions: FeederConditions,
-    voltage_pu: ComplexArray,
-    recorder: ExcessRecorder | None,
-) -> None:
-    limits = circuit.voltage_limits
-    magnitude = np.abs(compute_port_voltages(limits.port, voltage_pu)) / limits.nominal_pu
-    lower, upper = compute_voltage_bounds(conditions)
-    ports = Elements(circuit.nodes.name, "node.", limits.port)
-    bounds = recorder.record_voltages(ports, magnitude, lower, upper) if recorder else (lower, upper)
-    findings.check_bounds(ports, "voltage", magnitude, bounds, "pu")
-
-
-def _check_currents(
-    findings: Findings, circuit: Circuit, conditions: FeederConditions, flow: PowerFlow, recorder: ExcessRecorder | None
-) -> None:
-    """Check the conductor ends that are near their limit; an element is reported once, by its most loaded end."""
-    derated = circuit if conditions.rating_scale is None else scale_ratings(circuit, conditions.rating_scale)
-    lines, rated = derated.lines, derated.elements.rated
-    line_max = np.repeat(
-        [lines.current_max_pu, lines.current_max_pu * compute_base_ratios(circuit)], np.diff(lines.offset), axis=1
-    ).ravel()
-    loading = np.concatenate(
-        (np.abs(flow.terminal_current_pu[: len(line_max)]) / line_max, np.abs(flow.rated_current_amps) / rated.max_amps)
-    )
-    loading /= conditions.ampacity_scale
-    terminal = np.flatnonzero(~(loading < _MIN_CHECKED_LOADING))
-    if not len(terminal):
-        return
-    terminal = terminal[np.argsort(-loading[terminal], kind="stable")]
-    line_count = len(lines.name)
-    line = np.tile(np.repeat(np.arange(line_count), np.diff(lines.offset)), 2)
-    owner, first = np.unique(np.append(line, line_count + rated.element_index)[terminal], return_index=True)
-    terminal = terminal[first]
-    rating_index = np.append(line, line_count + np.arange(len(rated.max_amps)))[terminal]
-    line_max_amps = line_max * 1e3 / circuit.nodes.base_kv[np.append(lines.from_node, lines.to_node)]
-    limit_a = np.append(line_max_amps, rated.max_amps)[terminal] * conditions.ampacity_scale
-    elements = Elements(np.concatenate((lines.name, circuit.elements.name)), key_index=owner)
-    current_a = loading[terminal] * limit_a
-    findings.check_bounds(
-        elements,
-        "current",
-        current_a,
-        (None, recorder.record_currents(elements, current_a, limit_a) if recorder else limit_a),
-        "A",
-        base=limit_a,
-        tolerance=RELATIVE_TOLERANCE,
-        describe_bound=lambda index: describe_rating(circuit, rating_index[index], conditions.rating_scale),
-    )
-
-
-def _check_ders(findings: Findings, circuit: Circuit, conditions: FeederConditions, solution: FeederSolution) -> None:
-    """Check DER limits relative to the DER's size: its kVA rating, or a generator's largest finite limit."""
-    ders, p, q = circuit.ders, solution.der_p_kw, solution.der_q_kvar
-    sizes = np.abs((ders.nominal_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar))
-    largest_limit = sizes.max(axis=0, where=np.isfinite(sizes), initial=0.0)
-    base = np.maximum(np.where(np.isfinite(ders.rating_kva), ders.rating_kva, largest_limit), _SMALLEST_DER_BASE_KVA)
-    names = Elements(ders.name)
-    for quantity, value, bounds, unit in (
-        ("p", p, (conditions.der_p_min_kw, conditions.der_p_max_kw), "kW"),
-        ("q", q, (conditions.der_q_min_kvar, conditions.der_q_max_kvar), "kvar"),
-        ("apparent_power", np.hypot(p, q), (None, ders.rating_kva), "kVA"),
-    ):
-        findings.check_bounds(
-            names, quantity, value, bounds, unit, base=base, tolerance=RELATIVE_TOLERANCE, list_binding=False
-        )

@@ -1,13 +1,16 @@
 """The tolerances of the release check, and what it finds: violations and binding limits."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.model.result import LIMITS_SCHEMA, Columns
+from tdopf.model.circuit import GROUND
+from tdopf.model.result import LIMITS_SCHEMA, Columns, Schema
 
 TOLERANCE_PU = 1e-6  # Voltages; powers on the transmission case's baseMVA; angles in radians.
 RELATIVE_TOLERANCE = 1e-5  # Currents and DER limits.
@@ -18,7 +21,7 @@ MAX_KKT_TOLERANCE = 1e-4
 SETTING_TOLERANCE = 1e-9  # Tap ratios and capacitor step counts.
 
 # An interior-point solution stops short of an active limit, so a limit binds within this many tolerances.
-_BINDING_TOLERANCE_FACTOR = 10
+BINDING_TOLERANCE_FACTOR = 10
 _MAX_VIOLATIONS_PER_LIMIT = 10  # The worst are kept, for each feeder and for the transmission network.
 
 
@@ -48,9 +51,38 @@ class Elements:
     prefix: str = ""
     key_index: np.ndarray | None = None
 
+    def list_names(self, indices: np.ndarray | list[int]) -> list[bytes]:
+        prefix, rows = self.prefix.encode(), indices if self.key_index is None else self.key_index[indices]
+        keys = self.keys[rows].tolist()
+        if np.ndim(rows) == 1:
+            template = prefix + (b"%b" if self.keys.dtype.kind == "S" else b"%d")
+            return [template % key for key in keys]
+        ports = zip(keys, (np.asarray(rows)[:, 1] == GROUND).tolist(), strict=True)
+        return [
+            prefix + first if is_grounded else prefix + first + b"-" + second for (first, second), is_grounded in ports
+        ]
+
     def get_name(self, index: int) -> str:
-        indices = [index] if self.key_index is None else np.atleast_1d(self.key_index[index]).tolist()
-        return self.prefix + "-".join(_format_key(self.keys[k]) for k in indices if k >= 0)
+        return self.list_names([index])[0].decode(errors="replace")
+
+
+class RowCollector:
+    """Joins groups of rows into the columns of ``schema``."""
+
+    def __init__(self, schema: Schema) -> None:
+        self._schema = schema
+        self._columns: dict[str, list[Any]] = {name: [] for name in schema}
+
+    def add_rows(self, elements: Elements, indices: np.ndarray, **columns: np.ndarray | str) -> None:
+        """Add the entries ``indices`` of ``columns``, in which a string is the value of every row."""
+        self._columns["element"] += elements.list_names(indices)
+        for name, values in columns.items():
+            self._columns[name] += (
+                [values.encode()] * len(indices) if isinstance(values, str) else values[indices].tolist()
+            )
+
+    def get_columns(self) -> Columns:
+        return {name: np.array(values, self._schema[name]) for name, values in self._columns.items()}
 
 
 def _format_key(key: object) -> str:
@@ -64,7 +96,7 @@ class Findings:
         self.feeder = feeder
         self.violations: list[Violation] = []
         self.max_limit_violation_pu = 0.0
-        self._binding_rows: list[tuple[bytes, bytes, float, float, bytes]] = []
+        self._binding_rows = RowCollector(LIMITS_SCHEMA)
 
     def add_violation(
         self, element: str, limit: str, amount: float | None = None, unit: str = "", detail: str = ""
@@ -84,7 +116,7 @@ class Findings:
         elements: Elements,
         quantity: str,
         value: FloatArray,
-        bounds: tuple[FloatArray | float | None, FloatArray | float],
+        bounds: tuple[FloatArray | None, FloatArray],
         unit: str,
         *,
         base: FloatArray | float = 1.0,
@@ -93,25 +125,22 @@ class Findings:
         describe_bound: Callable[[int], str] | None = None,
     ) -> None:
         """Require ``value`` to be within ``tolerance * base`` of the lower and upper ``bounds``."""
-        for limit, sign, bound in ((f"{quantity}_min", -1, bounds[0]), (f"{quantity}_max", 1, bounds[1])):
-            if bound is None:
+        for side, bound in zip(("min", "max"), bounds, strict=True):
+            if bound is None or not len(value):
                 continue
-            excess_pu = (value - bound) / (sign * base)
-            largest = float(excess_pu.max(initial=-np.inf))
+            limit, excess_pu = f"{quantity}_{side}", (value - bound if side == "max" else bound - value) / base
+            largest = _find_largest(excess_pu)
             self.max_limit_violation_pu = max(self.max_limit_violation_pu, largest)
-            threshold = -_BINDING_TOLERANCE_FACTOR * tolerance if list_binding else tolerance
+            threshold = -BINDING_TOLERANCE_FACTOR * tolerance if list_binding else tolerance
             if largest < threshold:
                 continue
-            bound = np.broadcast_to(bound, value.shape)
             for index in _select_worst(excess_pu, tolerance):
                 amount = abs(float(value[index] - bound[index]))
                 detail = f"value {value[index]:.9g}, limit {bound[index]:.9g}"
                 detail += f"; {describe_bound(index)}" if describe_bound else ""
                 self.add_violation(elements.get_name(index), limit, amount, unit, detail)
-            self._binding_rows += [
-                (elements.get_name(index).encode(), limit.encode(), value[index], bound[index], unit.encode())
-                for index in np.flatnonzero(excess_pu >= threshold).tolist()
-            ]
+            (binding,) = (excess_pu >= threshold).nonzero()
+            self._binding_rows.add_rows(elements, binding, limit=limit, value=value, bound=bound, unit=unit)
 
     def align_rows(self, table_name: str, columns: Columns, expected: Elements) -> Columns:
         """Return the rows in the order of ``expected.keys``, matched on the first column.
@@ -120,11 +149,11 @@ class Findings:
         """
         keys = next(iter(columns.values()))
         for name, values in columns.items():
-            if values.dtype.kind == "f" and not np.isfinite(values).all():
+            if values.dtype.kind == "f" and not math.isfinite(values.dot(values)):
                 for index in np.flatnonzero(~np.isfinite(values))[:_MAX_VIOLATIONS_PER_LIMIT]:
                     element = expected.prefix + _format_key(keys[index])
                     self.add_violation(element, "non_finite_value", detail=f"{name} is {values[index]} in {table_name}")
-        if np.array_equal(keys, expected.keys):
+        if keys is expected.keys or np.array_equal(keys, expected.keys):
             return columns
         actual_counts, expected_counts = Counter(keys.tolist()), Counter(expected.keys.tolist())
         missing, surplus = expected_counts - actual_counts, actual_counts - expected_counts
@@ -137,14 +166,16 @@ class Findings:
         return {name: values[order] for name, values in columns.items()}
 
     def get_binding_limits(self) -> Columns:
-        return {
-            name: np.array([row[position] for row in self._binding_rows], column_type)
-            for position, (name, column_type) in enumerate(LIMITS_SCHEMA.items())
-        }
+        return self._binding_rows.get_columns()
+
+
+def _find_largest(values: FloatArray) -> float:
+    """Return the maximum, which is NaN if any value is. ``argmax`` has a fifth of the overhead of ``max``."""
+    return values.item(values.argmax())
 
 
 def _select_worst(excess: FloatArray, tolerance: float) -> list[int]:
-    if excess.max(initial=0.0) <= tolerance:
+    if not len(excess) or _find_largest(excess) <= tolerance:
         return []
     indices = np.flatnonzero(~(excess <= tolerance))
     return indices[np.argsort(-excess[indices])[:_MAX_VIOLATIONS_PER_LIMIT]].tolist()

@@ -10,12 +10,11 @@ import numpy as np
 from numba import njit
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
-from tdopf.model.circuit import Loads
+from tdopf.model.circuit import GROUND, Loads
 
 # Within this distance of an edge where a model jumps, any power between the two sides satisfies the model.
 EDGE_WIDTH_PU = 1e-4
 
-_GROUND_VOLTAGE = np.zeros(1, np.complex128)
 _DIFFERENCE_STEP_PU = 1e-7
 _SMALLEST_RELATIVE_JUMP = 1e-12
 _BELOW_VLOW, _BELOW_VMIN, _IN_BAND, _ABOVE_VMAX = range(4)
@@ -84,18 +83,19 @@ def _evaluate_ports(
     rated_voltage: FloatArray,
     edge_arrays: tuple[FloatArray, FloatArray, FloatArray],
     parameters: FloatArray,
-    nominal_kva: ComplexArray,
-    magnitude: FloatArray,
+    nominal_kva: FloatArray,
+    voltage: ComplexArray,
 ) -> ComplexArray:
     """Return the fields of ``PortLoads`` as rows."""
-    result = np.empty((3, len(magnitude)), np.complex128)
+    result = np.empty((3, len(voltage)), np.complex128)
     for load in range(len(model)):
         edges = (edge_arrays[0][load], edge_arrays[1][load], edge_arrays[2][load])
         row = parameters[load]
         c = (row[0], row[1], row[2], row[3], row[4], row[5], row[6])
-        nominal = nominal_kva[load] * (1e-3 / (offset[load + 1] - offset[load]))
+        share, inverse_rating = 1e-3 / (offset[load + 1] - offset[load]), 1 / rated_voltage[load]
+        p_mw, q_mvar = share * nominal_kva[0, load], share * nominal_kva[1, load]
         for port in range(offset[load], offset[load + 1]):
-            u = magnitude[port] / rated_voltage[load]
+            u = np.sqrt(voltage[port].real ** 2 + voltage[port].imag ** 2) / rated_voltage[load]
             region = _find_region(u, *edges)
             value = _compute_factors(model[load], region, u, edges, c)
             change = _compute_factors(model[load], region, u + _DIFFERENCE_STEP_PU, edges, c) - value
@@ -107,31 +107,38 @@ def _evaluate_ports(
                     difference -= _compute_factors(model[load], region, edge, edges, c)
                     if abs(difference) > _SMALLEST_RELATIVE_JUMP:
                         jump = _compute_factors(model[load], other_region, u, edges, c) - value
-            for field, factors in enumerate((value, change * (1 / _DIFFERENCE_STEP_PU / rated_voltage[load]), jump)):
-                result[field, port] = complex(nominal.real * factors.real, nominal.imag * factors.imag)
+            scale = inverse_rating * (1 / _DIFFERENCE_STEP_PU)
+            result[0, port] = complex(p_mw * value.real, q_mvar * value.imag)
+            result[1, port] = complex(p_mw * scale * change.real, q_mvar * scale * change.imag)
+            result[2, port] = complex(p_mw * jump.real, q_mvar * jump.imag)
     return result
+
+
+@njit(cache=True, nogil=True)
+def _subtract_ends(port: IndexArray, voltage_pu: ComplexArray) -> ComplexArray:
+    across = np.empty(len(port), np.complex128)
+    for k in range(len(port)):
+        first, second = port[k, 0], port[k, 1]
+        across[k] = (0j if first == GROUND else voltage_pu[first]) - (0j if second == GROUND else voltage_pu[second])
+    return across
 
 
 def compute_port_voltages(port: IndexArray, voltage_pu: ComplexArray) -> ComplexArray:
     """Return the voltage across each port."""
-    ends: ComplexArray = np.concatenate((voltage_pu, _GROUND_VOLTAGE)).take(port)  # GROUND is index -1.
-    return ends[:, 0] - ends[:, 1]
+    return _subtract_ends(np.ascontiguousarray(port, np.int32), np.ascontiguousarray(voltage_pu, np.complex128))
 
 
-def evaluate_loads(loads: Loads, load_kw: FloatArray, load_kvar: FloatArray, voltage_pu: ComplexArray) -> PortLoads:
-    """Evaluate every load port at the node voltages ``voltage_pu``."""
-    magnitude = np.abs(compute_port_voltages(loads.port, voltage_pu))
-    edges = (loads.vlow_pu, loads.vmin_pu, loads.vmax_pu)
-    nominal_kva = load_kw + 1j * load_kvar
-    return PortLoads(
-        *_evaluate_ports(
-            loads.offset, loads.model, loads.rated_voltage_pu, edges, loads.parameters, nominal_kva, magnitude
-        )
+def evaluate_loads(loads: Loads, load_kw: FloatArray, load_kvar: FloatArray, port_voltage: ComplexArray) -> PortLoads:
+    """Evaluate every load port at its entry of ``port_voltage``."""
+    edges, nominal_kva = (loads.vlow_pu, loads.vmin_pu, loads.vmax_pu), np.array((load_kw, load_kvar), float)
+    fields = _evaluate_ports(
+        loads.offset, loads.model, loads.rated_voltage_pu, edges, loads.parameters, nominal_kva, port_voltage
     )
+    return PortLoads(fields[0], fields[1], fields[2])
 
 
 def compute_port_powers(
     loads: Loads, load_kw: FloatArray, load_kvar: FloatArray, voltage_pu: ComplexArray
 ) -> ComplexArray:
     """Return the power that each load port consumes, in MVA."""
-    return evaluate_loads(loads, load_kw, load_kvar, voltage_pu).power
+    return evaluate_loads(loads, load_kw, load_kvar, compute_port_voltages(loads.port, voltage_pu)).power

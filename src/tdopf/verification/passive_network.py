@@ -14,27 +14,32 @@ from tdopf.model.circuit import Circuit, compute_base_ratios
 STIFF_ADMITTANCE_PU = 1e3
 
 _compile = njit(cache=True, nogil=True, error_model="numpy")
+# Kernels index with unsigned integers, for which Numba omits the test for a negative index.
+_ONE = np.uintp(1)
 
 
 @_compile
-def _multiply_blocks(offset: IndexArray, matrices: ComplexArray, vector: ComplexArray) -> ComplexArray:
-    product = np.zeros(len(vector), np.complex128)
-    entry = 0
+def _multiply_blocks(
+    offset: IndexArray, node: IndexArray, matrices: ComplexArray, voltage: ComplexArray, product: ComplexArray
+) -> None:
+    entry = np.uintp(0)
     for block in range(len(offset) - 1):
-        for i in range(offset[block], offset[block + 1]):
-            for j in range(offset[block], offset[block + 1]):
-                product[i] += matrices[entry] * vector[j]
-                entry += 1
-    return product
+        terminals = range(np.uintp(offset[block]), np.uintp(offset[block + 1]))
+        for i in terminals:
+            total = 0j
+            for j in terminals:
+                total += matrices[entry] * voltage[np.uintp(node[j])]
+                entry += _ONE
+            product[i] = total
 
 
 @_compile
 def _invert_blocks(offset: IndexArray, matrices: ComplexArray) -> ComplexArray:
     """Invert by Gauss-Jordan elimination; the impedance matrix of a passive line needs no pivoting."""
     a = matrices.copy()
-    start = 0
+    start = np.uintp(0)
     for block in range(len(offset) - 1):
-        size = offset[block + 1] - offset[block]
+        size = np.uintp(offset[block + 1] - offset[block])
         for k in range(size):
             pivot_row = start + k * size
             pivot = a[pivot_row + k]
@@ -68,15 +73,41 @@ def _list_block_entries(offset: IndexArray, row_node: IndexArray, column_node: I
 def _sum_magnitudes(offset: IndexArray, matrices: ComplexArray) -> FloatArray:
     """Return the sum of ``|real| + |imaginary|`` over each matrix row."""
     sums = np.empty(offset[-1])
-    entry = 0
+    entry = np.uintp(0)
     for block in range(len(offset) - 1):
-        for i in range(offset[block], offset[block + 1]):
+        terminals = range(np.uintp(offset[block]), np.uintp(offset[block + 1]))
+        for i in terminals:
             total = 0.0
-            for _ in range(offset[block], offset[block + 1]):
+            for _ in terminals:
                 total += abs(matrices[entry].real) + abs(matrices[entry].imag)
-                entry += 1
+                entry += _ONE
             sums[i] = total
     return sums
+
+
+@_compile
+def _list_admittances(
+    offset: IndexArray,
+    base_ratio: FloatArray,
+    series: ComplexArray,
+    shunt: ComplexArray,
+    element_admittance: ComplexArray,
+    source_admittance: ComplexArray,
+) -> ComplexArray:
+    values = np.empty(4 * len(series) + len(element_admittance) + len(source_admittance), np.complex128)
+    line_values, entry = values[: 4 * len(series)].reshape(4, len(series)), np.uintp(0)
+    for line, ratio in enumerate(base_ratio):
+        for _ in range((offset[line + 1] - offset[line]) ** 2):
+            own, mutual = series[entry] + shunt[entry], series[entry]
+            line_values[0, entry], line_values[1, entry] = own, complex(ratio**2 * own.real, ratio**2 * own.imag)
+            line_values[2, entry] = line_values[3, entry] = complex(-ratio * mutual.real, -ratio * mutual.imag)
+            entry += _ONE
+    entry = np.uintp(line_values.size)
+    for admittance in (element_admittance, source_admittance):
+        for value in admittance:
+            values[entry] = value
+            entry += _ONE
+    return values
 
 
 @_compile
@@ -88,21 +119,22 @@ def _compute_line_currents(
     series_admittance: ComplexArray,
     end_admittance: ComplexArray,
     voltage: ComplexArray,
-) -> ComplexArray:
-    """Return the currents at the from ends, then at the to ends."""
-    current = np.empty(2 * len(from_node), np.complex128)
-    entry = 0
-    for line in range(len(offset) - 1):
-        for i in range(offset[line], offset[line + 1]):
+    current: ComplexArray,
+) -> None:
+    """Write the currents at the from ends, then at the to ends."""
+    to_current, entry = current[len(from_node) :], np.uintp(0)
+    for line, ratio in enumerate(base_ratio):
+        conductors = range(np.uintp(offset[line]), np.uintp(offset[line + 1]))
+        for i in conductors:
             series = from_shunt = to_shunt = 0j
-            for j in range(offset[line], offset[line + 1]):
-                from_voltage, to_voltage = voltage[from_node[j]], base_ratio[line] * voltage[to_node[j]]
+            for j in conductors:
+                from_voltage, to_voltage = voltage[np.uintp(from_node[j])], voltage[np.uintp(to_node[j])]
+                to_voltage = complex(ratio * to_voltage.real, ratio * to_voltage.imag)
                 series += series_admittance[entry] * (from_voltage - to_voltage)
                 from_shunt += end_admittance[entry] * from_voltage
                 to_shunt += end_admittance[entry] * to_voltage
-                entry += 1
-            current[i], current[len(from_node) + i] = from_shunt + series, base_ratio[line] * (to_shunt - series)
-    return current
+                entry += _ONE
+            current[i], to_current[i] = from_shunt + series, ratio * (to_shunt - series)
 
 
 @_compile
@@ -110,46 +142,40 @@ def _multiply_rows(
     offset: IndexArray, node: IndexArray, row_element: IndexArray, rows: ComplexArray, voltage: ComplexArray
 ) -> ComplexArray:
     """Multiply each of the concatenated ``rows`` by the voltages of its element's nodes."""
-    product = np.zeros(len(row_element), np.complex128)
-    entry = 0
+    product, entry = np.empty(len(row_element), np.complex128), np.uintp(0)
     for row, element in enumerate(row_element):
-        for terminal in range(offset[element], offset[element + 1]):
-            product[row] += rows[entry] * voltage[node[terminal]]
-            entry += 1
+        total = 0j
+        for terminal in range(np.uintp(offset[element]), np.uintp(offset[element + 1])):
+            total += rows[entry] * voltage[np.uintp(node[terminal])]
+            entry += _ONE
+        product[row] = total
     return product
 
 
-def _compute_rated_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:
-    rated = circuit.elements.rated
-    moved = [(item, tap) for item, tap in zip(circuit.regulators, device_setting, strict=False) if tap != item.tap]
-    if not moved:
-        return rated.admittance
-    admittance = rated.admittance.copy()
-    entry_element = np.repeat(rated.element_index, np.diff(circuit.elements.offset)[rated.element_index])
-    for regulator, tap in moved:
-        rows = np.tensordot(tap ** -np.arange(3.0), regulator.rated_terms, 1)
-        admittance[entry_element == regulator.element_index] = rows.ravel()
-    return admittance
+def _evaluate_terms(terms: ComplexArray, tap: float) -> ComplexArray:
+    return np.dot((1 + 0j, 1 / tap, 1 / tap**2), terms.reshape(3, -1))
 
 
-def _compute_element_admittance(circuit: Circuit, device_setting: FloatArray) -> ComplexArray:
+def _compute_element_admittances(circuit: Circuit, device_setting: FloatArray) -> tuple[ComplexArray, ComplexArray]:
+    """Return ``admittance`` and ``rated.admittance`` of ``circuit.elements`` at ``device_setting``."""
+    elements, rated = circuit.elements, circuit.elements.rated
     taps, step_counts = device_setting[: len(circuit.regulators)], device_setting[len(circuit.regulators) :]
-    matrices = {
-        regulator.element_index: np.tensordot(tap ** -np.arange(3.0), regulator.admittance_terms, 1)
-        for regulator, tap in zip(circuit.regulators, taps, strict=True)
-        if tap != regulator.tap
-    } | {
-        capacitor.element_index: capacitor.admittance_by_setting[round(step_count)]
+    moved = [(item, tap) for item, tap in zip(circuit.regulators, taps, strict=True) if tap != item.tap]
+    matrices = {item.element_index: _evaluate_terms(item.admittance_terms, tap) for item, tap in moved} | {
+        capacitor.element_index: capacitor.admittance_by_setting[round(step_count)].ravel()
         for capacitor, step_count in zip(circuit.capacitors, step_counts, strict=True)
         if step_count != capacitor.closed_step_count
     }
     if not matrices:
-        return circuit.elements.admittance
-    admittance = circuit.elements.admittance.copy()
-    ends = np.cumsum(np.diff(circuit.elements.offset) ** 2)
+        return elements.admittance, rated.admittance
+    admittance, rated_admittance = elements.admittance.copy(), rated.admittance.copy()
+    sizes = elements.offset[1:] - elements.offset[:-1]
+    ends, entry_element = (sizes * sizes).cumsum(), rated.element_index.repeat(sizes.take(rated.element_index))
     for index, matrix in matrices.items():
-        admittance[ends[index] - matrix.size : ends[index]] = matrix.ravel()
-    return admittance
+        admittance[ends[index] - len(matrix) : ends[index]] = matrix
+    for regulator, tap in moved:
+        rated_admittance[entry_element == regulator.element_index] = _evaluate_terms(regulator.rated_terms, tap)
+    return admittance, rated_admittance
 
 
 class PassiveNetwork:
@@ -157,15 +183,15 @@ class PassiveNetwork:
 
     def __init__(self, circuit: Circuit, device_setting: FloatArray) -> None:
         lines, elements, source = circuit.lines, circuit.elements, circuit.source
-        self._circuit, self._base_ratio = circuit, compute_base_ratios(circuit)
-        self._series_admittance = _invert_blocks(lines.offset, lines.impedance)
-        self._element_admittance = _compute_element_admittance(circuit, device_setting)
-        self._rated_admittance = _compute_rated_admittance(circuit, device_setting)
+        self._circuit = circuit
+        series_admittance = _invert_blocks(lines.offset, lines.impedance)
+        self._line_parameters = (compute_base_ratios(circuit), series_admittance, lines.end_admittance)
+        self._element_admittance, self._rated_admittance = _compute_element_admittances(circuit, device_setting)
         self._source_offset = np.array([0, len(source.node)], np.int32)
         self._source_admittance = _invert_blocks(self._source_offset, source.impedance.ravel())
         self.terminal_node = np.concatenate((lines.from_node, lines.to_node, elements.node, source.node))
 
-        line_sum = _sum_magnitudes(lines.offset, self._series_admittance)
+        line_sum = _sum_magnitudes(lines.offset, series_admittance)
         source_sum = _sum_magnitudes(self._source_offset, self._source_admittance)
         self.element_admittance_sum = _sum_magnitudes(elements.offset, self._element_admittance)
         sums = np.concatenate((line_sum, line_sum, self.element_admittance_sum, source_sum))
@@ -173,15 +199,14 @@ class PassiveNetwork:
 
     def compute_currents(self, voltage: ComplexArray, source_voltage: ComplexArray | float) -> ComplexArray:
         """Return the terminal currents. A series current is computed once, so its rounding error cancels in a sum."""
-        lines, elements, source = self._circuit.lines, self._circuit.elements, self._circuit.source
-        parameters = (self._base_ratio, self._series_admittance, lines.end_admittance)
-        return np.concatenate(
-            (
-                _compute_line_currents(lines.offset, lines.from_node, lines.to_node, *parameters, voltage),
-                _multiply_blocks(elements.offset, self._element_admittance, voltage.take(elements.node)),
-                _multiply_blocks(self._source_offset, self._source_admittance, voltage[source.node] - source_voltage),
-            )
-        )
+        lines, elements, source_node = self._circuit.lines, self._circuit.elements, self._circuit.source.node
+        current = np.empty(len(self.terminal_node), np.complex128)
+        _compute_line_currents(lines.offset, lines.from_node, lines.to_node, *self._line_parameters, voltage, current)
+        element_current = current[2 * len(lines.from_node) :]
+        _multiply_blocks(elements.offset, elements.node, self._element_admittance, voltage, element_current)
+        source_admittance = self._source_admittance.reshape(len(source_node), -1)
+        current[-len(source_node) :] = source_admittance.dot(voltage.take(source_node) - source_voltage)
+        return current
 
     def compute_rated_amps(self, voltage: ComplexArray) -> ComplexArray:
         """Return the currents of ``circuit.elements.rated``."""
@@ -192,10 +217,8 @@ class PassiveNetwork:
 
     def list_admittances(self) -> ComplexArray:
         """Return the admittance matrix's entries, in the order of ``list_admittance_entries``."""
-        lines = self._circuit.lines
-        ratio = np.repeat(self._base_ratio, np.diff(lines.offset) ** 2)
-        own, mutual = self._series_admittance + lines.end_admittance, -ratio * self._series_admittance
-        return np.concatenate((own, ratio**2 * own, mutual, mutual, self._element_admittance, self._source_admittance))
+        offset = self._circuit.lines.offset
+        return _list_admittances(offset, *self._line_parameters, self._element_admittance, self._source_admittance)
 
 
 def list_admittance_entries(circuit: Circuit) -> IndexArray:

@@ -20,6 +20,8 @@ from tdopf.verification.loads import compute_port_voltages, evaluate_loads
 from tdopf.verification.passive_network import PassiveNetwork, list_admittance_entries
 from tdopf.verification.sparse import SparsePattern, analyze_pattern, solve_sparse
 
+_EPSILON = np.spacing(1.0)
+
 
 @dataclass(frozen=True, slots=True)
 class PowerFlow:
@@ -57,28 +59,56 @@ def _differentiate_port_currents(
     return coefficients[:entry]
 
 
-@njit(cache=True, nogil=True)
-def _sum_by_node(node: IndexArray, current: ComplexArray, node_count: int) -> ComplexArray:
-    total = np.zeros(node_count, np.complex128)
+@njit(cache=True, nogil=True, error_model="numpy")
+def _build_right_hand_sides(
+    terminals: tuple[IndexArray, ComplexArray],
+    ports: tuple[IndexArray, ComplexArray, ComplexArray],
+    element_terminals: tuple[IndexArray, FloatArray],
+    node_count: int,
+) -> ComplexArray:
+    """Return the current that flows into each node, and the rounding error of its elements' admittances."""
+    sides = np.zeros((2, node_count), np.complex128)
+    node, current = terminals
     for k in range(len(node)):
-        if node[k] != GROUND:
-            total[node[k]] += current[k]
-    return total
-
-
-@njit(cache=True, nogil=True)
-def _sum_port_currents(port: IndexArray, current: ComplexArray, node_count: int) -> ComplexArray:
-    total = np.zeros(node_count + 1, np.complex128)  # GROUND is index -1.
+        sides[0, node[k]] -= current[k]
+    port, voltage, power = ports
     for k in range(len(port)):
-        total[port[k, 0]] += current[k]
-        total[port[k, 1]] -= current[k]
-    return total[:node_count]
+        port_current = power[k].conjugate() * voltage[k] * (1 / (voltage[k].real ** 2 + voltage[k].imag ** 2))
+        if port[k, 0] != GROUND:
+            sides[0, port[k, 0]] -= port_current
+        if port[k, 1] != GROUND:
+            sides[0, port[k, 1]] += port_current
+    node, admittance_sum = element_terminals
+    for k in range(len(node)):
+        sides[1, node[k]] += _EPSILON * admittance_sum[k]
+    return sides
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def _measure_errors(
+    voltage: ComplexArray,
+    inflow: ComplexArray,
+    steps: ComplexArray,
+    terminals: tuple[IndexArray, BoolArray, ComplexArray],
+) -> tuple[FloatArray, ComplexArray]:
+    """Return ``voltage_error_pu`` and ``mismatch_mva``, given the solutions ``steps`` of the two right-hand sides."""
+    error, mismatch = np.empty(len(voltage)), inflow.copy()
+    node, is_stiff, current_change = terminals
+    for k in range(len(node)):
+        if is_stiff[k]:
+            mismatch[node[k]] -= current_change[k]
+    for k in range(len(voltage)):
+        mismatch[k] = -voltage[k] * mismatch[k].conjugate()
+        correction, undetermined = steps[0, k], steps[1, k]
+        excess = np.sqrt(correction.real**2 + correction.imag**2) - np.sqrt(undetermined.real**2 + undetermined.imag**2)
+        error[k] = 0.0 if -np.inf < excess < 0 else abs(excess)  # Keeps a NaN or an overflow.
+    return error, mismatch
 
 
 def _find_uncoupled_ports(circuit: Circuit) -> BoolArray | slice:
     """Select the ports of the loads and then the DERs whose current depends on their own voltage alone."""
     ders = circuit.ders
-    if not ders.is_balanced.any():
+    if not np.count_nonzero(ders.is_balanced):
         return slice(None)
     return np.append(np.ones(len(circuit.loads.port), np.bool_), ~ders.is_balanced.repeat(np.diff(ders.offset)))
 
@@ -126,42 +156,44 @@ def solve_power_flow(
     source_voltage = source_voltage_pu * circuit.source.phasor
     current = network.compute_currents(voltage, source_voltage)
 
-    loads = evaluate_loads(circuit.loads, load_kw, load_kvar, voltage)
-    der_power = compute_der_port_kva(circuit.ders, solution) / -1e3
-    port = np.concatenate((circuit.loads.port, circuit.ders.port))
+    port, load_port_count = np.concatenate((circuit.loads.port, circuit.ders.port)), len(circuit.loads.port)
     port_voltage = compute_port_voltages(port, voltage)
+    loads = evaluate_loads(circuit.loads, load_kw, load_kvar, port_voltage[:load_port_count])
+    der_power = compute_der_port_kva(circuit.ders, solution) * -1e-3
     power: ComplexArray = np.concatenate((loads.power, der_power))
-    passive_sum = _sum_by_node(network.terminal_node, current, node_count)
-    residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
+    element_terminals = (circuit.elements.node, network.element_admittance_sum)
+    terms = ((network.terminal_node, current), (port, port_voltage, power), element_terminals, node_count)
+    sides = _build_right_hand_sides(*terms)
 
     draw_changes = (0j, 0j)
-    if len(on_edge := np.flatnonzero(loads.jump)):
+    if len(on_edge := loads.jump.nonzero()[0]):
         extra_power, draw_changes = fit_edge_powers(
-            circuit, network.is_stiff, port[on_edge], port_voltage[on_edge], loads.jump[on_edge], residual
+            circuit, network.is_stiff, port[on_edge], port_voltage[on_edge], loads.jump[on_edge], -sides[0]
         )
         power[on_edge] += extra_power
-        residual = passive_sum + _sum_port_currents(port, np.conj(power / port_voltage), node_count)
+        sides = _build_right_hand_sides(*terms)
 
-    slope, uncoupled = np.concatenate((loads.slope, 0 * der_power)), _find_uncoupled_ports(circuit)
+    slope = np.concatenate((loads.slope, np.zeros(len(der_power), np.complex128)))
+    uncoupled = _find_uncoupled_ports(circuit)
     derivatives = _differentiate_port_currents(
         port[uncoupled], port_voltage[uncoupled], power[uncoupled], slope[uncoupled]
     )
-    if circuit.ders.is_balanced.any():
-        coupled = _differentiate_balanced_currents(circuit.ders, port_voltage[len(loads.power) :], der_power)
+    if np.count_nonzero(circuit.ders.is_balanced):
+        coupled = _differentiate_balanced_currents(circuit.ders, port_voltage[load_port_count:], der_power)
         derivatives = np.vstack((derivatives, coupled))
-    rounding = _sum_by_node(circuit.elements.node, np.spacing(1.0) * network.element_admittance_sum + 0j, node_count)
-    correction, undetermined = solve_sparse(
-        pattern or analyze_jacobian(circuit), derivatives, network.list_admittances(), np.array((-residual, rounding))
-    )
+    steps = solve_sparse(pattern or analyze_jacobian(circuit), derivatives, network.list_admittances(), sides)
 
+    correction = steps[0]
     current_change = network.compute_currents(correction, 0.0)
-    residual += _sum_by_node(network.terminal_node, current_change * network.is_stiff, node_count)
+    error, mismatch = _measure_errors(
+        voltage, sides[0], steps, (network.terminal_node, network.is_stiff, current_change)
+    )
     current += current_change
     draw = -complex(np.vdot(current[-len(source_voltage) :], source_voltage))
     return PowerFlow(
         correction_pu=correction,
-        voltage_error_pu=np.maximum(np.abs(correction) - np.abs(undetermined), 0.0),
-        mismatch_mva=voltage * np.conj(residual),
+        voltage_error_pu=error,
+        mismatch_mva=mismatch,
         terminal_current_pu=current,
         rated_current_amps=network.compute_rated_amps(voltage) + network.compute_rated_amps(correction),
         draw_mva=draw,

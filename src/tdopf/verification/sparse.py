@@ -1,8 +1,9 @@
-"""A sparse LU solver for real-linear equations in complex unknowns, for graphs that are trees or nearly so.
+"""A sparse LU solver for real-linear equations in complex unknowns.
 
 A coefficient is the pair ``(f(1), f(1j))`` of a real-linear map ``f``: the two columns of a 2x2 real matrix.
-Eliminating in reverse breadth-first order removes leaves first, which fills in only along loops. The analysis
-depends on the pattern alone, so a caller can reuse it; see journal/release-check.md.
+Eliminating in reverse breadth-first order removes leaves first, which fills in only along loops; a mesh is
+eliminated by minimum degree. The analysis depends on the pattern alone, so a caller can reuse it. See
+journal/release-check.md.
 """
 
 from typing import NamedTuple
@@ -10,6 +11,8 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
+from scipy.sparse import csc_array, eye_array
+from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import ComplexArray, IndexArray
 
@@ -18,6 +21,7 @@ UnsignedArray = NDArray[np.uint32]  # Numba omits the test for a negative index.
 
 # A conductance to ground just above rounding error keeps the last pivot of an ungrounded section non-zero.
 _RELATIVE_REGULARIZATION = 4e-15
+_MAX_UPDATES_PER_UNKNOWN = 100  # A tree of four-conductor buses needs about 30.
 
 _compile = njit(cache=True, nogil=True, error_model="numpy")
 _inline = njit(inline="always", error_model="numpy")
@@ -205,7 +209,17 @@ def _assemble_and_solve(
 def analyze_pattern(row: IndexArray, column: IndexArray, size: int, root: int) -> SparsePattern:
     """Analyze a matrix with entries at ``row`` and ``column``, which may repeat and must form a symmetric pattern."""
     position = _order_unknowns(row, column, size, root)
-    return SparsePattern(position.astype(np.uint32), *_locate_entries(position.take(row), position.take(column), size))
+    fields = _locate_entries(position.take(row), position.take(column), size)
+    if np.square(np.diff(fields[0]), dtype=float).sum() > _MAX_UPDATES_PER_UNKNOWN * size:
+        position = _order_by_minimum_degree(row, column, size)
+        fields = _locate_entries(position.take(row), position.take(column), size)
+    return SparsePattern(position.astype(np.uint32), *fields)
+
+
+def _order_by_minimum_degree(row: IndexArray, column: IndexArray, size: int) -> IndexArray:
+    """Return the positions that SuperLU chooses for a diagonally dominant matrix with these entries."""
+    matrix = csc_array((np.ones(len(row)), (row, column)), (size, size)) + len(row) * eye_array(size, format="csc")
+    return splu(matrix, "MMD_AT_PLUS_A", options={"SymmetricMode": True}).perm_c.astype(np.int32)
 
 
 def solve_sparse(

@@ -13,7 +13,7 @@ from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.formats.matpower.script import evaluate_case
 from tdopf.formats.result.decoding import decode_feeder_solution, decode_summary
 from tdopf.formats.result.files import RESULT_FILES, decode_table, read_result_directory, write_result_directory
-from tdopf.formats.result.nodes import encode_node_footer, encode_node_part
+from tdopf.formats.result.nodes import NodePartEncoder, encode_node_footer
 from tdopf.local.export import export_matpower
 from tdopf.local.verify import verify_result
 from tdopf.model.arrays import encode_names
@@ -48,7 +48,9 @@ def test_concatenated_node_parts_are_one_parquet_file(feeders, repeat_count):
     for feeder, rows in feeders * repeat_count:
         names, magnitudes, angles = zip(*rows, strict=True)
         columns = {"node": encode_names(names), "vm_pu": np.array(magnitudes), "va_deg": np.array(angles)}
-        encoded.append(encode_node_part(feeder, columns))
+        part = NodePartEncoder(feeder, columns["node"]).encode_part(columns)
+        np.testing.assert_equal(part.columns, columns)
+        encoded.append((part.data, part.layout))
         expected += [(feeder, *row) for row in rows]
     data = b"".join(part for part, _ in encoded) + encode_node_footer([layout for _, layout in encoded])
     assert [tuple(row.values()) for row in pq.read_table(io.BytesIO(data)).to_pylist()] == expected

@@ -1,38 +1,34 @@
 """The violations.parquet of a degraded result: that of an infeasible case, with two more columns."""
 
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
-import msgspec
-import pyarrow as pa
+import numpy as np
 
-from tdopf.formats.result.encoding import encode_table
-from tdopf.formats.result.files import VIOLATIONS_FILE, decode_table
+from tdopf.formats.result.decoding import decode_named_table, decode_rows_by_feeder
+from tdopf.formats.result.encoding import encode_columns
+from tdopf.formats.result.files import VIOLATIONS_FILE
 from tdopf.formats.result.violations import VIOLATIONS_FORMAT_VERSION
-from tdopf.model.emergency_limits import ExceededLimit
+from tdopf.model.arrays import encode_names
 from tdopf.model.errors import InputError
+from tdopf.model.result import EXCESS_SCHEMA, Columns
 
 _METADATA = {b"format_version": str(VIOLATIONS_FORMAT_VERSION).encode()}
 
 
-def encode_excesses(excesses: Mapping[str, Sequence[ExceededLimit]]) -> bytes:
+def encode_excesses(excesses: Mapping[str, Columns]) -> bytes:
     """Encode every feeder's rows: first those beyond an emergency limit, then by their excess over their bound."""
-    rows = [{"feeder": feeder, **msgspec.to_builtins(row)} for feeder, own in excesses.items() for row in own]
-    rows.sort(key=lambda row: (not row["exceeds_emergency"], -abs(row["value"] / row["bound"] - 1)))
-    return encode_table(pa.Table.from_pylist(rows, metadata=_METADATA))
+    columns = {name: np.concatenate([rows[name] for rows in excesses.values()]) for name in EXCESS_SCHEMA}
+    columns["feeder"] = encode_names(list(excesses)).repeat([len(rows["value"]) for rows in excesses.values()])
+    order = np.lexsort((-abs(columns["value"] / columns["bound"] - 1), ~columns["exceeds_emergency"]))
+    columns = {name: values.take(order) for name, values in columns.items()}
+    return encode_columns(columns, {"feeder": bytes} | EXCESS_SCHEMA, _METADATA)
 
 
-def decode_excesses(files: Mapping[str, bytes]) -> dict[str, list[ExceededLimit]]:
+def decode_excesses(files: Mapping[str, bytes]) -> dict[str, Columns]:
     """Return the rows of each feeder that has any."""
     if VIOLATIONS_FILE not in files:
         return {}
-    excesses = defaultdict(list)
-    try:
-        table = decode_table(files[VIOLATIONS_FILE])
-        if not _METADATA.items() <= (table.schema.metadata or {}).items():
-            raise ValueError(f"expected format_version {VIOLATIONS_FORMAT_VERSION} in its metadata")
-        for row in table.to_pylist():
-            excesses[msgspec.convert(row.get("feeder"), str)].append(msgspec.convert(row, ExceededLimit))
-    except (ValueError, OSError, pa.ArrowException, msgspec.ValidationError) as error:
-        raise InputError(f"{VIOLATIONS_FILE}: {error}") from error
-    return dict(excesses)
+    metadata = decode_named_table(files, VIOLATIONS_FILE, ["feeder", *EXCESS_SCHEMA]).schema.metadata
+    if not _METADATA.items() <= (metadata or {}).items():
+        raise InputError(f"{VIOLATIONS_FILE}: expected format_version {VIOLATIONS_FORMAT_VERSION} in its metadata")
+    return decode_rows_by_feeder(files, VIOLATIONS_FILE, EXCESS_SCHEMA)

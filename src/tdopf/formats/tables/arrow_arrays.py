@@ -7,9 +7,9 @@ import numpy as np
 import pyarrow as pa
 from numba import njit
 
-from tdopf.model.arrays import IndexArray, IntegerArray, NameArray
+from tdopf.model.arrays import IndexArray, NameArray
 
-ARROW_TYPES = {int: pa.int64(), float: pa.float64(), bytes: pa.string()}
+ARROW_TYPES = {int: pa.int64(), float: pa.float64(), bytes: pa.string(), bool: pa.bool_()}
 
 
 def get_string_buffers(strings: pa.Array) -> tuple[IndexArray, np.ndarray]:
@@ -22,15 +22,20 @@ def get_string_buffers(strings: pa.Array) -> tuple[IndexArray, np.ndarray]:
 
 
 @njit(cache=True, nogil=True)
-def _join_rows(matrix: np.ndarray, lengths: IntegerArray, prefix_size: int, suffix_size: int) -> np.ndarray:
-    data = np.zeros(matrix.size + (prefix_size + suffix_size) * len(matrix), np.uint8)
+def _join_rows(matrix: np.ndarray, prefix_size: int, suffix_size: int) -> np.ndarray:
+    """Copy each row with its padding of zero bytes, which the next row overwrites."""
+    width = matrix.shape[1]
+    data = np.zeros((prefix_size + width + suffix_size) * len(matrix), np.uint8)
     position = 0
     for row in range(len(matrix)):
+        length = width
+        while length and not matrix[row, length - 1]:
+            length -= 1
         for k in range(prefix_size):
-            data[position + k] = lengths[row] >> 8 * k & 0xFF
-        for k in range(lengths[row]):
-            data[position + prefix_size + k] = matrix[row, k]
-        position += prefix_size + lengths[row] + suffix_size
+            data[np.uintp(position + k)] = length >> 8 * k & 0xFF
+        for k in range(width):
+            data[np.uintp(position + prefix_size + k)] = matrix[row, k]
+        position += prefix_size + length + suffix_size
     return data[:position]
 
 
@@ -49,13 +54,17 @@ def _pad_strings(offsets: IndexArray, data: np.ndarray) -> np.ndarray:
 
 def join_names(names: NameArray, *, prefix_size: int = 0, suffix_size: int = 0) -> bytes:
     """Concatenate ``names``, each after its little-endian length and before zero bytes, of the given sizes."""
+    if not len(names):
+        return b""
     matrix = np.frombuffer(names.tobytes(), np.uint8).reshape(len(names), names.itemsize)
-    return _join_rows(matrix, np.strings.str_len(names), prefix_size, suffix_size).tobytes()
+    return _join_rows(matrix, prefix_size, suffix_size).tobytes()
 
 
 def convert_to_arrow(values: np.ndarray, column_type: type) -> pa.Array:
-    if column_type is not bytes:
-        buffers: list[np.ndarray | bytes] = [np.ascontiguousarray(values, column_type)]
+    if column_type is bool:
+        buffers: list[np.ndarray | bytes] = [np.packbits(values, bitorder="little")]
+    elif column_type is not bytes:
+        buffers = [np.ascontiguousarray(values, column_type)]
     else:
         offsets = np.cumulative_sum(np.strings.str_len(values), dtype=np.int32, include_initial=True)
         buffers = [offsets, join_names(values)]
@@ -63,7 +72,9 @@ def convert_to_arrow(values: np.ndarray, column_type: type) -> pa.Array:
 
 
 def convert_to_numpy(column: pa.ChunkedArray, column_type: type) -> np.ndarray:
-    """Return ``column`` as ``column_type``; a null becomes NaN, -1 or an empty name."""
+    """Return ``column`` as ``column_type``; a null becomes NaN, -1, false or an empty name."""
+    if column_type is bool:
+        return convert_to_numpy(column, int) > 0
     if column.type != ARROW_TYPES[column_type] or column.null_count:
         column = column.cast(ARROW_TYPES[column_type]).fill_null({float: np.nan, int: -1, bytes: ""}[column_type])
     if not len(column):

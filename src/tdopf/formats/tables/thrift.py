@@ -18,9 +18,13 @@ def _encode_varint(value: int) -> bytes:
     return bytes(groups)
 
 
+def encode_zigzag(value: int) -> bytes:
+    """Encode a non-negative ``value`` of any integer type."""
+    return _encode_varint(value << 1)
+
+
 def encode_integer(value: int, type_code: int = I32) -> Value:
-    """Encode a non-negative ``value``."""
-    return type_code, _encode_varint(value << 1)
+    return type_code, encode_zigzag(value)
 
 
 def encode_binary(value: bytes) -> Value:
