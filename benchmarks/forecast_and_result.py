@@ -27,7 +27,7 @@ from tdopf.model.grid import Grid
 from tdopf.model.result import build_feeder_solution
 from tdopf.model.solution import SolveStatistics
 from tdopf.model.transmission import find_bus_indices
-from tdopf.results.pipeline import FeederFinalizer, FeederResult, assemble_result
+from tdopf.results.pipeline import FeederFinalizer, FeederResult, assemble_result, finalize_transmission
 
 REPEAT_COUNT = 9
 
@@ -101,7 +101,9 @@ def time_finalization(grid: Grid, forecast: Forecast, files: dict[str, bytes], p
     solve_statistics = SolveStatistics(summary["objective"], 0, 0, 0.0, summary["kkt_residual"], False)
     identity = {name: summary[name] for name in ("model_digest", "forecast_digest", "forecast_time", "solve_seconds")}
     ordered = [results[name] for name in header.feeder_names]
-    print_timing("assemble", partial(assemble_result, header, network, solution, solve_statistics, ordered, **identity))
+    print_timing("encode and verify transmission", partial(finalize_transmission, header, network, solution))
+    transmission = finalize_transmission(header, network, solution)
+    print_timing("assemble", partial(assemble_result, transmission, solve_statistics, ordered, **identity))
     print_timing("one feeder from nodes.parquet", partial(decode_table, files[NODES_FILE], header.feeder_names[-1]))
     print_timing("verify stored files, one process", partial(verify_result, grid, forecast, files), repeat_count=1)
 

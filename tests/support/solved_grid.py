@@ -8,7 +8,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.model.grid import Grid
 from tdopf.model.solution import FeederSolution, SolveStatistics, TransmissionSolution
 from tdopf.model.transmission import find_bus_indices
-from tdopf.results.pipeline import FeederFinalizer, assemble_result
+from tdopf.results.pipeline import FeederFinalizer, assemble_result, finalize_transmission
 from testbed.grids import SMALL_GRID_DIRECTORY
 from testbed.oracle.monolithic import solve_monolithic_grid
 from testbed.secondary_costs import set_secondary_cost_scale
@@ -40,8 +40,8 @@ class SolvedGrid:
         header, finalized_feeders = self.grid.header, finalized_feeders or self.finalize_feeders()
         options = {"model_digest": "m", "forecast_digest": "f", "forecast_time": None, "solve_seconds": 1} | options
         results = [result for result, _ in finalized_feeders]
-        network = network or header.transmission
-        assembled = assemble_result(header, network, self.transmission, self.statistics, results, **options)
+        transmission = finalize_transmission(header, network or header.transmission, self.transmission)
+        assembled = assemble_result(transmission, self.statistics, results, **options)
         return assembled.join_files(part for _, part in finalized_feeders)
 
 

@@ -10,7 +10,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.formats.result.files import decode_table
 from tdopf.model.solution import SolveStatistics
-from tdopf.results.pipeline import FeederFinalizer, assemble_result
+from tdopf.results.pipeline import FeederFinalizer, assemble_result, finalize_transmission
 from tdopf.synthetic.generate import generate_grid
 from testbed.grids import SMALL_GRID_DIRECTORY, read_itd_cases, write_itd_grid
 from testbed.oracle.monolithic import resolve_forecast, solve_monolithic, solve_monolithic_grid
@@ -29,7 +29,8 @@ def assemble_optimum(grid, forecast):
     ]
     statistics = SolveStatistics(result.objective + result.secondary_cost, result.iteration_count, 0, 1e-9, 1e-8, False)
     metadata = {"model_digest": "", "forecast_digest": "", "forecast_time": None, "solve_seconds": 0.0}
-    return result, assemble_result(grid.header, network, result.transmission, statistics, feeder_results, **metadata)
+    transmission = finalize_transmission(grid.header, network, result.transmission)
+    return result, assemble_result(transmission, statistics, feeder_results, **metadata)
 
 
 @pytest.mark.parametrize("use_flow_variables", [False, True])

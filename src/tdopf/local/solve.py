@@ -66,7 +66,8 @@ class LocalSolver(LocalPool):
         solve_seconds = time.perf_counter() - start_time
         base_mva = case.forecast.transmission.base_mva
         finalized = self.call_shards("finalize_case", case.get_bus_voltages(master), base_mva, solve_id)
-        result = case.assemble_result(master, [feeder_result for feeder_result, _ in finalized], solve_seconds)
+        feeder_results = [feeder_result for feeder_result, _ in finalized]
+        result = case.assemble_result(master, case.finalize_transmission(master), feeder_results, solve_seconds)
         self.broadcast_call("adopt_warm_starts", solve_id)
         self.warm_start, self.initial_state = master.warm_start, derive_initial_state(header.settings, result.files)
         self._origin_time = case_time

@@ -28,7 +28,7 @@ from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
-from tdopf.verification.grid import VerificationReport, verify_grid
+from tdopf.verification.grid import VerificationReport, verify_grid, verify_transmission
 
 _FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
 
@@ -66,10 +66,12 @@ def verify_result(
         expected_limits[check.feeder] = limits
         feeder_digests.append(feeder_digest)
         del tables_by_feeder[check.feeder]
-    report, expected_limits[""] = verify_grid(
+    transmission_check = verify_transmission(header, network, transmission)
+    expected_limits[""] = transmission_check.binding_limits
+    report = verify_grid(
         header,
         network,
-        transmission,
+        transmission_check,
         checks,
         objective=summary["objective"],
         kkt_residual=summary["kkt_residual"],

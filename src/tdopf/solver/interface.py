@@ -1,8 +1,9 @@
 """How the two-stage loop reaches the feeders, and how a solve ends."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from enum import IntEnum, StrEnum
+from functools import cached_property
 from typing import Protocol
 
 from tdopf.model.arrays import FloatArray
@@ -76,13 +77,19 @@ class IterationReport:
     details: StepDetails
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class MasterResult:
     """A converged solve. Each feeder's setpoints are in the state that gave its last reply."""
 
-    solution: TransmissionSolution
+    unpriced_solution: TransmissionSolution
     statistics: SolveStatistics
     warm_start: bytes  # For the next solve; still safe to pass after an outage or a model change.
+    add_prices: Callable[[TransmissionSolution], TransmissionSolution]
+
+    @cached_property
+    def solution(self) -> TransmissionSolution:
+        """With prices, which cost as much as an iteration and which the feeders' finalization need not wait for."""
+        return self.add_prices(self.unpriced_solution)
 
 
 class SolveError(Exception):

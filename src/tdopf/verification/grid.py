@@ -47,28 +47,20 @@ class VerificationReport:
         return {"passed": self.passed, **asdict(self), "violations": violations}
 
 
-@np.errstate(all="ignore")
-def verify_grid(
-    header: GridHeader,
-    network: TransmissionNetwork,
-    tables: Tables,
-    feeder_checks: Sequence[FeederCheck],
-    *,
-    objective: float,
-    kkt_residual: float,
-    max_kkt_residual: float | None = None,
-    secondary_cost: float | None = None,
-) -> tuple[VerificationReport, Columns]:
-    """Check the published transmission ``tables``; return the report and the binding transmission limits.
+@dataclass(frozen=True, slots=True)
+class TransmissionCheck:
+    """The part of the release check that needs nothing from the feeders."""
 
-    ``network`` has the forecast applied. The keyword arguments are the summary's values; a result that predates
-    ``secondary_cost`` or ``max_kkt_residual`` has none.
-    """
-    if tuple(check.feeder for check in feeder_checks) != tuple(header.feeder_names):
-        raise ValueError("feeder_checks must have one entry per feeder, in the order of header.feeder_names")
+    violations: tuple[Violation, ...]
+    solution: TransmissionSolution | None  # As published. None if violations in the rows prevent reading it.
+    binding_limits: Columns
+    max_limit_violation_pu: float
+
+
+@np.errstate(all="ignore")
+def verify_transmission(header: GridHeader, network: TransmissionNetwork, tables: Tables) -> TransmissionCheck:
+    """Check the published transmission ``tables``. ``network`` has the forecast applied."""
     findings = Findings(None)
-    feeder_violations = [violation for check in feeder_checks for violation in check.violations]
-    totals = [check.totals for check in feeder_checks if check.totals is not None]
     expected = {
         "buses": Elements(network.buses.number, "bus."),
         "generators": Elements(np.arange(1, len(network.generators.bus_index) + 1), "gen."),
@@ -82,8 +74,8 @@ def verify_grid(
     price = tables["buses"]["price_per_mwh"]
     tables = tables | {"buses": tables["buses"] | {"price_per_mwh": np.where(np.isnan(price), 0.0, price)}}
     tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
-    if findings.violations or len(totals) < len(feeder_checks):
-        return VerificationReport((*findings.violations, *feeder_violations)), findings.get_binding_limits()
+    if findings.violations:
+        return TransmissionCheck(tuple(findings.violations), None, findings.get_binding_limits(), 0.0)
 
     solution = build_transmission_solution(tables)
     feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
@@ -95,9 +87,38 @@ def verify_grid(
         for column, bus in (("from_bus", lines.from_index), ("to_bus", lines.to_index)):
             bus_error = (tables["dc_lines"][column] - network.buses.number[bus]).astype(float)
             findings.check_errors(expected["dc_lines"], "bus_number", bus_error, 0, "")
-    max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
     check_transmission(findings, network, solution, feeder_bus)
+    limits = findings.get_binding_limits()
+    return TransmissionCheck(tuple(findings.violations), solution, limits, findings.max_limit_violation_pu)
 
+
+@np.errstate(all="ignore")
+def verify_grid(
+    header: GridHeader,
+    network: TransmissionNetwork,
+    transmission: TransmissionCheck,
+    feeder_checks: Sequence[FeederCheck],
+    *,
+    objective: float,
+    kkt_residual: float,
+    max_kkt_residual: float | None = None,
+    secondary_cost: float | None = None,
+) -> VerificationReport:
+    """Combine the checks of the parts with those of the boundaries and the summary.
+
+    The keyword arguments are the summary's values; a result that predates ``secondary_cost`` or ``max_kkt_residual``
+    has none.
+    """
+    if tuple(check.feeder for check in feeder_checks) != tuple(header.feeder_names):
+        raise ValueError("feeder_checks must have one entry per feeder, in the order of header.feeder_names")
+    feeder_violations = [violation for check in feeder_checks for violation in check.violations]
+    totals = [check.totals for check in feeder_checks if check.totals is not None]
+    if (solution := transmission.solution) is None or len(totals) < len(feeder_checks):
+        return VerificationReport((*transmission.violations, *feeder_violations))
+
+    findings, feeder_bus = Findings(None), find_bus_indices(network.buses, header.feeder_bus_numbers)
+    max_mismatch_pu = _check_boundaries(findings, solution, feeder_bus, feeder_checks, network.base_mva)
+    findings.violations += transmission.violations
     cost = compute_transmission_cost(network, solution) + sum(total.der_cost for total in totals)
     secondary = sum(sum_secondary_costs(network, solution, feeder_checks))
     for name, stated, recomputed in (("objective", objective, cost), ("secondary_cost", secondary_cost, secondary)):
@@ -110,15 +131,14 @@ def verify_grid(
     ):
         if residual is not None and not 0 <= residual <= limit:
             findings.add_violation("summary", name, residual - limit, detail=f"value {residual:.3g}, limit {limit:g}")
-    report = VerificationReport(
+    return VerificationReport(
         violations=(*feeder_violations, *findings.violations),
         objective=cost,
         secondary_cost=secondary,
         max_boundary_mismatch_pu=max_mismatch_pu,
-        max_limit_violation_pu=max([findings.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
+        max_limit_violation_pu=max([transmission.max_limit_violation_pu, *(t.max_limit_violation_pu for t in totals)]),
         max_voltage_error_pu=max((total.max_voltage_error_pu for total in totals), default=0.0),
     )
-    return report, findings.get_binding_limits()
 
 
 def sum_secondary_costs(

@@ -50,7 +50,8 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     finished_at: float | None = None
     # Set on publication.
     result: BlobRef | None = None  # A ResultManifest.
-    tables: BlobRef | None = None  # Every file but the node voltages; spares garbage collection a manifest read.
+    # Every file but the node voltages and the initial state; spares garbage collection a manifest read.
+    tables: BlobRef | None = None
     objective: float | None = None
     master_iterations: int | None = None
     # A time that a majority of clocks had not passed when the case ended. Directory version 1 did not record it.

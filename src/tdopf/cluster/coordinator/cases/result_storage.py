@@ -3,18 +3,22 @@
 from tdopf.cluster.catalog.manifests import Extent, StoredFile
 from tdopf.cluster.coordinator.rounds.feeder_pool import FinalizedBatch
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.formats.result.files import NODES_FILE
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.formats.result.files import INITIAL_STATE_FILE, NODES_FILE
 from tdopf.results.pipeline import AssembledResult
 
 
 async def store_files(
-    blobs: BlobClient, result: AssembledResult, batches: list[FinalizedBatch]
+    blobs: BlobClient, result: AssembledResult, batches: list[FinalizedBatch], initial_state: BlobRef | None
 ) -> dict[str, StoredFile]:
-    """Return each file's layout once all are on a majority. Workers stored the node parts of ``batches``."""
-    tables, footer = await blobs.put_many([b"".join(result.files.values()), result.node_footer])
-    files = {}
+    """Return each file's layout once all are on a majority, as ``initial_state`` and the node parts already are."""
+    files, unstored = {}, result.files.copy()
+    if initial_state:
+        files[INITIAL_STATE_FILE] = StoredFile((initial_state,), (Extent(0, 0, initial_state.size),))
+        del unstored[INITIAL_STATE_FILE]
+    tables, footer = await blobs.put_many([b"".join(unstored.values()), result.node_footer])
     offset = 0
-    for name, data in result.files.items():
+    for name, data in unstored.items():
         files[name] = StoredFile((tables,), (Extent(0, offset, len(data)),))
         offset += len(data)
 

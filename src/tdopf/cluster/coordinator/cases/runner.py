@@ -109,7 +109,7 @@ class CaseRunner:
         case, progress, blobs = self._case, self._progress, self._services.blobs
         if not self._is_priority:
             await self._services.priority.pause_case(case)
-        model, loaded, warm_state, initial_state = await asyncio.gather(
+        model, loaded, warm_state, (state_ref, initial_state) = await asyncio.gather(
             self._inputs.load_model(case.model),
             self._inputs.load_forecast(case.model, case.forecast, case.table_version),
             self._inputs.load_warm_state(self._grid.latest),
@@ -132,7 +132,10 @@ class CaseRunner:
                     keeps_warm_start=case.kind is CaseKind.FORECAST,
                     stores_nodes=not case.nodes_expired,
                 )
-                batches = await pool.finalize_feeders(task, prepared.get_bus_voltages(master))
+                batches, transmission = await asyncio.gather(
+                    pool.finalize_feeders(task, prepared.get_bus_voltages(master)),
+                    asyncio.to_thread(prepared.finalize_transmission, master),
+                )
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
         finally:
             pool.close()
@@ -147,21 +150,23 @@ class CaseRunner:
             for index, result in zip(batch.feeder_indices, batch.feeders.results, strict=True)
         }
         ordered_results = [results[index] for index in range(len(model.blobs))]
-        assemble = partial(prepared.assemble_result, master, ordered_results, progress.phase_seconds["solve"])
+        assemble = partial(
+            prepared.assemble_result, master, transmission, ordered_results, progress.phase_seconds["solve"]
+        )
         assembled, warm_state_ref = await asyncio.gather(
             asyncio.to_thread(assemble), self._store_warm_state(model, warm_state, master, batches)
         )
 
         progress.start_phase("store")
-        files = await store_files(blobs, assembled, batches)
+        files = await store_files(blobs, assembled, batches, state_ref)
         progress.start_phase("publish")
         manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *self._collect_statistics(pool))
         await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref)
 
-    async def _mark_solving(self) -> InitialState | None:
+    async def _mark_solving(self) -> tuple[BlobRef | None, InitialState | None]:
         """Record the start of the case, and return its initial state."""
         ref = await self._owner.start_case()
-        return await self._inputs.load_initial_state(self._case.model, ref) if ref else None
+        return ref, await self._inputs.load_initial_state(self._case.model, ref) if ref else None
 
     async def _create_attempt(self, model: LoadedModel, forecast: Forecast) -> Attempt:
         tag, directory = await self._owner.route_attempt(model)
