@@ -4,8 +4,8 @@ import asyncio
 import random
 
 from tdopf.cluster.coordinator.membership import Membership
-from tdopf.cluster.coordinator.rounds import attempt
-from tdopf.cluster.protocol.work import GET_ROUND_CPU_SECONDS, Exchange
+from tdopf.cluster.protocol.work import EXECUTE_WORK, GET_ROUND_CPU_SECONDS, RELAY_WORK, Exchange
+from tdopf.formats.codec import decode_value
 from tdopf.solver.interface import Operation
 
 STRAGGLER_SWITCH = "straggler"
@@ -13,33 +13,36 @@ _DELAY_SECONDS = 2.0
 
 
 def install_straggler(switch_directory):
-    send_requests, call_node = attempt.send_requests, Membership.call_node
-    delayed_rounds = set()  # Of (worker, round tag).
+    call_node = Membership.call_node
+    stragglers = {}  # By round tag: the worker, or None if the switch was off.
 
-    async def delay_reply(call, delayed_round):
-        delayed_rounds.add(delayed_round)
+    async def delay_reply(call):
         try:
             return await call
         finally:
             await asyncio.sleep(_DELAY_SECONDS)
-            delayed_rounds.discard(delayed_round)
 
-    def send_requests_with_delay(membership, requests, use_relays):
-        calls = send_requests(membership, requests, use_relays)
-        indices = [index for index, (_, request) in enumerate(requests) if _is_primary_step(request)]
-        if indices and (switch_directory / STRAGGLER_SWITCH).exists():
-            index = random.choice(indices)
-            worker, request = requests[index]
-            calls[index] = asyncio.ensure_future(delay_reply(calls[index], (worker, request.tag)))
-        return calls
+    def choose_straggler(membership, tag):
+        if tag not in stragglers:
+            is_enabled = (switch_directory / STRAGGLER_SWITCH).exists()
+            stragglers[tag] = random.choice(sorted(membership.reachable_workers)) if is_enabled else None
+        return stragglers[tag]
 
-    def call_node_unless_delayed(self, name, method, request, timeout):
+    def call_node_with_delay(self, name, method, request, timeout):
         # A straggler reports no CPU time either.
-        if method is GET_ROUND_CPU_SECONDS and (name, request) in delayed_rounds:
+        if method is GET_ROUND_CPU_SECONDS and stragglers.get(request) == name:
             return asyncio.get_running_loop().create_future()
-        return call_node(self, name, method, request, timeout)
+        call = call_node(self, name, method, request, timeout)
+        if method not in (EXECUTE_WORK, RELAY_WORK):
+            return call
+        work, addresses = decode_value(request.head, method.request_type), [self.get_address(name)]
+        if method is RELAY_WORK:
+            work, addresses = work.request, work.addresses
+        straggler = _is_primary_step(work) and choose_straggler(self, work.tag)
+        is_delayed = straggler and self.get_address(straggler) in addresses
+        return asyncio.ensure_future(delay_reply(call)) if is_delayed else call
 
-    attempt.send_requests, Membership.call_node = send_requests_with_delay, call_node_unless_delayed
+    Membership.call_node = call_node_with_delay
 
 
 def _is_primary_step(request):

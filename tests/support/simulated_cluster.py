@@ -29,13 +29,15 @@ from tdopf.cluster.coordinator.studies.routing import StudyRouter
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import Finalize
+from tdopf.cluster.relay.node import create_handlers
 from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.digest import compute_blob_ref
-from tdopf.cluster.transport.method import RemoteError, UnavailableError
+from tdopf.cluster.transport.method import EncodedRequest, RemoteError, UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.cluster.worker import replicas, session
 from tdopf.cluster.worker.node import Worker
+from tdopf.formats.codec import decode_value
 from tdopf.model.forecast import FeederOverrides
 from tdopf.model.grid import GridSettings
 from tdopf.results import lifecycle
@@ -140,10 +142,12 @@ class MemoryBlobs(dict):
 
 
 class SimulatedWorker:
+    """Also stands in for a relay."""
+
     def __init__(self, cluster, build):
         self.worker = Worker(cluster, cluster.blobs, cluster.study_memory_bytes)
         # The names of the other methods include the build.
-        self.handlers = dict(self.worker.get_handlers()) if build == BUILD_ID else {}
+        self.handlers = {**self.worker.get_handlers(), **create_handlers(cluster)} if build == BUILD_ID else {}
         self.handlers[GET_STATUS] = lambda _: NodeStatus(0, self.worker.get_details(), build)
         self.inbox = asyncio.Queue()
         self.calls = []
@@ -154,7 +158,16 @@ class SimulatedWorker:
 class SimulatedCluster:
     """Also stands in for every node's RpcClient. Requests to a worker arrive in order; replies arrive in any order."""
 
-    def __init__(self, seed=0, worker_count=6, domain_count=3, feeder_count=24, study_memory_bytes=1000, **settings):
+    def __init__(
+        self,
+        seed=0,
+        worker_count=6,
+        domain_count=3,
+        feeder_count=24,
+        study_memory_bytes=1000,
+        has_relays=False,
+        **settings,
+    ):
         self.study_memory_bytes = study_memory_bytes
         self.loop = asyncio.get_running_loop()
         self.random = random.Random(seed)
@@ -165,10 +178,13 @@ class SimulatedCluster:
             NodeConfig(name, Role.WORKER, "host", f"domain-{index % domain_count}", name, 1)
             for index, name in enumerate(self.names)
         ]
+        self.relay_names = [f"relay-{index}" for index in range(domain_count) if has_relays]
+        for index, name in enumerate(self.relay_names):
+            nodes.append(NodeConfig(name, Role.RELAY, "host", f"domain-{index}", name, 1))
         self.config = ClusterConfig(cluster_id="simulation", revision=1, hosts=(), nodes=tuple(nodes))
         self.model = self.create_model([f"f{index}" for index in range(feeder_count)])
         self.workers = {}
-        for name in self.names:
+        for name in self.names + self.relay_names:
             self.start_worker(name)
 
     def create_model(self, keys, number=1):
@@ -216,6 +232,8 @@ class SimulatedCluster:
             self.workers[name].holds_replies_until = self.loop.time() + seconds
 
     def call(self, address, method, request, *, timeout, channel=""):
+        if isinstance(request, EncodedRequest):
+            request = decode_value(request.head, method.request_type)
         call = self.loop.create_future()
         timer = self.loop.call_later(timeout, _complete_call, call, UnavailableError("timeout"))
         call.add_done_callback(lambda _: (timer.cancel(), call.cancelled() or call.exception()))

@@ -1,6 +1,6 @@
 """MessagePack encoding of dataclasses and structs that hold NumPy arrays, for the wire and for storage."""
 
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -10,16 +10,22 @@ T = TypeVar("T")
 
 _ARRAY_EXTENSION_CODE = 1
 _HEADER_LENGTH_BYTES = 2
+_CACHED_HEADER_COUNT = 8192  # A forecast has several arrays per feeder, of a few thousand different lengths.
+
+
+@lru_cache(_CACHED_HEADER_COUNT)
+def _encode_header(dtype: np.dtype, shape: tuple[int, ...]) -> bytes:
+    header = msgspec.msgpack.encode((dtype.str, shape))
+    return len(header).to_bytes(_HEADER_LENGTH_BYTES) + header
 
 
 def _encode_numpy(value: Any) -> Any:
+    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        header = _encode_header(value.dtype, value.shape)
+        return msgspec.msgpack.Ext(_ARRAY_EXTENSION_CODE, header + np.ascontiguousarray(value).data)
     if isinstance(value, np.generic):
         return value.item()
-    if not isinstance(value, np.ndarray) or value.dtype.hasobject:
-        raise NotImplementedError(f"cannot encode a value of type {type(value).__name__}")
-    header = msgspec.msgpack.encode((value.dtype.str, value.shape))
-    parts = (len(header).to_bytes(_HEADER_LENGTH_BYTES), header, np.ascontiguousarray(value).data)
-    return msgspec.msgpack.Ext(_ARRAY_EXTENSION_CODE, b"".join(parts))
+    raise NotImplementedError(f"cannot encode a value of type {type(value).__name__}")
 
 
 def _decode_array(code: int, data: memoryview) -> np.ndarray:

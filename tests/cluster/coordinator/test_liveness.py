@@ -13,9 +13,11 @@ from tdopf.cluster.coordinator import campaign
 from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds import attempt
+from tdopf.cluster.protocol.work import WorkRequest
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.cluster.transport.method import UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
+from tdopf.formats.codec import decode_value
 from tests.support.simulated_cluster import (
     SimulatedCluster,
     SimulatedLeader,
@@ -92,10 +94,10 @@ async def test_leader_resigns_one_heartbeat_timeout_after_it_loses_the_storage_m
 async def test_setups_that_are_sent_in_batches_precede_the_first_round(monkeypatch):
     monkeypatch.setattr(attempt, "_SETUPS_PER_BATCH", 8)
     _, leader, _ = await start_warm_cluster()
-    with mock.patch.object(attempt, "send_requests", wraps=attempt.send_requests) as spy:
+    with mock.patch.object(leader.membership, "call_node", wraps=leader.membership.call_node) as spy:
         await leader.solve_case()
-    round_numbers = [[request.tag.round_number for _, request in call.args[1]] for call in spy.call_args_list]
-    assert round_numbers[:4] == [[0, 0], [0, 0], [0, 0], [1] * 6]
+    requests = [decode_value(call.args[2].head, WorkRequest) for call in spy.call_args_list[:12]]
+    assert [(each.tag.round_number, bool(each.history)) for each in requests] == [(0, True)] * 6 + [(1, False)] * 6
 
 
 @simulate

@@ -20,7 +20,7 @@ from testbed.solving_cluster import get_leader
 NEXT_VERSION_EDITS = (
     ("cluster/transport/versions.py", r"(?m)^PROTOCOL_VERSION = ", "PROTOCOL_VERSION = 1 + "),
     ("cluster/worker/session.py", r"np\.array\(rows\)", "np.array(rows)[:, ::-1]"),
-    ("cluster/coordinator/rounds/feeder_pool.py", r"reply\.rows\[is_used\]", "reply.rows[is_used][:, ::-1]"),
+    ("cluster/coordinator/rounds/attempt.py", r"reply\.rows\[is_used\]", "reply.rows[is_used][:, ::-1]"),
     ("cluster/coordinator/cases/inputs.py", r'tag="warm-state/', 'tag="next-warm-state/'),
 )
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.coordinator.rounds.relay_groups import Destinations
 from tdopf.cluster.coordinator.rounds.round import (
     AbandonRound,
     AcceptReply,
@@ -27,13 +28,19 @@ class Script:
     def __init__(self, is_divisible=True, mirrored_workers=(), max_cpu_seconds=0.0):
         batches = {worker: np.array(indices, np.int32) for worker, indices in BATCHES.items()}
         self.round = Round(
-            TAG, batches, 4, REPLICAS.__getitem__, RoundRules(0.02, 1.0, is_divisible), 0.0, max_cpu_seconds
+            TAG,
+            Destinations(batches, {}),
+            4,
+            REPLICAS.__getitem__,
+            RoundRules(0.02, 1.0, is_divisible),
+            0.0,
+            max_cpu_seconds,
         )
         self.requests = {}
         self.initial_sends = self.record_sends(self.round.start_requests(mirrored_workers, 0.0))
 
     def record_sends(self, requests):
-        sends = {(request.worker, *request.feeder_indices.tolist()): request for request in requests}
+        sends = {(request.node, *request.feeder_indices.tolist()): request for request in requests}
         self.requests |= sends
         return set(sends)
 

@@ -128,6 +128,30 @@ async def test_losing_both_copies_starts_only_those_feeders_cold():
     assert (await leader.wait_until_settled()).replicated_feeder_count == 24
 
 
+@pytest.mark.parametrize("has_relays", [False, True])
+@simulate
+async def test_paused_worker_with_the_only_new_warm_starts_is_replaced_from_the_older_ones(has_relays):
+    cluster, leader, first = await start_warm_cluster(has_relays=has_relays)
+    leader.replicator.pause_assignments()
+    second = await leader.solve_case()
+    is_paused = np.array([replicas.primary == "worker-0" for replicas in leader.placement.values()])
+    started = cluster.loop.time()
+    third = await leader.solve_case(before_round=run_at_round(3, lambda: cluster.pause_worker("worker-0", 60)))
+    assert (third.origins == np.where(is_paused, first.states, second.states)).all()
+    assert cluster.loop.time() - started < 1.0  # Virtual time. A heartbeat times out after 3 s.
+
+
+@simulate
+async def test_short_pause_is_awaited_if_the_alternative_is_a_cold_start():
+    cluster = SimulatedCluster()
+    leader = SimulatedLeader(cluster)
+    await leader.wait_until_settled()
+    leader.replicator.pause_assignments()
+    first = await leader.solve_case()
+    second = await leader.solve_case(before_round=run_at_round(3, lambda: cluster.pause_worker("worker-0", 1.5)))
+    assert len(second.attempts) == 1 and (second.origins == first.states).all()
+
+
 @simulate
 async def test_replication_is_restored_before_the_next_loss():
     cluster, leader, first = await start_warm_cluster()
@@ -320,7 +344,8 @@ async def inject_random_faults(cluster):
     generator = cluster.random
     while True:
         await asyncio.sleep(generator.expovariate(5))
-        name, seconds = generator.choice(cluster.names), generator.choice([0.05, 0.2, 0.2, 1.0, 5.0])
+        name = generator.choice(cluster.names + cluster.relay_names)
+        seconds = generator.choice([0.05, 0.2, 0.2, 1.0, 5.0])
         match generator.randrange(6):
             case 0:
                 await cluster.kill_worker(name)
@@ -339,9 +364,9 @@ async def inject_random_errors(cluster):
         cluster.break_worker(cluster.random.choice(cluster.names[:4]), MemoryError(), seconds=0.1)
 
 
-async def run_fault_campaign(seed, has_errors=False):
+async def run_fault_campaign(seed, has_errors=False, has_relays=False):
     mode = StandbyMode.MIRROR if seed % 3 == 1 else StandbyMode.REPLAY
-    cluster, leader, _ = await start_warm_cluster(seed=seed, standby_mode=mode)
+    cluster, leader, _ = await start_warm_cluster(seed=seed, standby_mode=mode, has_relays=has_relays)
     published_states = [np.zeros(24), (await leader.solve_case()).states]
     await leader.wait_until_settled()
     faults = asyncio.gather(inject_random_faults(cluster), *([inject_random_errors(cluster)] if has_errors else []))
@@ -368,6 +393,11 @@ def test_random_faults_never_give_the_master_a_wrong_row(seed):
 @pytest.mark.parametrize("seed", range(15))
 def test_random_faults_and_worker_errors_never_fail_a_case_or_give_a_wrong_row(seed):
     run_in_virtual_time(run_fault_campaign(seed, has_errors=True))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_faults_of_relays_and_workers_never_give_the_master_a_wrong_row(seed):
+    run_in_virtual_time(run_fault_campaign(seed, has_errors=seed % 2, has_relays=True))
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ from weakref import WeakSet
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
-from tdopf.cluster.transport.method import Method, Reply, Request, RpcError, UnavailableError
+from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request, RpcError, UnavailableError
 from tdopf.cluster.transport.tasks import cancel_tasks, wait_for_event
 from tdopf.cluster.transport.versions import BUILD_ID
 
@@ -105,7 +105,7 @@ class Membership:
             await cancel_tasks(probes.values())
 
     def call_node(
-        self, name: str, method: Method[Request, Reply], request: Request, timeout: float
+        self, name: str, method: Method[Request, Reply], request: Request | EncodedRequest[Request], timeout: float
     ) -> asyncio.Future[Reply]:
         """Like ``RpcClient.call``, but the call also fails as soon as the node misses a heartbeat."""
         member = self._members[name]
@@ -148,6 +148,11 @@ class Membership:
         self.silent_workers = frozenset(filter(self.is_node_silent, self.workers))
         for listener in list(self.silence_listeners):
             listener()
+
+    def mark_stalled(self, worker: str) -> None:
+        """Treat ``worker`` as unreachable until it answers a heartbeat."""
+        self._mark_unreachable(self._members[worker], "it stalled a round that no standby could complete")
+        self._members[worker].is_suspected.set()
 
     def suspect_storage_nodes(self, domains: set[str]) -> None:
         """Send the storage nodes of ``domains`` their next heartbeat early."""

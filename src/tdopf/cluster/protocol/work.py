@@ -2,7 +2,7 @@
 
 from types import NoneType
 
-from msgspec import Raw, Struct
+from msgspec import Struct
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
@@ -119,13 +119,17 @@ class WorkReply(Struct, frozen=True, array_like=True):
     finalized: tuple[FinalizedFeeders, ...] = ()  # Consecutive groups of the requested feeders.
 
 
-class RelayedReply(Struct, frozen=True, array_like=True):
-    reply: Raw  # An encoded WorkReply, unless there is an error.
-    error: tuple[str, str] | None = None  # The type and the message.
+class RelayRequest(Struct, frozen=True, array_like=True):
+    """The worker at ``addresses[k]`` is sent the next ``feeder_counts[k]`` feeders of ``request``."""
+
+    request: WorkRequest
+    addresses: list[Address]
+    feeder_counts: list[int]
 
 
 EXECUTE_WORK = Method(qualify_with_build("worker.execute_work"), WorkRequest, WorkReply)
 # The worker's CPU time since it received its request as primary in that round; zero if it has received a later one.
 GET_ROUND_CPU_SECONDS = Method(qualify_with_build("worker.get_round_cpu_seconds"), RoundTag, float)
 END_ATTEMPT = Method(qualify_with_build("worker.end_attempt"), CaseTag, NoneType)
-RELAY_WORK = Method(qualify_with_build("relay.relay_work"), list[tuple[Address, bytes]], list[RelayedReply])
+RELAY_WORK = Method(qualify_with_build("relay.relay_work"), RelayRequest, WorkReply)
+RELAY_END_ATTEMPT = Method(qualify_with_build("relay.end_attempt"), tuple[CaseTag, list[Address]], NoneType)

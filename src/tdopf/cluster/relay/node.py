@@ -1,34 +1,72 @@
-"""Forwards one machine's share of a round to its workers, and returns their replies in one message."""
+"""Splits one machine's share of a round among its workers, and merges their replies. It keeps no state.
+
+If any worker fails, so does the call; the coordinator then asks each of the workers itself.
+"""
 
 import asyncio
+from collections.abc import Iterator, Sequence
+from itertools import accumulate, chain, pairwise
 
-from msgspec import Raw
+import numpy as np
+from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import Address
-from tdopf.cluster.protocol.work import EXECUTE_WORK, RELAY_WORK, WORK_TIMEOUT_SECONDS, RelayedReply
+from tdopf.cluster.protocol.tags import CaseTag, find_discard_reason
+from tdopf.cluster.protocol.work import (
+    END_ATTEMPT,
+    EXECUTE_WORK,
+    RELAY_END_ATTEMPT,
+    RELAY_WORK,
+    WORK_TIMEOUT_SECONDS,
+    History,
+    RelayRequest,
+    WorkReply,
+    WorkRequest,
+)
 from tdopf.cluster.runtime.context import NodeContext
-from tdopf.cluster.transport.method import EncodedRequest, Method, RemoteError, UnavailableError
-from tdopf.formats.codec import encode_value
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.server import Handlers
 
-_EXECUTE_ENCODED_WORK = Method(EXECUTE_WORK.name, Raw, Raw)
-_NO_REPLY = Raw(encode_value(None))
+
+def split_request(request: WorkRequest, feeder_counts: Sequence[int]) -> Iterator[WorkRequest]:
+    """Yield one request for each run of ``feeder_counts`` consecutive feeders."""
+    for start, end in pairwise(accumulate(feeder_counts, initial=0)):
+        if history := request.history:
+            steps = [replace(step, rows=step.rows[start:end]) for step in history.steps]
+            history = History(history.settings, history.setups[start:end], steps)
+        indices, rows = request.feeder_indices[start:end], request.rows[start:end]
+        yield replace(request, feeder_indices=indices, rows=rows, history=history)
+
+
+def merge_replies(replies: Sequence[WorkReply]) -> WorkReply:
+    """Concatenate ``replies``. The result has the workers' own tag, so they must all have the same one."""
+    for reply in replies:
+        if reason := find_discard_reason(replies[0].tag, reply.tag):
+            raise ValueError(f"cannot merge replies with different tags: {reason}")
+    return WorkReply(
+        replies[0].tag,
+        np.concatenate([reply.rows for reply in replies]),
+        tuple(chain.from_iterable(reply.descriptions for reply in replies)),
+        tuple(chain.from_iterable(reply.finalized for reply in replies)),
+    )
+
+
+def create_handlers(rpc: RpcClient) -> Handlers:
+    async def relay_work(relayed: RelayRequest) -> WorkReply:
+        requests = split_request(relayed.request, relayed.feeder_counts)
+        calls = [
+            rpc.call(address, EXECUTE_WORK, request, timeout=WORK_TIMEOUT_SECONDS)
+            for address, request in zip(relayed.addresses, requests, strict=True)
+        ]
+        return merge_replies(await asyncio.gather(*calls))
+
+    def end_attempt(request: tuple[CaseTag, list[Address]]) -> None:
+        tag, addresses = request
+        for address in addresses:
+            rpc.call(address, END_ATTEMPT, tag, timeout=WORK_TIMEOUT_SECONDS)
+
+    return {RELAY_WORK: relay_work, RELAY_END_ATTEMPT: end_attempt}
 
 
 async def run_relay(context: NodeContext) -> None:
-    async def relay_work(requests: list[tuple[Address, bytes]]) -> list[RelayedReply]:
-        calls = [
-            context.rpc.call(address, _EXECUTE_ENCODED_WORK, EncodedRequest(body), timeout=WORK_TIMEOUT_SECONDS)
-            for address, body in requests
-        ]
-        return [await _collect_reply(call) for call in calls]
-
-    await context.serve({RELAY_WORK: relay_work})
-
-
-async def _collect_reply(call: asyncio.Future[Raw]) -> RelayedReply:
-    try:
-        return RelayedReply(await call)
-    except RemoteError as error:
-        return RelayedReply(_NO_REPLY, (error.error_type, error.message))
-    except UnavailableError as error:
-        return RelayedReply(_NO_REPLY, (type(error).__name__, str(error)))
+    await context.serve(create_handlers(context.rpc))

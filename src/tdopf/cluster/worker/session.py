@@ -11,7 +11,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec import structs
 
-from tdopf.cluster.protocol.tags import CaseTag
+from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     DescribeViolations,
     Exchange,
@@ -84,6 +84,7 @@ class Session:
         self._newest_round = self._newest_hedged_round = 0
         # The round of the newest request that is not a hedge, and the CPU clock at its arrival.
         self._own_round_start = (0, 0.0)
+        self._own_reply: tuple[RoundTag, asyncio.Task[WorkReply]] | None = None
         # Only the scheduler's thread changes these two, and their solvers.
         self._feeders: dict[int, _FeederState] = {}
         self._inherited: dict[int, _FeederState] = {}  # The previous leader's feeders, until they are set up again.
@@ -92,12 +93,20 @@ class Session:
         # other feeders than this worker's own, so they queue separately.
         self._queues: dict[Priority, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    async def execute_work(self, request: WorkRequest) -> WorkReply:
+    def execute_work(self, request: WorkRequest) -> Awaitable[WorkReply]:
+        """A request that arrives both through a relay and directly is executed once."""
+        if request.is_hedge or request.history or request.tag.round_number < self._own_round_start[0]:
+            return self._execute_request(request)
+        if self._own_reply is None or self._own_reply[0] != request.tag:
+            self._own_reply = (request.tag, self._loop.create_task(self._execute_request(request)))
+        return self._own_reply[1]
+
+    async def _execute_request(self, request: WorkRequest) -> WorkReply:
         priority = Priority((Priority.FORECAST if request.is_priority else Priority.STUDY) + request.is_hedge)
         self._newest_round = max(self._newest_round, request.tag.round_number)
         if request.is_hedge:
             self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)
-        else:
+        elif request.tag.round_number > self._own_round_start[0]:
             self._own_round_start = (request.tag.round_number, time.process_time())
         async with self._queues[priority]:
             if request.history:
@@ -124,7 +133,7 @@ class Session:
 
     def interrupt(self) -> None:
         """Make queued and later requests fail with ``FencedError``, but keep the feeders for a new leader."""
-        self._is_closed = True
+        self._is_closed, self._own_reply = True, None
 
     def inherit_feeders(self, previous: "Session") -> None:
         """Close ``previous``. If it solved the same case, its feeders may answer this session from their logs."""

@@ -116,6 +116,9 @@ class ReplicaDirectory:
             workers = list(dict.fromkeys([*workers, names[offset % len(names)], names[(offset + 1) % len(names)]]))
         return sorted(workers, key=lambda worker: worker not in holders or holders[worker].model != model)
 
+    def has_warm_start(self, key: str, workers: Set[str]) -> bool:
+        return any(replica.warm_id != COLD_START for replica in self._get_holders(key, workers).values())
+
     def count_unloaded(self, models: Mapping[str, BlobRef]) -> int:
         return sum(all(held.model != model for held in self._holders[key].values()) for key, model in models.items())
 

@@ -4,16 +4,16 @@ import asyncio
 import hashlib
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence, Set
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.rounds.audit import RoundAudit
-from tdopf.cluster.coordinator.rounds.fan_out import send_requests
+from tdopf.cluster.coordinator.rounds.relay_groups import Destinations, RelayGroup, RelayPlanner
 from tdopf.cluster.coordinator.rounds.request_log import RequestLog
 from tdopf.cluster.coordinator.rounds.round import (
     AbandonRound,
@@ -36,15 +36,20 @@ from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     END_ATTEMPT,
+    EXECUTE_WORK,
     GET_ROUND_CPU_SECONDS,
+    RELAY_END_ATTEMPT,
+    RELAY_WORK,
     WORK_TIMEOUT_SECONDS,
     Exchange,
     FeederSetup,
     Prepare,
+    RelayRequest,
     Task,
     WorkReply,
     WorkRequest,
 )
+from tdopf.cluster.transport.method import EncodedRequest, Method, UnavailableError
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import FeederOverrides
@@ -52,8 +57,14 @@ from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.protocol import Reply
 
-# Encoding this many feeders' forecasts takes the event loop about 10 ms, after which it serves its sockets.
+# The forecasts of about this many feeders are sent while a thread encodes the next ones.
 _SETUPS_PER_BATCH = 512
+# A standby would have to replay the solve and then repeat the computation, so up to this much of it is not hedged.
+_MAX_ROUND_CPU_SECONDS = 2.0
+# A late worker counts as stalled if it answers no query within this fraction of RoundRules.timeout_seconds.
+_STALL_TIMEOUT_FRACTION = 0.5
+# The first round queues behind the setups on a relay's connection. A direct request would overtake them and fail.
+_RELAYED_SETUP_SECONDS = 0.1
 
 
 class AcceptedReply(NamedTuple):
@@ -62,13 +73,21 @@ class AcceptedReply(NamedTuple):
     is_used: BoolArray  # For each feeder of the request: whether the master receives this reply's row.
 
 
+class RoundResult(NamedTuple):
+    accepted: list[AcceptedReply]
+    rows: FloatArray  # Of an Exchange: the accepted row of each feeder.
+
+
 @dataclass(slots=True)
 class _ActiveRound:
     logic: Round
+    rules: RoundRules
+    started_at: float
     task: Task
     rows: FloatArray
     audit: RoundAudit
     finished: asyncio.Future[None]
+    reply_rows: FloatArray
     accepted: list[AcceptedReply] = field(default_factory=list)
     timer: asyncio.TimerHandle | None = None
 
@@ -110,46 +129,48 @@ class Attempt:
             FeederSetup(key, blob, route.warm_id, feeder_overrides)
             for (key, blob), route, feeder_overrides in zip(model.blobs.items(), routes, overrides, strict=True)
         ]
-        self._log = RequestLog(model.header.settings, self._setups, is_priority)
+        self._log = RequestLog(model.header.settings, self._setups, self.home_batches, is_priority)
+        get_relay = membership.get_relay if settings.use_relays else lambda worker: None
+        self._relay_planner = RelayPlanner(self.home_batches, get_relay, membership.get_address)
         self._round: _ActiveRound | None = None
         self._is_closed = False
         self._scattering: asyncio.Task[None] | None = None
         self._calls: dict[asyncio.Future[WorkReply], SendRequest] = {}
-        self._contacted_workers = set(self.home_batches)
-        # The workers that have not answered their own request of the newest round.
-        self._lagging_workers: set[str] = set()
-        self._longest_median_seconds = 0.0
+        self._hedged_workers: set[str] = set()
+        self._lost_feeders: list[int] = []
 
-    def scatter_setups(self) -> None:
+    def scatter_setups(self) -> asyncio.Task[None]:
         """Send each worker its feeders' forecasts without waiting, so that it prepares while the master does."""
-        self._scattering = self._loop.create_task(self._send_setups())
+        self._scattering = self._scattering or self._loop.create_task(self._send_setups())
+        return self._scattering
 
     async def run_round(
         self, task: Task, rows: FloatArray, batches: Mapping[str, IndexArray], rules: RoundRules
-    ) -> list[AcceptedReply]:
+    ) -> RoundResult:
         """Return replies that cover each feeder of ``batches`` exactly once. ``rows`` has a row for every feeder."""
-        if self._scattering:
-            await self._scattering
-            if self._is_closed:
-                raise asyncio.CancelledError
+        await self.scatter_setups()
+        if self._is_closed:
+            raise asyncio.CancelledError
         started = self._loop.time()
         tag = self._create_tag(task, rows)
         operation = task.command.operation.name if isinstance(task, Exchange) else type(task).__name__.upper()
         audit = RoundAudit(tag, operation, sum(map(len, batches.values())))
         self.audits.append(audit)
-        logic = Round(
-            tag, batches, len(self._setups), self._list_replicas, rules, started, self._longest_median_seconds
-        )
-        active = self._round = _ActiveRound(logic, task, rows, audit, self._loop.create_future())
-        mirrored = batches.keys() if self._settings.standby_mode is StandbyMode.MIRROR else self._lagging_workers
-        self._lagging_workers = set(batches)
+        mirrored = self._find_mirrored_workers() if isinstance(task, Exchange) else set()
+        excluded = batches.keys() - self._get_usable_workers()
+        self._log.outdated_workers |= excluded
+        destinations = self._plan_destinations(batches, mirrored)
+        if destinations.groups and self._round is None:
+            rules = replace(rules, slack_seconds=rules.slack_seconds + _RELAYED_SETUP_SECONDS)
+        logic = Round(tag, destinations, len(rows), self._list_replicas, rules, started, _MAX_ROUND_CPU_SECONDS)
+        reply_rows = np.empty((len(rows), len(Reply) if isinstance(task, Exchange) else 0))
+        active = _ActiveRound(logic, rules, started, task, rows, audit, self._loop.create_future(), reply_rows)
+        self._round = active
         if silent_workers := self._membership.silent_workers:
             logic.handle_event(SilenceChanged(silent_workers, started))
         self._membership.silence_listeners[self._handle_silence] = None
         try:
-            excluded = batches.keys() - self._get_usable_workers()
-            actions = logic.start_requests(mirrored if isinstance(task, Exchange) else (), started, excluded)
-            self._execute_actions(active, actions)
+            self._execute_actions(active, logic.start_requests(mirrored, started, excluded))
             await active.finished
         finally:
             self._membership.silence_listeners.pop(self._handle_silence, None)
@@ -157,42 +178,68 @@ class Attempt:
                 active.timer.cancel()
         if isinstance(task, Exchange):
             self._log.record_round(tag, task, rows)
-        self._longest_median_seconds = max(self._longest_median_seconds, logic.median_seconds)
         audit.seconds = self._loop.time() - started
-        return active.accepted
+        return RoundResult(active.accepted, reply_rows)
 
     def find_slow_workers(self) -> set[str]:
         """Return the workers that have yet to answer more than half of this attempt's rounds."""
-        backlog = Counter(request.worker for request in self._calls.values() if not request.is_hedge)
+        backlog = Counter(request.node for request in self._calls.values() if not (request.is_hedge or request.group))
         return {worker for worker, count in backlog.items() if count > len(self.audits) / 2}
+
+    def is_loss_explained(self) -> bool:
+        """Return whether every replica of the feeders that ended this attempt is known to be unusable."""
+        return not any(map(self._list_replicas, self._lost_feeders))
 
     def close(self) -> None:
         """Abandon the running round, and let the workers free their iterates."""
+        if self._is_closed:
+            return
         self._is_closed = True
         if self._scattering:
             self._scattering.cancel()
         if self._round:
             self._round.finished.cancel()
+        batches, groups = self._plan_destinations(self.home_batches, self._hedged_workers)
         for call in self._calls:
             call.cancel()
-        for worker in sorted(self._contacted_workers):
+        for relay, group in groups.items():
+            self._membership.call_node(relay, RELAY_END_ATTEMPT, (self.tag, group.addresses), WORK_TIMEOUT_SECONDS)
+        for worker in sorted(self._hedged_workers.union(batches)):
             self._membership.call_node(worker, END_ATTEMPT, self.tag, WORK_TIMEOUT_SECONDS)
-        self._contacted_workers.clear()
+
+    def _find_mirrored_workers(self) -> Set[str]:
+        """Return the workers whose standbys get a round at once: by default, those that still owe the previous one."""
+        if self._settings.standby_mode is StandbyMode.MIRROR:
+            return self.home_batches.keys()
+        return {
+            request.node
+            for request in self._calls.values()
+            if self._round and request.sent_at == self._round.started_at and not request.is_hedge
+        }
+
+    def _plan_destinations(self, batches: Mapping[str, IndexArray], direct_workers: Set[str]) -> Destinations:
+        """Use a relay only for workers that are expected to answer promptly, and only if it owes no reply."""
+        busy_nodes = {request.node for request in self._calls.values() if not request.is_hedge}
+        excluded = busy_nodes.union(direct_workers, self._log.outdated_workers, self._membership.silent_workers)
+        return self._relay_planner.plan_destinations(batches, excluded)
 
     async def _send_setups(self) -> None:
+        """A worker that misses its setups refuses the first round, and is then sent them again."""
         tag, rows = RoundTag(self.tag, 0, 0.0, 0.0, ""), np.empty((len(self._setups), 0))
-        # The workers of one relay are adjacent, so that they share its messages.
-        shares = sorted(self.home_batches.items(), key=lambda share: self._membership.get_relay(share[0]) or "")
-        batch_size = max(_SETUPS_PER_BATCH * len(shares) // max(len(self._setups), 1), 1)
-        for start in range(0, len(shares), batch_size):
-            requests = [
-                (worker, self._log.build_request(worker, indices, tag, Prepare(), rows, is_hedge=False))
-                for worker, indices in shares[start : start + batch_size]
-            ]
-            for call in send_requests(self._membership, requests, self._settings.use_relays):
-                # A worker that missed its setup refuses the first round, and is then sent it again.
-                call.add_done_callback(lambda finished: finished.exception())
-            await asyncio.sleep(0)
+        batches, groups = self._plan_destinations(self.home_batches, set())
+
+        def encode_setups(node: str) -> tuple[Method[Any, WorkReply], EncodedRequest[Any]]:
+            indices = groups[node].feeder_indices if node in groups else batches[node]
+            request = self._log.build_request(indices, tag, Prepare(), rows, is_hedge=False, has_history=True)
+            return _encode_request(request, groups.get(node))
+
+        nodes = [] if self._is_closed else [*groups, *batches]
+        batch_size = max(_SETUPS_PER_BATCH * len(nodes) // max(len(self._setups), 1), 1)
+        for start in range(0, len(nodes), batch_size):
+            batch = nodes[start : start + batch_size]
+            requests: list[Any] = await asyncio.to_thread(list, map(encode_setups, batch))
+            for node, (method, request) in zip(batch, requests, strict=True):
+                self._membership.call_node(node, method, request, WORK_TIMEOUT_SECONDS)
 
     def _create_tag(self, task: Task, rows: FloatArray) -> RoundTag:
         barrier, penalty = (task.command.barrier, task.command.penalty) if isinstance(task, Exchange) else (0.0, 0.0)
@@ -209,29 +256,46 @@ class Attempt:
         return sorted(replicas, key=self._membership.silent_workers.__contains__)
 
     def _execute_actions(self, active: _ActiveRound, actions: list[Action]) -> None:
-        if sends := [action for action in actions if isinstance(action, SendRequest)]:
-            self._send_requests(active, sends)
         for action in actions:
-            if isinstance(action, QueryCpuTime):
-                self._query_cpu_time(active.logic, action.request)
+            if isinstance(action, SendRequest):
+                self._send_request(active, action)
+            elif isinstance(action, QueryCpuTime):
+                self._query_cpu_time(active, action.request)
         if abandonment := next((action for action in actions if isinstance(action, AbandonRound)), None):
             keys = [self._setups[index].key for index in abandonment.feeder_indices]
             message = f"no replica is left of {len(keys)} feeders, the first being {keys[0]}"
+            self._lost_feeders = abandonment.feeder_indices
             active.finished.set_exception(FeederStateLostError(message))
         elif active.logic.is_complete:
             active.finished.set_result(None)
         elif active.timer is None or active.timer.when() != active.logic.timer_at:
             if active.timer:
                 active.timer.cancel()
-            active.timer = self._loop.call_at(active.logic.timer_at, self._handle_timer, active)
+            # The further callback lets the replies that have already been received count as punctual.
+            active.timer = self._loop.call_at(active.logic.timer_at, self._loop.call_soon, self._handle_timer, active)
 
-    def _query_cpu_time(self, logic: Round, request: SendRequest) -> None:
+    def _query_cpu_time(self, active: _ActiveRound, request: SendRequest) -> None:
         def report_cpu_time(call: asyncio.Future[float]) -> None:
-            if not (call.cancelled() or call.exception()):
-                logic.handle_event(CpuTimeReported(request, call.result()))
+            if call.cancelled() or active.finished.done():
+                return
+            if not call.exception():
+                active.logic.handle_event(CpuTimeReported(request, call.result()))
+            elif isinstance(call.exception(), UnavailableError):
+                self._handle_stall(request.node, active.logic.list_unhedged_feeders(request))
 
-        call = self._membership.call_node(request.worker, GET_ROUND_CPU_SECONDS, logic.tag, WORK_TIMEOUT_SECONDS)
+        timeout_seconds = _STALL_TIMEOUT_FRACTION * active.rules.timeout_seconds
+        call = self._membership.call_node(request.node, GET_ROUND_CPU_SECONDS, active.logic.tag, timeout_seconds)
         call.add_done_callback(report_cpu_time)
+
+    def _handle_stall(self, worker: str, feeder_indices: list[int]) -> None:
+        """Give up on ``worker`` if it has the only copy of a warm start, and another worker has an older one.
+
+        That ends this attempt. Without an older warm start, waiting for the heartbeat is likely to cost less.
+        """
+        others = self._get_usable_workers() - self._membership.silent_workers - {worker}
+        blocked = [self._setups[index] for index in feeder_indices if self._list_replicas(index) == [worker]]
+        if any(self._directory.has_warm_start(setup.key, others) for setup in blocked):
+            self._membership.mark_stalled(worker)
 
     def _handle_silence(self) -> None:
         if (active := self._round) and not active.finished.done():
@@ -242,46 +306,57 @@ class Attempt:
         if not active.finished.done():
             self._execute_actions(active, active.logic.handle_event(TimerFired(self._loop.time())))
 
-    def _send_requests(self, active: _ActiveRound, sends: list[SendRequest]) -> None:
-        requests = [(send.worker, self._build_request(active, send)) for send in sends]
-        calls = send_requests(self._membership, requests, self._settings.use_relays)
-        for send, (_, request), call in zip(sends, requests, calls, strict=True):
-            active.audit.hedged_request_count += send.is_hedge
-            self._contacted_workers.add(send.worker)
-            self._calls[call] = send
-            call.add_done_callback(partial(self._finish_call, request))
-
-    def _build_request(self, active: _ActiveRound, send: SendRequest) -> WorkRequest:
-        return self._log.build_request(
-            send.worker, send.feeder_indices, active.logic.tag, active.task, active.rows, is_hedge=send.is_hedge
+    def _send_request(self, active: _ActiveRound, send: SendRequest) -> None:
+        tag, indices = active.logic.tag, send.feeder_indices
+        has_history = not send.group and self._log.record_request(send.node, indices, tag, active.task)
+        request = self._log.build_request(
+            indices, tag, active.task, active.rows, is_hedge=send.is_hedge, has_history=has_history
         )
+        call = self._membership.call_node(send.node, *_encode_request(request, send.group), WORK_TIMEOUT_SECONDS)
+        if send.is_hedge:
+            active.audit.hedged_request_count += 1
+            self._hedged_workers.add(send.node)
+        self._calls[call] = send
+        call.add_done_callback(partial(self._finish_call, has_history))
 
-    def _finish_call(self, request: WorkRequest, call: asyncio.Future[WorkReply]) -> None:
+    def _finish_call(self, has_history: bool, call: asyncio.Future[WorkReply]) -> None:
         """Pass the outcome of any request, however old, to the current round, which discards it if it is stale."""
         send, active, now = self._calls.pop(call), self._round, self._loop.time()
         if call.cancelled() or active is None:
             return
-        if not send.is_hedge and request.tag is active.logic.tag:
-            self._lagging_workers.discard(send.worker)
         error = call.exception()
-        if error:
-            self._log.record_failure(send.worker, send.feeder_indices)
-            self._errors.record_error(send.worker, error, self._membership.workers.keys())
+        if error and not send.group:
+            self._log.record_failure(send.node, send.feeder_indices)
+            self._errors.record_error(send.node, error, self._membership.workers.keys())
         if active.finished.done():
             return
         if self._errors.confirmed_error:
             active.finished.set_exception(self._errors.confirmed_error)
             return
         if error:
-            active.logic.handle_event(RequestFailed(send, request.history is None, now))
-        else:
-            reply = call.result()
-            match active.logic.handle_event(ReplyReceived(send, reply.tag, now)):
-                case [AcceptReply(is_used)]:
-                    active.accepted.append(AcceptedReply(send, reply, is_used))
-                    active.audit.used_counts[reply.tag] += int(np.count_nonzero(is_used))
-                    if isinstance(active.task, Exchange):
-                        active.audit.linearized_counts.update(reply.rows[is_used, Reply.LINEARIZED_BARRIER].tolist())
-                case [DiscardReply(reason)]:
-                    active.audit.discarded_counts[reason] += 1
-        self._execute_actions(active, [])
+            self._execute_actions(active, active.logic.handle_event(RequestFailed(send, not has_history, now)))
+            return
+        reply = call.result()
+        match actions := active.logic.handle_event(ReplyReceived(send, reply.tag, now)):
+            case [AcceptReply(is_used)]:
+                _accept_reply(active, AcceptedReply(send, reply, is_used))
+            case [DiscardReply(reason), *_]:
+                active.audit.discarded_counts[reason] += 1
+        self._execute_actions(active, actions)
+
+
+def _encode_request(
+    request: WorkRequest, group: RelayGroup | None
+) -> tuple[Method[Any, WorkReply], EncodedRequest[Any]]:
+    if group:
+        return RELAY_WORK, RELAY_WORK.encode_request(RelayRequest(request, group.addresses, group.feeder_counts))
+    return EXECUTE_WORK, EXECUTE_WORK.encode_request(request)
+
+
+def _accept_reply(active: _ActiveRound, accepted: AcceptedReply) -> None:
+    request, reply, is_used = accepted
+    active.accepted.append(accepted)
+    active.audit.used_counts[reply.tag] += int(np.count_nonzero(is_used))
+    if isinstance(active.task, Exchange):
+        active.reply_rows[request.feeder_indices[is_used]] = rows = reply.rows[is_used]
+        active.audit.linearized_counts.update(rows[:, Reply.LINEARIZED_BARRIER].tolist())

@@ -2,18 +2,18 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any, TypeVar
 
 import numpy as np
 
-from tdopf.cluster.coordinator.rounds.attempt import AcceptedReply, Attempt, group_feeders
+from tdopf.cluster.coordinator.rounds.attempt import Attempt, RoundResult, group_feeders
 from tdopf.cluster.coordinator.rounds.round import RoundRules
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
-from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders
-from tdopf.model.arrays import FloatArray
+from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders, Task
+from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
@@ -24,6 +24,8 @@ T = TypeVar("T")
 _EXCHANGE_RULES = RoundRules(slack_seconds=0.02, timeout_seconds=0.5)
 # Finalization includes an fsync on the storage nodes, whose duration varies more than computation does.
 _FINALIZE_RULES = RoundRules(slack_seconds=0.2, timeout_seconds=1.0, is_divisible=False)
+# A study's request queues behind those of other studies, so its delay says nothing about the worker.
+_STUDY_TIMEOUT_SECONDS = 10.0
 # Time for the heartbeats to find out which workers are gone, before the feeders are routed again.
 _RESTART_DELAY_SECONDS = 0.3
 _MAX_RESTARTS = 5
@@ -47,9 +49,7 @@ class ClusterFeederPool:
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
         self.restart_count = 0
-        # The last round that changed the feeders' state: its replies, and the rows that the master received.
-        self._state_replies: list[AcceptedReply] = []
-        self._state_rows = np.empty((0, 0))
+        self._state_round = RoundResult([], np.empty((0, 0)))  # The last round that changed the feeders' state.
 
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         return self.run_on_loop(self.exchange_async(command, rows))
@@ -59,8 +59,8 @@ class ClusterFeederPool:
 
     async def finalize_feeders(self, task: Finalize, bus_voltage_pu: FloatArray) -> list[FinalizedBatch]:
         """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
-        rows = np.column_stack([bus_voltage_pu, self._state_rows])
-        accepted = await self.attempts[-1].run_round(task, rows, group_feeders(self._find_providers()), _FINALIZE_RULES)
+        rows = np.column_stack([bus_voltage_pu, self._state_round.rows])
+        accepted, _ = await self._run_round(task, rows, self._group_by_provider(), _FINALIZE_RULES)
         batches = []
         for request, reply, _ in accepted:
             indices = iter(request.feeder_indices.tolist())
@@ -82,26 +82,29 @@ class ClusterFeederPool:
     async def exchange_async(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         while True:
             self.check_open()
-            attempt = self.attempts[-1]
             try:
-                accepted = await attempt.run_round(Exchange(command), rows, attempt.home_batches, _EXCHANGE_RULES)
+                result = await self._run_round(Exchange(command), rows, self.attempts[-1].home_batches, _EXCHANGE_RULES)
                 break
             except FeederStateLostError as error:
                 await self._restart_attempt(error)
                 if command.operation is not Operation.START:
                     raise
-        replies = np.empty((len(rows), accepted[0].reply.rows.shape[1] if accepted else 0))
-        for request, reply, is_used in accepted:
-            replies[request.feeder_indices[is_used]] = reply.rows[is_used]
-        self._state_replies, self._state_rows = accepted, replies.copy()
-        return replies
+        self._state_round = result
+        return result.rows.copy()
+
+    async def _run_round(
+        self, task: Task, rows: FloatArray, batches: Mapping[str, IndexArray], rules: RoundRules
+    ) -> RoundResult:
+        if self.attempts[-1].tag.is_study:
+            rules = replace(rules, slack_seconds=_STUDY_TIMEOUT_SECONDS, timeout_seconds=_STUDY_TIMEOUT_SECONDS)
+        return await self.attempts[-1].run_round(task, rows, batches, rules)
 
     async def _describe_violations(self, feeder_indices: list[int]) -> list[ViolatedLimits]:
         self.check_open()
         providers = self._find_providers()
         batches = group_feeders({index: providers[index] for index in feeder_indices})
         try:
-            accepted = await self.attempts[-1].run_round(
+            accepted, _ = await self._run_round(
                 DescribeViolations(), np.empty((len(providers), 0)), batches, _EXCHANGE_RULES
             )
         except FeederStateLostError as error:
@@ -114,10 +117,20 @@ class ClusterFeederPool:
 
     def _find_providers(self) -> dict[int, str]:
         """Return, per feeder, the worker whose state gave the last accepted reply."""
+        batches = list(self.attempts[-1].home_batches.items())
+        for request, _, is_used in self._state_round.accepted:
+            if request.is_hedge:
+                batches.append((request.node, request.feeder_indices[is_used]))
+        return {index: worker for worker, indices in batches for index in indices.tolist()}
+
+    def _group_by_provider(self) -> Mapping[str, IndexArray]:
+        """Invert ``_find_providers``. A batch that equals the worker's home batch is that very array."""
+        home_batches = self.attempts[-1].home_batches
+        if not any(request.is_hedge for request, _, _ in self._state_round.accepted):
+            return home_batches
         return {
-            index: request.worker
-            for request, _, is_used in self._state_replies
-            for index in request.feeder_indices[is_used].tolist()
+            worker: home_batches[worker] if np.array_equal(indices, home_batches.get(worker, ())) else indices
+            for worker, indices in group_feeders(self._find_providers()).items()
         }
 
     async def _restart_attempt(self, error: FeederStateLostError) -> None:
@@ -126,7 +139,8 @@ class ClusterFeederPool:
         self.restart_count += 1
         if self.restart_count > _MAX_RESTARTS:
             raise WorkersUnavailableError(f"feeder state was lost {self.restart_count} times: {error}") from error
-        await asyncio.sleep(_RESTART_DELAY_SECONDS)
+        if not self.attempts[-1].is_loss_explained():
+            await asyncio.sleep(_RESTART_DELAY_SECONDS)
         await self._replace_attempt()
 
     async def _replace_attempt(self) -> None:

@@ -3,12 +3,14 @@
 There are no sockets or clocks here; time arrives in the events. journal/hedging.md explains the thresholds.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
+from tdopf.cluster.coordinator.rounds.relay_groups import Destinations, RelayGroup
 from tdopf.cluster.protocol.tags import RoundTag, find_discard_reason
 from tdopf.model.arrays import BoolArray, IndexArray
 
@@ -28,10 +30,15 @@ class RoundRules:
 
 @dataclass(frozen=True, slots=True, eq=False)
 class SendRequest:
-    worker: str
+    node: str  # A worker or, if there is a group, its relay.
     feeder_indices: IndexArray
     is_hedge: bool
     sent_at: float
+    group: RelayGroup | None = None
+
+    @property
+    def workers(self) -> Collection[str]:
+        return self.group.batches.keys() if self.group else (self.node,)
 
 
 @dataclass(frozen=True, slots=True)
@@ -96,19 +103,20 @@ Action = SendRequest | QueryCpuTime | AcceptReply | DiscardReply | AbandonRound
 
 
 class Round:
-    """Collects exactly one reply per feeder of ``batches``, each tagged ``tag``.
+    """Collects exactly one reply per feeder of ``destinations``, each tagged ``tag``.
 
     ``get_replicas(feeder_index)`` lists, best first, the workers that can reproduce a feeder's state. The caller
     executes the returned actions, and delivers ``TimerFired`` at ``timer_at``.
 
-    A worker that has more to compute than the others is not late: the CPU time that it reports replaces the median, up
-    to ``max_cpu_seconds``.
+    A worker that has more to compute than the others is not late: the CPU time that it reports, up to
+    ``max_cpu_seconds``, extends its timeout. A relay's request is never hedged for being late. It is repeated to each
+    of its workers, and only those that still do not answer are.
     """
 
     def __init__(
         self,
         tag: RoundTag,
-        batches: Mapping[str, IndexArray],
+        destinations: Destinations,
         feeder_count: int,
         get_replicas: Callable[[int], Sequence[str]],
         rules: RoundRules,
@@ -116,12 +124,12 @@ class Round:
         max_cpu_seconds: float = 0.0,
     ) -> None:
         self.tag = tag
-        self.timer_at = now + rules.timeout_seconds
-        self.median_seconds = 0.0  # Zero until half of the workers have replied.
+        self._query_timeout_seconds = _QUERY_SLACK_FRACTION * rules.slack_seconds if max_cpu_seconds else 0.0
+        self.timer_at = now + rules.timeout_seconds - self._query_timeout_seconds
+        self._median_seconds = 0.0  # Zero until half of the workers have replied.
         self._max_cpu_seconds = max_cpu_seconds
         self._cpu_seconds: dict[SendRequest, float] = {}
         self._query_deadlines: dict[SendRequest, float] = {}  # An answer that extends the timeout removes its entry.
-        self._query_timeout_seconds = 0.0  # Zero while no report could extend a timeout.
         self._get_replicas = get_replicas
         self._rules = rules
         self._late_after_seconds = rules.timeout_seconds
@@ -129,18 +137,27 @@ class Round:
         # Used as an ordered set, so that the actions are reproducible.
         self._outstanding: dict[SendRequest, None] = {}
         self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # Empty if is_divisible.
-        self._add_requests([SendRequest(worker, indices, False, now) for worker, indices in batches.items()])
+        batches, groups = destinations
+        requests = [SendRequest(relay, group.feeder_indices, False, now, group) for relay, group in groups.items()]
+        requests += [SendRequest(worker, indices, False, now) for worker, indices in batches.items()]
+        self._add_requests(requests)
         # For each standby that is busy with its own request, the late feeders that wait for it.
         self._queued_hedges: dict[str, list[int]] = defaultdict(list)
         self._failed: list[SendRequest] = []
         self._silent_workers: frozenset[str] = frozenset()
-        self._is_waiting = np.zeros(feeder_count, np.bool_)
-        for indices in batches.values():
-            self._is_waiting[indices] = True
+        self._feeder_count = feeder_count
+        self._is_waiting = self._mark_feeders(requests)
 
     @property
     def is_complete(self) -> bool:
-        return not self._is_waiting.any()
+        return not np.count_nonzero(self._is_waiting)
+
+    def list_unhedged_feeders(self, request: SendRequest) -> list[int]:
+        """Return the feeders for which the round waits, and which only ``request`` has asked for."""
+        if request not in self._outstanding:
+            return []
+        is_unhedged = self._is_waiting & ~self._mark_feeders([each for each in self._outstanding if each.is_hedge])
+        return request.feeder_indices[is_unhedged[request.feeder_indices]].tolist()
 
     def start_requests(
         self, mirrored_workers: Collection[str], now: float, excluded_workers: Collection[str] = ()
@@ -148,24 +165,25 @@ class Round:
         """Return the first requests.
 
         The feeders of ``mirrored_workers`` are also requested from their standbys, and those of ``excluded_workers``
-        only from their standbys.
+        only from their standbys. Neither kind of worker may be in a relay's group.
         """
-        self._failed = [request for request in self._outstanding if request.worker in excluded_workers]
+        self._failed = [request for request in self._outstanding if request.node in excluded_workers]
         for request in self._failed:
             del self._outstanding[request]
         requests = list(self._outstanding)
-        self._replies_until_median = (sum(request.worker not in self._silent_workers for request in requests) + 1) // 2
+        worker_count = sum(len(request.workers) for request in requests if request.node not in self._silent_workers)
+        self._replies_until_median = (worker_count + 1) // 2
         mirrored = [
-            request
-            for request in requests
-            if request.worker in mirrored_workers or request.worker in self._silent_workers
+            request for request in requests if request.node in mirrored_workers or request.node in self._silent_workers
         ]
         return [*requests, *self._hedge_feeders(self._mark_feeders(mirrored + self._failed), (), now)]
 
     def handle_event(self, event: Event) -> list[Action]:
         match event:
             case ReplyReceived():
-                return [self._judge_reply(event)]
+                return self._judge_reply(event)
+            case RequestFailed(request) if request.group and request in self._outstanding:
+                return [*self._split_request(request)]
             case RequestFailed(request, may_retry, now) if request in self._outstanding:
                 del self._outstanding[request]
                 self._queued_hedges.clear()
@@ -173,9 +191,8 @@ class Round:
                     self._failed.append(request)
                 self.timer_at = now
             case CpuTimeReported(request, cpu_seconds):
-                previous_late_at = self._compute_late_time(request)
                 self._cpu_seconds[request] = min(cpu_seconds, self._max_cpu_seconds)
-                if self._compute_late_time(request) > previous_late_at:
+                if self._compute_late_time(request) > self._query_deadlines[request]:
                     del self._query_deadlines[request]
             case SilenceChanged(workers, now):
                 self._silent_workers = workers
@@ -184,45 +201,56 @@ class Round:
             case TimerFired(now):
                 self.timer_at = now + max(_MIN_RECHECK_SECONDS, self._late_after_seconds / 8)
                 queries = self._query_cpu_times(now)
+                late_groups = [
+                    request for request in self._outstanding if request.group and self._is_late(request, now)
+                ]
+                parts = [part for request in late_groups for part in self._split_request(request)]
                 on_time = [request for request in self._outstanding if not self._is_late(request, now)]
                 # A standby that has not finished its own share would answer no sooner than the late primary.
-                busy_workers = {request.worker for request in self._outstanding if not request.is_hedge}
+                busy_workers = set[str]().union(*(each.workers for each in self._outstanding if not each.is_hedge))
                 is_needed = self._is_waiting & ~self._mark_feeders(on_time)
                 for worker in busy_workers & self._queued_hedges.keys():
                     is_needed[self._queued_hedges[worker]] = False
-                return [*queries, *self._hedge_feeders(is_needed, busy_workers, now)]
+                return [*queries, *parts, *self._hedge_feeders(is_needed, busy_workers, now)]
         return []
 
-    def _judge_reply(self, reply: ReplyReceived) -> AcceptReply | DiscardReply:
+    def _judge_reply(self, reply: ReplyReceived) -> list[Action]:
         request = reply.request
+        if request.group and request not in self._outstanding:
+            return []  # Its workers have been asked directly.
         if reason := find_discard_reason(self.tag, reply.tag):
-            self.handle_event(RequestFailed(request, False, reply.now))
-            return DiscardReply(reason)
+            return [DiscardReply(reason), *self.handle_event(RequestFailed(request, False, reply.now))]
         if request not in self._outstanding:
-            return DiscardReply("request withdrawn")
+            return [DiscardReply("request withdrawn")]
         del self._outstanding[request]
-        if not request.is_hedge:
+        if not request.is_hedge and self._replies_until_median > 0:
             self._update_median(reply)
-        is_used = self._is_waiting[request.feeder_indices]
-        if not is_used.any():
-            return DiscardReply("already answered")
-        self._is_waiting[request.feeder_indices] = False
+        is_used = self._is_waiting.take(request.feeder_indices)
+        if not np.count_nonzero(is_used):
+            return [DiscardReply("already answered")]
+        self._is_waiting.put(request.feeder_indices, False)
         if not self._rules.is_divisible:
             self._withdraw_overlapping_requests(request)
-        return AcceptReply(is_used)
+        return [AcceptReply(is_used)]
 
     def _update_median(self, reply: ReplyReceived) -> None:
-        self._replies_until_median -= 1
+        self._replies_until_median -= len(reply.request.workers)
         late_after_seconds = _LATE_MEDIAN_MULTIPLE * (reply.now - reply.request.sent_at) + self._rules.slack_seconds
         if self._replies_until_median > 0:
             # The median is at least this reply's time, so a round that is long for everyone is not hedged.
             self._late_after_seconds = max(self._late_after_seconds, late_after_seconds)
-        elif self._replies_until_median == 0:
+        else:
             self._late_after_seconds = late_after_seconds
-            self.median_seconds = reply.now - reply.request.sent_at
-            if self._max_cpu_seconds > self.median_seconds:
-                self._query_timeout_seconds = _QUERY_SLACK_FRACTION * self._rules.slack_seconds
+            self._median_seconds = reply.now - reply.request.sent_at
             self.timer_at = min(self.timer_at, reply.request.sent_at + late_after_seconds - self._query_timeout_seconds)
+
+    def _split_request(self, request: SendRequest) -> list[SendRequest]:
+        """Replace a relay's ``request`` by one to each of its workers. A worker that has finished answers at once."""
+        del self._outstanding[request]
+        batches = request.group.batches if request.group else {}
+        parts = [SendRequest(worker, indices, False, request.sent_at) for worker, indices in batches.items()]
+        self._add_requests(parts)
+        return parts
 
     def _query_cpu_times(self, now: float) -> list[QueryCpuTime]:
         """Query the workers whose own requests are about to be late."""
@@ -230,7 +258,7 @@ class Round:
         requests = [
             request
             for request in (self._outstanding if self._query_timeout_seconds else ())
-            if not (request.is_hedge or request in self._query_deadlines)
+            if not (request.is_hedge or request.group or request in self._query_deadlines)
             and now >= self._compute_late_time(request) - self._query_timeout_seconds
         ]
         self._query_deadlines |= dict.fromkeys(requests, deadline)
@@ -251,20 +279,23 @@ class Round:
                 self._requests_by_feeder[index].append(request)
 
     def _is_late(self, request: SendRequest, now: float) -> bool:
-        if request.worker in self._silent_workers:
+        if self._silent_workers and not self._silent_workers.isdisjoint(request.workers):
             return True
-        return now >= max(self._compute_late_time(request), self._query_deadlines.get(request, now))
+        needs_query = self._query_timeout_seconds and not (request.is_hedge or request.group)
+        query_deadline = self._query_deadlines.get(request, math.inf) if needs_query else now
+        return now >= max(self._compute_late_time(request), query_deadline)
 
     def _compute_late_time(self, request: SendRequest) -> float:
         if request.is_hedge:
             return request.sent_at + self._late_after_seconds + self._rules.timeout_seconds
-        busy_seconds = _LATE_MEDIAN_MULTIPLE * self._cpu_seconds.get(request, 0.0) + self._rules.slack_seconds
-        return request.sent_at + max(self._late_after_seconds, busy_seconds)
+        # Until the median, the worker may have shared its core with others.
+        busy_seconds = self._median_seconds + _LATE_MEDIAN_MULTIPLE * self._cpu_seconds.get(request, 0.0)
+        return request.sent_at + max(self._late_after_seconds, busy_seconds + self._rules.slack_seconds)
 
     def _mark_feeders(self, requests: list[SendRequest]) -> BoolArray:
-        is_marked = np.zeros_like(self._is_waiting)
-        for request in requests:
-            is_marked[request.feeder_indices] = True
+        is_marked = np.zeros(self._feeder_count, np.bool_)
+        if requests:
+            is_marked[np.concatenate([request.feeder_indices for request in requests])] = True
         return is_marked
 
     def _hedge_feeders(self, is_needed: BoolArray, busy_workers: Collection[str], now: float) -> list[Action]:
@@ -294,5 +325,5 @@ def _group_workers_by_feeder(requests: Collection[SendRequest], is_needed: BoolA
     workers: dict[int, set[str]] = defaultdict(set)
     for request in requests:
         for index in request.feeder_indices[is_needed[request.feeder_indices]].tolist():
-            workers[index].add(request.worker)
+            workers[index].add(request.node)
     return workers

@@ -1,0 +1,89 @@
+"""Rounds through relays, in virtual time."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tdopf.cluster.protocol.tags import CaseTag, RoundTag
+from tdopf.cluster.protocol.work import EXECUTE_WORK, WorkReply, WorkRequest
+from tdopf.cluster.relay.node import merge_replies
+from tdopf.formats.codec import decode_value
+from tests.support.simulated_cluster import replace_numerics, run_at_round, simulate, start_warm_cluster
+
+
+@pytest.fixture(autouse=True)
+def use_hashing_solver(monkeypatch):
+    replace_numerics(monkeypatch)
+
+
+def start_relayed_cluster():
+    return start_warm_cluster(worker_count=16, domain_count=4, feeder_count=48, has_relays=True)
+
+
+def spy_on_calls(leader):
+    return mock.patch.object(leader.membership, "call_node", wraps=leader.membership.call_node)
+
+
+def find_hedged_feeders(spy):
+    calls = [call.args for call in spy.call_args_list]
+    requests = [decode_value(request.head, WorkRequest) for _, method, request, _ in calls if method is EXECUTE_WORK]
+    return {index for request in requests if request.is_hedge for index in request.feeder_indices.tolist()}
+
+
+@simulate
+async def test_fault_free_case_calls_each_relay_once_per_round_and_no_worker():
+    cluster, leader, first = await start_relayed_cluster()
+    with spy_on_calls(leader) as spy:
+        second = await leader.solve_case(publishes=False)
+    assert (second.origins == first.states).all()
+    message_count = len(second.audits) + 2  # With the setups, and the end of the attempt.
+    assert sorted(call.args[0] for call in spy.call_args_list) == sorted(cluster.relay_names * message_count)
+    await leader.wait_until_settled()
+    assert not any(cluster.workers[name].worker._grids["grid"].session._feeders for name in cluster.names)
+
+
+@pytest.mark.parametrize("round_index", [0, 5, 8])
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+@simulate
+async def test_only_the_faulty_worker_of_a_machine_is_hedged(fault, round_index):
+    cluster, leader, first = await start_relayed_cluster()
+    actions = {"pause": lambda: cluster.pause_worker("worker-0", 60), "kill": lambda: cluster.kill_worker("worker-0")}
+    with spy_on_calls(leader) as spy:
+        second = await leader.solve_case(before_round=run_at_round(round_index, actions[fault]))
+    (attempt,) = second.attempts
+    assert find_hedged_feeders(spy) == set(attempt.home_batches["worker-0"].tolist())
+    assert (second.origins == first.states).all()
+    assert all(audit.used_counts == {audit.tag: 48} for audit in second.audits)
+
+
+@simulate
+async def test_only_the_slow_worker_of_a_machine_is_demoted():
+    cluster, leader, _ = await start_relayed_cluster()
+    for expected in [(), ("worker-0",)]:
+        await leader.solve_case(before_round=run_at_round(0, lambda: cluster.hold_replies("worker-0", 2)))
+        assert (await leader.wait_until_settled()).demoted_workers == expected
+
+
+@pytest.mark.parametrize("round_index", [0, 8])
+@pytest.mark.parametrize("fault", ["pause", "hold", "kill"])
+@simulate
+async def test_faulty_relay_is_bypassed_without_a_hedge_or_repeated_work(fault, round_index):
+    cluster, leader, first = await start_relayed_cluster()
+    actions = {
+        "pause": lambda: cluster.pause_worker("relay-0", 0.6),
+        "hold": lambda: cluster.hold_replies("relay-0", 60),
+        "kill": lambda: cluster.kill_worker("relay-0"),
+    }
+    with mock.patch.object(cluster.blobs, "add_blob", wraps=cluster.blobs.add_blob) as add_blob:
+        second = await leader.solve_case(before_round=run_at_round(round_index, actions[fault]))
+    assert (second.origins == first.states).all() and add_blob.call_count == len(cluster.names)
+    assert sum(audit.hedged_request_count for audit in second.audits) == 0
+    assert max(audit.seconds for audit in second.audits) < 0.5  # Virtual time.
+
+
+def test_replies_with_different_tags_are_not_merged():
+    tag = RoundTag(CaseTag("grid", 1, "case", 1, 1), 2, 1e-3, 1.0, "digest")
+    with pytest.raises(ValueError, match="barrier"):
+        merge_replies([WorkReply(tag, np.ones((1, 1))), WorkReply(replace(tag, barrier=1e-2), np.ones((1, 1)))])
