@@ -8,6 +8,7 @@ GRID_DIR is from `tdopf generate`. Each run continues after the grid's newest fo
 
 import argparse
 import sys
+import time
 from pathlib import Path
 
 from benchmarks.cluster_job import GridJob
@@ -25,15 +26,21 @@ def main() -> None:
     parser.add_argument("grid_directory", type=Path)
     parser.add_argument("--forecasts", type=int, default=5)
     parser.add_argument("--tables", type=int, nargs="+", metavar="INDEX", help="submit these forecasts' tables instead")
+    parser.add_argument(
+        "--period", type=float, metavar="SECONDS", help="submit at multiples of this Unix time, for scheduled faults"
+    )
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the report and every sample to FILE")
     options = parser.parse_args()
 
     job = GridJob(None, options.grid_directory)
     job.add_grid()
-    samples = []
+    samples, submission_times = [], []
     for content_index in options.tables or [None] * options.forecasts:
         forecast = job.take_forecast(content_index)
         wait_until(lambda: is_replicated(job), timeout=300)
+        if options.period:
+            time.sleep(-time.time() % options.period)
+        submission_times.append(time.time())
         samples.append(job.time_forecast(*forecast))
 
     published = [sample for sample in samples if sample.status == "published"]
@@ -44,7 +51,8 @@ def main() -> None:
     }
     for phase in published[0].phase_seconds if published else ():
         report[f"phase: {phase}, s"] = summarize_values(sample.phase_seconds[phase] for sample in published)
-    print_report(report, samples, options.json)
+    records = [vars(sample) | {"submitted_at": at} for sample, at in zip(samples, submission_times, strict=True)]
+    print_report(report, records, options.json)
     sys.exit(len(published) < len(samples))
 
 
