@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tdopf.cluster.collection.schedule import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
-from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases
+from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases, suspend_cycle_collection
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ValidationReply, ValidationRequest
 from tdopf.cluster.runtime.context import NodeContext
@@ -85,6 +85,7 @@ async def run_coordinator(context: NodeContext) -> None:
             services.parsers.monitor_launcher(),
             services.background_control.pause_for_forecasts(),
             follow_priority_cases(services),
+            suspend_cycle_collection(services.priority),
             preloader.preload_inputs(),
             campaign.watch_leaders(),
             campaign.campaign_forever(),

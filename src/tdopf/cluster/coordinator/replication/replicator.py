@@ -253,7 +253,11 @@ class Replicator:
         call = self._calls.get(worker)
         if plan == call.plan if call else plan.replicas == self.directory.inventories[worker]:
             return
-        if call is None and len(self._calls) >= _MAX_CONCURRENT_ASSIGNMENTS:
+        inventory = self.directory.inventories[worker]
+        loads_models = any(
+            key not in inventory or inventory[key].model != new.model for key, new in plan.replicas.items()
+        )
+        if loads_models and call is None and len(self._calls) >= _MAX_CONCURRENT_ASSIGNMENTS:
             self._has_queued_assignments = True
             return
         sources = {key: self._membership.get_address(source) for key, source in plan.warm_sources.items()}
@@ -261,7 +265,6 @@ class Replicator:
         future = self._membership.call_node(worker, ASSIGN_FEEDERS, assignment, WORK_TIMEOUT_SECONDS)
         self._track_call(worker, _Call(future, plan))
         # The worker drops the omitted feeders at once, but replies only when it has loaded the others.
-        inventory = self.directory.inventories[worker]
         self.directory.record_inventory(worker, {key: held for key, held in inventory.items() if key in plan.replicas})
 
     def _track_call(self, worker: str, call: _Call) -> None:
