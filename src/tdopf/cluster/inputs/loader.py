@@ -73,6 +73,11 @@ class InputLoader:
         await self._check_limit_rows(model, list_unchecked_overrides(forecast), source)
         return forecast.warnings
 
+    async def validate_stored_table(self, version: ModelVersion, ref: BlobRef, table_version: int) -> None:
+        """Like ``validate_table``, with the parse that ``load_forecast`` makes."""
+        forecast = (await self.load_forecast(version, ref, table_version)).forecast
+        await self._check_limit_rows(await self.load_model(version), list_unchecked_overrides(forecast), _STORED_SOURCE)
+
     async def _check_limit_rows(self, model: LoadedModel, unchecked: dict[int, FeederOverrides], source: str) -> None:
         refs, indices, problems = list(model.blobs.values()), list(unchecked), []
 

@@ -14,7 +14,6 @@ from tdopf.cluster.coordinator.studies.routing import StudyRouter
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.formats.forecast.limit_rows import has_named_rows
 
 
 @dataclass
@@ -33,8 +32,8 @@ class StudyOwner:
         is_fixed = self.batch and self.batch.is_started
         ref = None if is_fixed else await self.inputs.store_initial_state(self.grid, self.case)
         started = await self.services.catalog.studies.start_study(self.grid.id, self.claim, ref)
-        if self.batch:
-            await self._check_named_rows()
+        if self.batch:  # No gateway has validated its table.
+            await self.inputs.validate_stored_table(started.model, started.forecast, started.table_version)
         return started.initial_state
 
     async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
@@ -57,11 +56,3 @@ class StudyOwner:
         self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
     ) -> None:
         await self.services.catalog.studies.end_study(self.grid.id, self.case.case_id, end_case, self.claim)
-
-    async def _check_named_rows(self) -> None:
-        """No gateway validates a batch's tables. Loading one checks all but the rows that need a feeder's model."""
-        case = self.case
-        forecast = (await self.inputs.load_forecast(case.model, case.forecast, case.table_version)).forecast
-        if any(overrides.limit_rows and has_named_rows(overrides) for overrides in forecast.feeders):
-            table = await self.services.blobs.get(case.forecast)
-            await self.inputs.validate_table(case.model, table, "forecast", is_priority=False)
