@@ -67,11 +67,14 @@ def test_latest_is_the_summary_with_staleness(http, client, result):
 def test_every_read_operation_matches_the_openapi_document(client, http, result):
     client.update_policy("solved", screens_contingencies=True)
     assert result.get_contingencies(wait=60).status == "completed"
+    client.wait_for_batch(client.submit_batch("solved", [b"feeder,element\n"], batch_id="b"))
     document = http.get("/openapi.json").json()
     for path, operations in document["paths"].items():
         if "get" in operations and not path.endswith("/initial-state"):  # This grid has no ramp or move limits.
             file = "outages.parquet" if "/contingencies/" in path else "summary.json"
-            response = http.get(path.format(grid="solved", time="latest", feeder="radial", file=file, base="latest"))
+            response = http.get(
+                path.format(grid="solved", time="latest", feeder="radial", file=file, base="latest", batch="b")
+            )
             assert response.status_code == 200, path
             media_type = response.headers["Content-Type"].split(";")[0]
             schema = operations["get"]["responses"]["200"]["content"][media_type]["schema"]

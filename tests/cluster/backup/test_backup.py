@@ -28,7 +28,7 @@ from tests.support.stored_directory import GRID_NAME, read_contents
 
 # These describe the running processes, and are not needed in another cluster.
 TRANSIENT_PREFIXES = (keys.LEADERS, keys.ANNOUNCEMENTS, keys.PROGRESS, keys.HEALTH, keys.LAST_COLLECTION)
-TRANSIENT_PREFIXES += (keys.COLLECTION_REPORT, keys.COLLECTOR)
+TRANSIENT_PREFIXES += (keys.COLLECTION_REPORT, keys.COLLECTOR, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS)
 
 
 def ignore_progress(completed_count, total_count):
@@ -60,6 +60,7 @@ def source(tmp_path_factory):
         for index in (2, 3):
             publish_forecast(client, GRID_NAME, index, encode_forecast(0.8 + index / 100))
             wait_for_result(client, client.submit_study(GRID_NAME, encode_forecast(0.7 + index / 100)))
+        client.wait_for_batch(client.submit_batch(GRID_NAME, [encode_forecast(0.6)] * 2, batch_id="loads"))
         patch.setattr(case_sweep, "RECENT_CASE_COUNT", 1)
         run_collection(cluster)
         yield cluster
@@ -112,7 +113,7 @@ def test_garbage_collection_waits_for_a_restoration(source, target, tmp_path):
 def test_restored_cluster_serves_the_snapshot_and_solves_new_cases(source, target, tmp_path, monkeypatch):
     """A forecast that is published while the catalog is being read appears in no part of that snapshot."""
     with connect_client(source) as client:
-        expected_first = read_contents(client)
+        expected_first, expected_summary = read_contents(client), client.get_batch_summary(GRID_NAME, "loads")
         assert run_tdopf("cluster", "backup", tmp_path, "--data-dir", source.path, "--json")["snapshot"] == 1
         list_grid_ranges = keys.list_grid_ranges
 
@@ -133,6 +134,7 @@ def test_restored_cluster_serves_the_snapshot_and_solves_new_cases(source, targe
         assert read_contents(client) == expected_first
         run_collection(target)
         assert read_contents(client) == expected_first
+        assert client.get_batch_summary(GRID_NAME, "loads") == expected_summary
         assert publish_forecast(client, GRID_NAME, 4).summary.digest == client.get_latest(GRID_NAME).digest
         first_case = client.get_case(GRID_NAME, format_interval(0))
         replay = wait_for_result(client, client.replay_case(GRID_NAME, first_case.case_id))

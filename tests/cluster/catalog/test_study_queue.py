@@ -1,13 +1,18 @@
 """Claims, batches and the study queue against real etcd members. No study coordinator runs."""
 
 import asyncio
+import tempfile
 import time
 from functools import partial
+from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.backup.create import create_backup
+from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog import batches, case_sweep, errors, keys, study_queue, transitions
 from tdopf.cluster.catalog.records import BatchRecord
 from tdopf.cluster.catalog.study_claims import claim_study, release_claim, select_candidates
@@ -126,6 +131,22 @@ async def test_summary_includes_archived_studies(grid):
         await collect_garbage(grid.context, 3600)
     assert len((await grid.etcd.get_prefix(keys.format_case_key(grid.name, "study-"))).items) == 1
     assert await grid.catalog.batches.list_studies(grid.id, batch) == published
+
+
+@run_with_grid
+async def test_restored_batch_continues_from_its_initial_state(grid):
+    batch, cases = await submit_batch(grid)
+    initial_state = await grid.put_text("initial state")
+    await grid.catalog.studies.start_study(grid.id, await claim_case(grid, cases[0]), initial_state)
+    with tempfile.TemporaryDirectory() as path:
+        await create_backup(grid.context, BackupDirectory(Path(path)), lambda *_: None)
+        await grid.catalog.store.delete_grid(grid.name)
+        await restore_backup(grid.context, BackupDirectory(Path(path)), None, lambda *_: None, [grid.name])
+    restored = (await grid.catalog.get_grid(grid.name)).id
+    for case in cases:
+        started = await grid.catalog.studies.start_study(restored, await claim_case(grid, case), None)
+        assert started.initial_state == initial_state
+    assert +await grid.catalog.batches.count_statuses(restored, batch) == {"solving": 3}
 
 
 @run_with_grid

@@ -14,6 +14,7 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
     FETCH_WARM_STARTS,
+    GET_BUSY_SECONDS,
     GET_INVENTORY,
     READ_INVENTORY,
     Assignment,
@@ -81,6 +82,7 @@ class Worker:
         return {
             GET_INVENTORY: lambda version: self._enter_version(version).replicas.get_inventory(),
             READ_INVENTORY: lambda request: self._read_inventory(*request),
+            GET_BUSY_SECONDS: lambda _: self._scheduler.get_busy_seconds(),
             ASSIGN_FEEDERS: self._assign_feeders,
             FETCH_WARM_STARTS: self._export_warm_starts,
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,

@@ -49,6 +49,10 @@ class Scheduler:
         self._item_numbers = itertools.count()
         # The running item's number, its thread's CPU clock, and that clock's value when the item began.
         self._item_start: tuple[int, int, float] | None = None
+        self._busy_seconds = self._busy_since = 0.0  # The ended periods with a job, and the present one's start.
+
+    def get_busy_seconds(self) -> float:
+        return self._busy_seconds + (asyncio.get_running_loop().time() - self._busy_since if self._jobs else 0.0)
 
     def get_running_item(self) -> RunningItem | None:
         if (item_start := self._item_start) is None:
@@ -62,6 +66,7 @@ class Scheduler:
         """Return a future of ``list(map(function, *iterables))``. Jobs of equal ``priority`` run in order."""
         loop = asyncio.get_running_loop()
         if not self._jobs:
+            self._busy_since = loop.time()
             loop.call_soon(self._start_job)
         job = _Job(priority, next(self._sequence_numbers), map(function, *iterables), [], loop.create_future())
         bisect.insort(self._jobs, job)
@@ -96,5 +101,10 @@ class Scheduler:
                 self._start_job()
                 return
         self._jobs.remove(job)
-        if self._jobs:
-            asyncio.get_running_loop().call_later(_REPLY_SECONDS, self._start_job)
+        loop = asyncio.get_running_loop()
+        if not self._jobs:
+            self._busy_seconds += loop.time() - self._busy_since
+        elif job.priority is Priority.STUDY:  # Studies need throughput, and a timer takes at least a millisecond.
+            loop.call_soon(self._start_job)
+        else:
+            loop.call_later(_REPLY_SECONDS, self._start_job)

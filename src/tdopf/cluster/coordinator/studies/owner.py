@@ -43,7 +43,8 @@ class StudyOwner:
         if not model.blobs:
             return tag, ReplicaDirectory()
         grid = await self.services.catalog.get_grid(self.grid.id)
-        return tag, await self.router.read_directory(grid, may_reuse=self.attempt_count == 1)
+        directory = await self.router.read_directory(grid, may_reuse=self.attempt_count == 1)
+        return tag, await self.router.balance_directory(directory) if self.batch else directory
 
     def hold_placement(self) -> AbstractContextManager[None]:
         return nullcontext()
