@@ -6,7 +6,7 @@ from dataclasses import dataclass
 # The constants of the excess cost. A group's price falls from one unit of excess on, by at most its discount.
 VOLTAGE_EXCESS_UNIT_PU = 1e-3
 OVERLOAD_UNIT = 0.01  # The relative overload of an element of 1 MVA.
-OVERLOAD_DISCOUNT = 4.0
+OVERLOAD_DISCOUNT = 16.0
 EMERGENCY_PRICE_FACTOR, EMERGENCY_DISCOUNT_FACTOR = 10.0, 8.0
 DEFAULT_VOLTAGE_PRICE_PER_PU_H, DEFAULT_OVERLOAD_PRICE_PER_MVAH = 200_000.0, 3_000.0
 

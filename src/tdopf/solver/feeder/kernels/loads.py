@@ -1,12 +1,15 @@
 """Voltage-dependent loads, whose models have a kink or a jump at ``vmin`` and ``vmax``.
 
-The equations are never smoothed. Instead, each port has three states in ``Iterate.load_edges``. The first two
+The equations are never smoothed. Instead, each port has four states in ``Iterate.load_edges``. The first two
 count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
 
 - BLEND is fractional while the optimum lies on an edge. It selects the subgradient, and is updated like the multiplier
   of an augmented Lagrangian, which drives the distance to the edge to zero.
-- SIDE selects the formula for the value. Its hysteresis keeps a load that sits on a jump from alternating.
+- SIDE selects the formula for the value. It is fractional where neither side of a jump is consistent, and is constant
+  during a Newton step, because a jump's slope would dominate the feeder's gradient.
 - WIDTH is that augmented Lagrangian's inverse penalty, about the size of the last step; zero off the edges.
+- SIDE_STEP is the last change of SIDE at a jump, before clipping; zero if there was none since the last recentring.
+  Each reversal halves it, so SIDE bisects until the port rests within the release check's distance of the edge.
 """
 
 from functools import lru_cache
@@ -30,8 +33,8 @@ from tdopf.solver.linalg.primitives import (
 )
 
 PREVIOUS, PRESENT = range(2)  # The states before and after the last step; assembly can then be repeated.
-BLEND, SIDE, WIDTH = range(3)
-_STATE_COUNT = 3
+BLEND, SIDE, WIDTH, SIDE_STEP = range(4)
+_STATE_COUNT = 4
 BELOW_VLOW, BELOW_VMIN, IN_BAND, ABOVE_VMAX = range(4)
 # A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent, each for P and for Q.
 # Its last row holds vlow, vmin, vmax and the ZIPV cut-off voltage.
@@ -39,6 +42,8 @@ _EDGES, _CUT_OFF = 4, 3
 _ROW_COUNT, _ROW_LENGTH = 5, 8
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
+_JUMP_WIDTH_PU = 9e-5  # The release check admits any power between the two sides within 1e-4.
+_FIRST_SIDE_STEP, _SMALLEST_SIDE_STEP, _SIDE_STEP_GROWTH = 4.0, 1e-3, 1.3
 _PREFETCH_DISTANCE = 12
 
 
@@ -83,7 +88,7 @@ def build_load_shapes(loads: Loads) -> tuple[FloatArray, IndexArray]:
 
 def create_edge_states(port_count: int) -> FloatArray:
     states = np.full((2, port_count, _STATE_COUNT), float(IN_BAND))
-    states[:, :, WIDTH] = 0.0
+    states[:, :, WIDTH:] = 0.0
     return states
 
 
@@ -116,6 +121,27 @@ def _get_edge(shapes: FloatArray, shape: int, column: int) -> float:
 
 
 @compile_subroutine
+def _compute_discontinuity(
+    shapes: FloatArray, shape: int, below: int, nominal: complex, edge: float
+) -> tuple[complex, complex]:
+    """Return the changes of the conjugate power and of its slope from the region ``below`` to the next."""
+    lower, upper = (
+        _evaluate_power(shapes, shape, below, nominal, edge),
+        _evaluate_power(shapes, shape, below + 1, nominal, edge),
+    )
+    jump = upper[0] - lower[0]
+    return jump if abs(jump) > 1e-9 * abs(nominal) else 0j, upper[1] - lower[1]
+
+
+@compile_inline
+def _choose_side_step(previous: float, distance: float) -> float:
+    if not previous:
+        return np.copysign(_FIRST_SIDE_STEP, distance)
+    size = abs(previous) * (_SIDE_STEP_GROWTH if previous * distance > 0 else 0.5)
+    return np.copysign(max(size, _SMALLEST_SIDE_STEP), distance)
+
+
+@compile_subroutine
 def _evaluate_near_edge(
     arrays: PackedArrays, index: int, u: float, step_size: float, lifts_jumps: bool
 ) -> tuple[complex, complex, complex, float, float]:
@@ -130,38 +156,41 @@ def _evaluate_near_edge(
     shape, previous, present = load["shape"], iterate.load_edges[PREVIOUS, index], iterate.load_edges[PRESENT, index]
     vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
     below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
-    side = int(previous[SIDE])
-    if abs(distance) > _SIDE_HYSTERESIS_PU or not below <= side <= below + 1:
-        side = below + (distance > 0) if u > vlow else BELOW_VLOW
-    power, slope, curvature = _evaluate_power(shapes, shape, side, load.conjugate_power, u)
+    side, side_step, target = previous[SIDE], previous[SIDE_STEP], float(below + (distance > 0))
+    if u <= vlow or not below <= side <= below + 1 or abs(distance) >= problem.options[0].edge_range_pu:
+        side = target if u > vlow else float(BELOW_VLOW)
+    elif side != target and abs(distance) > _SIDE_HYSTERESIS_PU:
+        if _compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)[0] == 0:
+            side = target
+        elif abs(distance) > _JUMP_WIDTH_PU or not 0 < abs(side_step) <= 1:
+            side_step = _choose_side_step(side_step, distance)
+            side = min(max(side + side_step, below), below + 1)
+            jump_distance = abs(distance) if side != target else 0.0
+    power, slope, curvature = _evaluate_power(shapes, shape, int(side), load.conjugate_power, u)
+    share = side - int(side)
+    if share > 0:
+        upper = _evaluate_power(shapes, shape, below + 1, load.conjugate_power, u)
+        power, slope = power + scale_complex(share, upper[0] - power), slope + scale_complex(share, upper[1] - slope)
     # No hysteresis here: a port that a voltage limit holds just beyond an edge would be blended again and again.
     blend, width = float(below + (distance > 0)), 0.0
     if abs(distance) < problem.options[0].edge_range_pu and u > vlow:
         fraction = previous[BLEND] - below + distance / (previous[WIDTH] or step_size)
-        is_lifted = lifts_jumps and side == below
+        is_lifted = lifts_jumps and side == below and not 0 < abs(side_step) <= 1
         if 0 < fraction < 1 or is_lifted:
-            lower = _evaluate_power(shapes, shape, below, load.conjugate_power, u - distance)
-            upper = _evaluate_power(shapes, shape, below + 1, load.conjugate_power, u - distance)
+            jump, kink = _compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)
             port = read_port(network.load_ports, index)
             voltage = get_port_value(iterate.point, VOLTAGE, port)
             multiplier = get_port_value(iterate.point, MULTIPLIER, port)
-            jump, kink = upper[0] - lower[0], upper[1] - lower[1]
-            rise = (jump.real - jump.imag) * (abs(jump) > 1e-9 * abs(load.conjugate_power))
-            if is_lifted and rise < 0:
+            if is_lifted and jump.real < jump.imag:
                 power += jump
-            # A jump up leaves a range of conditions with no solution on either side. A minimum lies on a kink
-            # only if the kink is convex in the Lagrangian.
-            elif 0 < fraction < 1 and (rise > 0 or compute_dot(multiplier, kink * voltage) > 0):
+            # A minimum lies on a kink only if the kink is convex in the Lagrangian.
+            elif 0 < fraction < 1 and compute_dot(multiplier, kink * voltage) > 0:
                 blend, width = below + fraction, max(step_size, 2 * abs(distance))
                 weight = blend + distance / width - side
                 slope += scale_complex(weight, kink)
-                curvature += scale_complex(1 / width, kink) if rise <= 0 else 0.0
-                if rise > 0:
-                    power += scale_complex(weight, jump)
-                    slope += scale_complex(1 / width, jump)
-                    jump_distance = abs(distance)
+                curvature += scale_complex(1 / width, kink)
                 kink_error = abs(compute_dot(multiplier, kink * voltage) * distance)
-    present[BLEND], present[SIDE], present[WIDTH] = blend, side, width
+    present[BLEND], present[SIDE], present[WIDTH], present[SIDE_STEP] = blend, side, width, side_step
     return power, slope, curvature, jump_distance, kink_error
 
 
@@ -169,8 +198,8 @@ def _evaluate_near_edge(
 def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) -> tuple[float, float]:
     """Write ``Workspace.admittances`` and update ``Iterate.load_edges``.
 
-    Return the largest distance from a jump of a port that is between its sides, and the cost that blended ports
-    could change by moving onto their edges.
+    Return the largest distance from a jump of a port whose side is not yet admissible, and the cost that blended
+    ports could change by moving onto their edges.
 
     Where power jumps down at an edge, the power flow can have a solution on each side. ``lifts_jumps`` evaluates the
     ports just below such an edge as if they were above it, which leads to the solution with the highest voltages.

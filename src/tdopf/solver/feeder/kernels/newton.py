@@ -19,7 +19,7 @@ from tdopf.solver.feeder.kernels.layout import (
     RecordArray,
     unpack_arrays,
 )
-from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS
+from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS, SIDE_STEP
 from tdopf.solver.feeder.kernels.soft_pairs import center_soft_pairs, step_crossing_pairs
 from tdopf.solver.feeder.kernels.steps import (
     Weights,
@@ -110,6 +110,8 @@ def recenter_iterate(arrays: PackedArrays, barrier: float, voltage: float, margi
     """Adapt the controls to their bounds, and move the slacks and duals to the central path at ``barrier``."""
     _, problem, iterate, linearization, _ = unpack_arrays(arrays)
     _project_controls(arrays)
+    for port in range(iterate.load_edges.shape[1]):
+        iterate.load_edges[PREVIOUS, port, SIDE_STEP] = iterate.load_edges[PRESENT, port, SIDE_STEP] = 0.0
     set_boundary(arrays, voltage, marginal)
     evaluate_inequalities(arrays)
     slack, dual, values = iterate.slack, iterate.dual, linearization.values
