@@ -9,10 +9,7 @@ import argparse
 import json
 import tempfile
 import time
-from dataclasses import replace
 from pathlib import Path
-
-import numpy as np
 
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
@@ -20,26 +17,12 @@ from tdopf.formats.result.excesses import decode_excesses
 from tdopf.local.solve import LocalSolver
 from tdopf.local.verify import verify_result
 from tdopf.solver.interface import SolveError
+from testbed.degraded_optimality import apply_limits, choose_limits
 from testbed.real_day.forecasts import RealDay
 from testbed.real_day.grid import write_real_grid
 
 _EMERGENCY_LIMITS = {"voltage_min_pu": 0.9, "voltage_max_pu": 1.1, "rating_scale": 1.25}
 _REPORTED_FIELDS = ("master_iterations", "violation_count", "emergency_feeder_count", "held_device_count")
-
-
-def choose_limits(grid, count, seed, is_severe):
-    """Return forecast columns by feeder index: in turn a high minimum voltage, a low rating and a narrow band."""
-    rng = np.random.default_rng(seed)
-    minimum_range, scale_range = ((0.99, 1.03), (0.15, 0.5)) if is_severe else ((0.97, 1.01), (0.4, 0.7))
-    limits = {}
-    for position, index in enumerate(rng.choice(len(grid.feeders), count, replace=False).tolist()):
-        kinds = (
-            {"voltage_min_pu": rng.uniform(*minimum_range)},
-            {"ampacity_scale": rng.uniform(*scale_range) * grid.feeders[index].conditions.ampacity_scale},
-            {"voltage_min_pu": 0.98, "voltage_max_pu": 1.02},
-        )
-        limits[index] = {name: np.array([value]) for name, value in kinds[position % len(kinds)].items()}
-    return limits
 
 
 def solve_intervals(directory, arguments):
@@ -50,9 +33,7 @@ def solve_intervals(directory, arguments):
         for interval in intervals:
             forecast = parse_forecast(day.encode_forecast(interval), solver.index)
             if interval in intervals[1:-1]:
-                feeders = enumerate(forecast.feeders)
-                changed = (replace(each, columns=each.columns | limits.get(index, {})) for index, each in feeders)
-                forecast = replace(forecast, feeders=tuple(changed))
+                forecast = apply_limits(forecast, limits)
             started = time.perf_counter()
             try:
                 files = solver.solve_forecast(forecast)

@@ -8,7 +8,8 @@ from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
 from tdopf.model.feeder_limits import compute_voltage_bounds
-from tdopf.model.ratings import scale_ratings
+from tdopf.model.ratings import compute_conductor_mva, scale_ratings
+from testbed.oracle.excesses import add_limit_groups, list_limit_groups
 from testbed.oracle.loads import compute_port_current, define_load_current
 from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
 
@@ -19,13 +20,18 @@ _SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [vol
 class FeederModel:
     """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
 
-    def __init__(self, feeder, conditions, edge_width_pu=1e-3):
+    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None):
+        """With ``pricing``, a ``PricedLimits``, the voltage and current limits are ``limit_groups``."""
         scale = conditions.rating_scale
         self._circuit = circuit = feeder.circuit if scale is None else scale_ratings(feeder.circuit, scale)
         self._conditions = conditions
         node_count, conductor_count = len(circuit.nodes.name), len(circuit.lines.from_node)
         state_count, der_count = node_count + conductor_count + len(circuit.source.node), len(circuit.ders.name)
-        self.program = Program(boundary=3, real=state_count, imaginary=state_count, p=der_count, q=der_count)
+        limit_count = 2 * len(circuit.voltage_limits.port) + 2 * conductor_count + len(circuit.elements.rated.max_amps)
+        excess_count = 2 * limit_count if pricing else 0
+        self.program = Program(
+            boundary=3, real=state_count, imaginary=state_count, p=der_count, q=der_count, excess=excess_count
+        )
         variables = self.program.variables
         state = variables["real"] + 1j * variables["imaginary"]
         self.voltage = state[:node_count]
@@ -68,13 +74,25 @@ class FeederModel:
 
         limits = circuit.voltage_limits
         port_voltage = self._build_port_matrix(limits.port) @ self.voltage
-        base = limits.nominal_pu
-        self._limit_magnitudes(
-            port_voltage, base, *np.broadcast_to(compute_voltage_bounds(conditions), (2, len(base))) ** 2
-        )
-        self._limit_magnitudes(terminal_current, conditions.ampacity_scale * np.append(line_limit, to_end_limit))
+        bounds = np.broadcast_to(compute_voltage_bounds(conditions), (2, len(limits.port)))
         rated_amps = _assemble_rated_rows(circuit, conditions) @ self.voltage
-        self._limit_magnitudes(rated_amps, conditions.ampacity_scale * circuit.elements.rated.max_amps)
+        currents = sparse.vstack([terminal_current[: 2 * conductor_count], rated_amps], format="csr")
+        ratings = conditions.ampacity_scale * np.concatenate(
+            [line_limit, to_end_limit, circuit.elements.rated.max_amps]
+        )
+        if pricing:
+            # Each end of a conductor has half of its MVA.
+            from_end_mva = line_limit * np.where(np.isinf(to_end_limit), 2, 1)
+            mva = np.concatenate([from_end_mva, line_limit, compute_conductor_mva(circuit)[len(lines.name) :]]) / 2
+            rows, voltages = np.flatnonzero(np.isfinite(ratings)), scale_rows(1 / limits.nominal_pu, port_voltage)
+            loadings, mva = scale_rows(1 / ratings[rows], currents[rows]), conditions.ampacity_scale * mva[rows]
+            self.limit_groups = list_limit_groups(pricing.limits, voltages, bounds, loadings, mva)
+            self.excess_weights = add_limit_groups(self.program, self.limit_groups, pricing.bands)
+        else:
+            self.excess_weights = np.empty(0)
+            self._limit_magnitudes(port_voltage, limits.nominal_pu, *bounds**2)
+            self._limit_magnitudes(currents, ratings)
+        self._line_laws = sparse.csr_array(voltage_laws)[:conductor_count]
 
         # Start from the solution at a bus voltage of 1 with the loads as admittances.
         equations = sparse.vstack([outflow + linearized_load_current, voltage_laws], format="csc")
@@ -83,6 +101,14 @@ class FeederModel:
         self.program.bound_variables("imaginary", -np.inf, np.inf, start.imag)
         (start_draw,) = feeder.source_ratio * unit_draw @ self.program.start
         self.program.bound_variables("boundary", -np.inf, np.inf, [1, start_draw.real, start_draw.imag])
+
+    def compute_variables(self, voltage_pu):
+        """Return variables with these node voltages and the lines' currents that follow; all others are zero."""
+        real, imaginary = self.program.variables["real"], self.program.variables["imaginary"]
+        laws, count = (self._line_laws @ real.T).tocsc(), len(voltage_pu)
+        state, currents = np.zeros(real.shape[0], complex), slice(count, count + laws.shape[0])
+        state[:count], state[currents] = voltage_pu, spsolve(laws[:, currents], -laws[:, :count] @ voltage_pu)
+        return real.T @ state.real + imaginary.T @ state.imag
 
     def _build_port_matrix(self, port):
         return self._node_rows[port[:, 0]] - self._node_rows[port[:, 1]]

@@ -30,7 +30,7 @@ class IpoptError(Exception):
 
 @dataclass(frozen=True)
 class MonolithicResult:
-    objective: float  # $/h, without the secondary costs.
+    objective: float  # $/h, without the secondary costs and the cost of excesses.
     secondary_cost: float
     transmission: TransmissionSolution
     feeders: list[FeederSolution]
@@ -51,11 +51,14 @@ def resolve_forecast(grid, forecast):
     return forecast.transmission, grid.feeders, [apply_overrides(*pair, grid.header.settings) for pair in pairs]
 
 
-def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=False, edge_width_pu=1e-5, **options):
+def solve_monolithic(
+    network, feeders=(), conditions=(), *, pricings=None, use_flow_variables=False, edge_width_pu=1e-5, **options
+):
     """Return a local optimum with the devices at ``device_setting``, or raise ``IpoptError``; ``options`` are Ipopt's.
 
     The loads' edges are first smoothed widely. While some load ends inside a smoothed part, the solve continues with
     a narrower one, down to ``edge_width_pu``; a reduction after which Ipopt fails is repeated more gently.
+    ``pricings`` has the ``PricedLimits`` of each feeder, in a grid with emergency limits.
     """
     master = build_transmission_program(network, [feeder.bus_number for feeder in feeders], use_flow_variables)
     generation_mva = network.base_mva * (master.variables["p"] + 1j * master.variables["q"])
@@ -65,7 +68,8 @@ def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=F
     solved_width_pu = reduction * INITIAL_EDGE_WIDTH_PU
     while solved_width_pu > edge_width_pu:
         width_pu = max(edge_width_pu, solved_width_pu / reduction)
-        models = [FeederModel(*pair, width_pu) for pair in zip(feeders, conditions, strict=True)]
+        rows = zip(feeders, conditions, pricings or [None] * len(feeders), strict=True)
+        models = [FeederModel(feeder, each, width_pu, pricing) for feeder, each, pricing in rows]
         for model, each in zip(models, conditions, strict=True):
             _add_secondary_costs(model.program, model.der_power_mva, each.der_secondary_costs)
         program = _couple_programs(master, [model.program for model in models])
@@ -95,7 +99,9 @@ def solve_monolithic(network, feeders=(), conditions=(), *, use_flow_variables=F
         compute_control_cost(each.der_secondary_costs, solution.der_p_kw / 1e3, solution.der_q_kvar / 1e3)
         for each, solution in zip(conditions, solutions, strict=True)
     )
-    objective = float(result["f"]) - secondary_cost
+    pairs = zip(models, feeder_xs, strict=True)
+    penalty = sum(model.excess_weights @ (model.program.variables["excess"] @ each) ** 2 for model, each in pairs)
+    objective = float(result["f"]) - secondary_cost - penalty
     return MonolithicResult(objective, secondary_cost, transmission, solutions, iteration_count, len(x), solve_seconds)
 
 
