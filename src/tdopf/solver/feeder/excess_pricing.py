@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import IntegerArray, compute_offsets
+from tdopf.model.arrays import IntegerArray
 from tdopf.model.emergency_limits import (
     EMERGENCY_DISCOUNT_FACTOR,
     EMERGENCY_PRICE_FACTOR,
@@ -18,8 +18,8 @@ from tdopf.model.emergency_limits import (
 from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.kernels import excesses
 from tdopf.solver.feeder.kernels.excesses import GROUP, GROUP_COUNT, Revision
-from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.kernels.layout import EMERGENCY_GAP, SOFTNESS, Iterate, Problem
+from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.linalg.packing import PackedArrays
 
@@ -44,9 +44,8 @@ class ExcessPricing:
 
     def __init__(self, formulation: Formulation, problem: Problem, limits: EmergencyLimits, price_scale: float) -> None:
         network, self._options = formulation.compiled.network, formulation.options
-        count, (low, high) = len(network.voltage_ports), problem.voltage_bounds
-        self._cluster_columns = 2 * count + compute_offsets(network.clusters["limit_count"])
-        self._limit_table = np.empty((2, self._cluster_columns[-1]), np.float32)
+        count, (low, high) = len(network.voltage_scale), problem.voltage_bounds
+        self._limit_table = np.empty((2, 2 * count + len(formulation.limit_mva)), np.float32)
         unit, gap = self._limit_table
         unit[: 2 * count] = VOLTAGE_EXCESS_UNIT_PU
         unit[2 * count :] = (
@@ -63,7 +62,7 @@ class ExcessPricing:
         self.groups["largest_discount"] = np.outer([1, EMERGENCY_DISCOUNT_FACTOR], discounts).ravel()
 
     def write_pricing(self, arrays: PackedArrays) -> None:
-        excesses.write_pricing(arrays, self.groups, self._limit_table, self._cluster_columns)
+        excesses.write_pricing(arrays, self.groups, self._limit_table)
 
     def revise_bands(self, arrays: PackedArrays, iterate: Iterate, barrier: float, revision: Revision) -> IntegerArray:
         """Return the inequalities whose emergency limits now need monitoring."""

@@ -12,8 +12,9 @@ from tdopf.model.grid import FeederConditions
 from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.feeder.devices import find_held_devices
-from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.kernels.layout import Problem
+from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
+from tdopf.solver.feeder.limited_phasors import compute_limited_voltages, compute_loadings
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
@@ -21,14 +22,9 @@ from tdopf.solver.protocol import DevicePolicy
 _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2
 
 
-def measure_limits(subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
-    """Return each limited voltage in pu, and each monitored current over its scaled rating."""
-    values = subproblem.evaluate_limits()
-    squared_voltage = 2 * values[subproblem.hard_count :][: len(subproblem.network.voltage_ports)]
-    squared_voltage += subproblem.problem.voltage_bounds[0] ** 2
-    return np.sqrt(abs(squared_voltage)), np.sqrt(
-        abs(1 - 2 * values[subproblem.permanent_count :] / CURRENT_LIMIT_SCALE)
-    )
+def measure_limits(formulation: Formulation, subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
+    """Return each limited voltage in pu, and each limited current over its scaled rating."""
+    return np.abs(compute_limited_voltages(formulation, subproblem)), np.abs(compute_loadings(subproblem))
 
 
 def _compute_excess(problem: Problem, voltages: FloatArray, loadings: FloatArray) -> FloatArray:
@@ -46,7 +42,7 @@ def list_violated_limits(
     formulation: Formulation, subproblem: Subproblem, conditions: FeederConditions
 ) -> ViolatedLimits:
     """Return every violated limit of the kind with the larger penalty, or the nearest limit if there is none."""
-    voltages, loadings = measure_limits(subproblem)
+    voltages, loadings = measure_limits(formulation, subproblem)
     excess = _compute_excess(subproblem.problem, voltages, loadings)
     count = max(1, np.count_nonzero(excess > subproblem.options.feasibility_tolerance))
     rows = np.argsort(-excess, kind="stable")[:count]
@@ -93,8 +89,7 @@ def _list_currents(
 ) -> ViolatedLimits:
     """An element is listed once, with its most loaded conductor."""
     circuit, scale = formulation.circuit, subproblem.problem.ampacity_scale
-    by_cluster = np.split(formulation.compiled.limit_rating, np.cumsum(subproblem.network.clusters["limit_count"]))
-    ratings = np.concatenate([by_cluster[cluster] for cluster in subproblem.iterate.monitored])[rows]
+    ratings = formulation.compiled.limit_rating[rows]
     names = encode_names([get_rated_element(circuit, rating) for rating in ratings])
     first = np.sort(np.unique(names, return_index=True)[1])
     names, ratings, loading = names[first], ratings[first], loadings[rows[first]]
@@ -112,12 +107,14 @@ def _list_currents(
     )
 
 
-def compute_admitting_limits(subproblem: Subproblem, margin_pu: float) -> tuple[float, float, float]:
+def compute_admitting_limits(
+    formulation: Formulation, subproblem: Subproblem, margin_pu: float
+) -> tuple[float, float, float]:
     """Return ``voltage_min_pu``, ``voltage_max_pu`` and ``ampacity_scale``, or NaN for one that need not change.
 
     The most violated kind is widened to round values that leave the iterate strictly inside, at every voltage level.
     """
-    problem, (voltages, loadings) = subproblem.problem, measure_limits(subproblem)
+    problem, (voltages, loadings) = subproblem.problem, measure_limits(formulation, subproblem)
     if _compute_excess(problem, voltages, loadings).argmax() >= len(voltages):
         return (
             math.nan,

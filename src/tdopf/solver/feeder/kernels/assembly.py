@@ -1,6 +1,5 @@
-"""The current limits' terms of the KKT system, and the ideal source's."""
+"""The limit rows' terms of the KKT system, and the ideal source's."""
 
-from tdopf.solver.feeder.kernels.inequalities import CURRENT_LIMIT_SCALE, compute_limited_current
 from tdopf.solver.feeder.kernels.layout import (
     BLOCK_A,
     BLOCK_D,
@@ -19,17 +18,20 @@ from tdopf.solver.feeder.kernels.layout import (
     RESIDUAL,
     SCRATCH_BLOCK,
     TERM_COUNT,
+    Record,
     compute_limit_block_length,
     compute_stride,
     unpack_arrays,
 )
-from tdopf.solver.linalg.compilation import compile_subroutine, keep_loop_rolled
+from tdopf.solver.feeder.kernels.limits import get_quantity, store_limit_columns
+from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
     add_complex,
     clear_range,
     clear_vectors,
     get_complex,
+    mark_nonnegative,
     multiply_complex,
     scale_complex,
     set_complex,
@@ -46,78 +48,91 @@ from tdopf.solver.linalg.static_blocks import (
 )
 
 
-@compile_subroutine
-def assemble_current_limits(arrays: PackedArrays) -> None:
-    """Write the monitored clusters' limit blocks, for the limits ``(constant - scale * |current|**2) / 2``."""
-    network, problem, iterate, _, work = unpack_arrays(arrays)
-    matrices, point, terms, blocks = network.limit_matrices, iterate.point, work.terms, work.limit_blocks
-    position = INEQUALITIES_PER_CONTROL * len(problem.controls) + 2 * len(network.voltage_ports)
-    scale, block, rows, length = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, 0, work.rows, work.rows.shape[1]
-    for index in iterate.monitored:
-        cluster, work.limit_offsets[index] = network.clusters[index], block
-        count, size = cluster.conductor_count, 2 * cluster.conductor_count
-        stride, area = compute_stride(size), size * compute_stride(size)
-        clear_vectors(blocks, block, compute_limit_block_length(size))
-        clear_range(rows, 0, rows.size)
-        for limit in range(cluster.limit_count):
-            gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
-            multiplier, radial = terms[position, RESIDUAL], terms[position, CURVATURE]
-            # For the voltages and then the currents, three rows hold the derivatives of the limited current's real
-            # and imaginary part, and of the limit.
-            for side in range(2):
-                for conductor in range(count):
-                    keep_loop_rolled()
-                    value = matrices.flat[cluster.limit_matrix + size * limit + side * count + conductor]
-                    entry, by_limit = 3 * side * length + 2 * conductor, multiply_complex(gradient, value.conjugate())
-                    set_complex(rows, entry, value.conjugate())
-                    set_complex(rows, entry + length, complex(value.imag, value.real))
-                    set_complex(rows, entry + 2 * length, by_limit)
-                    at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
-                    add_complex(blocks, at_residual, scale_complex(multiplier, by_limit))
-            for side in range(2):
-                for column in range(side * 2 * cluster.carried_count, size, VECTOR_LENGTH):
-                    entry = 3 * side * length + column
-                    real = -scale * multiplier * load_static(rows, entry, 0, ONE, VECTOR)
-                    imaginary = -scale * multiplier * load_static(rows, entry + length, 0, ONE, VECTOR)
-                    outer = radial * load_static(rows, entry + 2 * length, 0, ONE, VECTOR)
-                    for row in range(2 * size):
-                        keep_loop_rolled()
-                        at_row = row if row < size else 3 * length + row - size
-                        if not (rows.flat[at_row] or rows.flat[at_row + length]):  # As for most carried copies.
-                            continue
-                        target = block + (LIMIT_C if side else LIMIT_P) * area + row * stride + column
-                        total = load_static(blocks, target, 0, ONE, VECTOR) + rows.flat[at_row + 2 * length] * outer
-                        total = total + rows.flat[at_row] * real + rows.flat[at_row + length] * imaginary
-                        store_static(blocks, target, 0, total)
-            right_sides = get_complex(terms, TERM_COUNT * position + NEWTON)
+@compile_inline
+def _add_row_limit(arrays: PackedArrays, cluster: Record, offset: int, block: int, index: int) -> None:
+    """Add the monitored limit ``index``, whose row's coefficients start at ``offset``, to the limit block ``block``."""
+    network, problem, _, _, work = unpack_arrays(arrays)
+    terms, blocks, rows, length = work.terms, work.limit_blocks, work.rows, work.rows.shape[1]
+    count, size = cluster.conductor_count, 2 * cluster.conductor_count
+    stride, area = compute_stride(size), size * compute_stride(size)
+    gradient, scale = get_complex(work.gradients, 3 * index), work.gradients.flat[3 * index + 2]
+    at_terms = TERM_COUNT * (INEQUALITIES_PER_CONTROL * len(problem.controls) + index)
+    multiplier, radial = terms.flat[at_terms + RESIDUAL], terms.flat[at_terms + CURVATURE]
+    clear_vectors(rows, 0, rows.size)
+    # For the voltages and then the currents, three rows hold the derivatives of the phasor's real and imaginary part,
+    # and of the limit.
+    for side in range(2):
+        for conductor in range(count):
+            keep_loop_rolled()
+            value = network.row_coefficients.flat[offset + side * count + conductor]
+            entry, by_limit = 3 * side * length + 2 * conductor, multiply_complex(gradient, value.conjugate())
+            set_complex(rows, entry, value.conjugate())
+            set_complex(rows, entry + length, complex(value.imag, value.real))
+            set_complex(rows, entry + 2 * length, by_limit)
+            at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
+            add_complex(blocks, at_residual, scale_complex(multiplier, by_limit))
+    for side in range(2):
+        for column in range(side * 2 * cluster.carried_count, size, VECTOR_LENGTH):
+            entry = 3 * side * length + column
+            real = scale * multiplier * load_static(rows, entry, 0, ONE, VECTOR)
+            imaginary = scale * multiplier * load_static(rows, entry + length, 0, ONE, VECTOR)
+            outer = radial * load_static(rows, entry + 2 * length, 0, ONE, VECTOR)
             for row in range(2 * size):
                 keep_loop_rolled()
-                factor = rows.flat[2 * length + (row if row < size else 3 * length + row - size)]
-                add_complex(blocks, block + LIMIT_P * area + row * stride + size, scale_complex(factor, right_sides))
-            position += 1
-        block += compute_limit_block_length(size)
+                at_row = row if row < size else 3 * length + row - size
+                if not (rows.flat[at_row] or rows.flat[at_row + length]):  # As for most carried copies.
+                    continue
+                target = block + (LIMIT_C if side else LIMIT_P) * area + row * stride + column
+                total = load_static(blocks, target, 0, ONE, VECTOR) + rows.flat[at_row + 2 * length] * outer
+                total = total + rows.flat[at_row] * real + rows.flat[at_row + length] * imaginary
+                store_static(blocks, target, 0, total)
+    right_sides = get_complex(terms, at_terms + NEWTON)
+    for row in range(2 * size):
+        keep_loop_rolled()
+        factor = rows.flat[2 * length + (row if row < size else 3 * length + row - size)]
+        add_complex(blocks, block + LIMIT_P * area + row * stride + size, scale_complex(factor, right_sides))
 
 
 @compile_subroutine
-def recover_current_limits(arrays: PackedArrays) -> None:
-    """Compute the sensitivity columns of the monitored current limits."""
-    network, problem, iterate, linearization, work = unpack_arrays(arrays)
-    matrices, point, blocks = network.limit_matrices, iterate.point, work.limit_blocks
-    scale, position = CURRENT_LIMIT_SCALE / problem.ampacity_scale**2, len(network.voltage_ports)
-    for index in iterate.monitored:
-        cluster, block = network.clusters[index], work.limit_offsets[index]
-        size = 2 * cluster.conductor_count
-        for limit in range(cluster.limit_count):
-            gradient = scale_complex(-scale, compute_limited_current(cluster, limit, matrices, point))
-            total = make_static_diagonal(load_static(blocks, block, 0, ONE, VECTOR), 0.0)
-            for row in range(size):
-                keep_loop_rolled()
-                by_row = matrices.flat[cluster.limit_matrix + size * limit + row].conjugate() * gradient
-                real = load_static(blocks, block + 2 * row * VECTOR_LENGTH, 0, ONE, VECTOR)
-                imaginary = load_static(blocks, block + (2 * row + 1) * VECTOR_LENGTH, 0, ONE, VECTOR)
-                total = total + (by_row.real * real + by_row.imag * imaginary)
-            store_static(linearization.limits, COLUMN_COUNT * position, 0, total)
-            position += 1
+def assemble_row_limits(arrays: PackedArrays) -> None:
+    """Write ``limit_offsets``, and the limit block of each cluster that has a monitored limit row."""
+    network, _, iterate, _, work = unpack_arrays(arrays)
+    offsets, end = work.limit_offsets, 0
+    for index in range(len(offsets)):
+        offsets[index] = -1
+    for index, limit in enumerate(iterate.monitored):
+        position = get_quantity(limit, len(network.voltage_scale)) - len(network.voltage_ports)
+        if position < 0:
+            continue
+        row = network.limit_rows[position]
+        owner = mark_nonnegative(row.cluster)
+        if offsets[owner] < 0:
+            length = compute_limit_block_length(2 * network.clusters[owner].conductor_count)
+            clear_vectors(work.limit_blocks, end, length)
+            offsets[owner], end = end, end + length
+        _add_row_limit(arrays, network.clusters[owner], row.offset, offsets[owner], index)
+
+
+@compile_subroutine
+def recover_row_limits(arrays: PackedArrays) -> None:
+    """Compute the sensitivity columns of the monitored limit rows."""
+    network, _, iterate, _, work = unpack_arrays(arrays)
+    coefficients, blocks = network.row_coefficients, work.limit_blocks
+    for index, limit in enumerate(iterate.monitored):
+        position = get_quantity(limit, len(network.voltage_scale)) - len(network.voltage_ports)
+        if position < 0:
+            continue
+        row, gradient = network.limit_rows[position], get_complex(work.gradients, 3 * index)
+        owner, offset = mark_nonnegative(row.cluster), row.offset
+        block = work.limit_offsets[owner]
+        total = make_static_diagonal(load_static(blocks, block, 0, ONE, VECTOR), 0.0)
+        for entry in range(2 * network.clusters[owner].conductor_count):
+            keep_loop_rolled()
+            by_entry = coefficients.flat[offset + entry].conjugate() * gradient
+            real = load_static(blocks, block + 2 * entry * VECTOR_LENGTH, 0, ONE, VECTOR)
+            imaginary = load_static(blocks, block + (2 * entry + 1) * VECTOR_LENGTH, 0, ONE, VECTOR)
+            total = total + (by_entry.real * real + by_entry.imag * imaginary)
+        store_limit_columns(arrays, index, total)
 
 
 @compile_subroutine

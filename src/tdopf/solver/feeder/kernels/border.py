@@ -167,7 +167,7 @@ def _compute_results(arrays: PackedArrays, index: int, tile: int, at_f: int) -> 
     area, upper, lower = size * stride, own * stride + tile, tile * stride + own
     z = load_block(network.matrices, cluster.matrix, TILE_CONDUCTOR_COUNT, _CONDUCTORS, _CONDUCTORS)
     q = z.T @ load_block(blocks, cluster.block + BLOCK_P * area + upper, stride, _TILE, _TILE)
-    if work.is_monitored[index]:
+    if work.limit_offsets[index] >= 0:
         at_limit = work.limit_offsets[index] + LIMIT_C_TRANSPOSED * area + upper
         q = q - load_block(work.limit_blocks, at_limit, stride, _TILE, _TILE)
     a = load_block(blocks, cluster.block + BLOCK_A * area + upper, stride, _TILE, _TILE)
@@ -282,7 +282,7 @@ def substitute_border(arrays: PackedArrays, index: int, upstream: int) -> tuple[
         store_block(blocks, cluster.block + entry + length, VECTOR_LENGTH, m)
         store_block(linearization.currents, COLUMN_COUNT * (cluster.slot + tile), COLUMN_COUNT, zero)
         store_block(linearization.multipliers, COLUMN_COUNT * (cluster.slot + tile), COLUMN_COUNT, m)
-        if work.is_monitored[index]:
+        if work.limit_offsets[index] >= 0:
             store_block(work.limit_blocks, work.limit_offsets[index] + entry, VECTOR_LENGTH, v)
             store_block(work.limit_blocks, work.limit_offsets[index] + entry + length, VECTOR_LENGTH, zero)
     return i, by_copies

@@ -10,8 +10,8 @@ import math
 from enum import IntEnum
 
 import numpy as np
+from numpy.typing import NDArray
 
-from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.solver.feeder.kernels.inequalities import evaluate_inequalities
 from tdopf.solver.feeder.kernels.layout import (
     EMERGENCY_GAP,
@@ -23,6 +23,7 @@ from tdopf.solver.feeder.kernels.layout import (
     RecordArray,
     unpack_arrays,
 )
+from tdopf.solver.feeder.kernels.limits import count_monitored
 from tdopf.solver.feeder.kernels.soft_pairs import solve_soft_pair
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
@@ -84,32 +85,18 @@ def _apply_band(arrays: PackedArrays, group: Record) -> None:
 
 
 @compile_in_place
-def write_pricing(
-    arrays: PackedArrays, groups: RecordArray, limit_table: FloatArray, cluster_columns: IndexArray
-) -> None:
-    """Fill a zeroed ``Iterate.pricing``, and the groups' ranges.
-
-    ``limit_table`` is [(UNIT, EMERGENCY_GAP), limit], with the voltage limits and then every cluster's current limits,
-    which start at ``cluster_columns``.
-    """
+def write_pricing(arrays: PackedArrays, groups: RecordArray, limit_table: NDArray[np.float32]) -> None:
+    """Fill a zeroed ``Iterate.pricing``, and the groups' ranges. ``limit_table`` is [(UNIT, EMERGENCY_GAP), limit]."""
     network, problem, iterate, _, _ = unpack_arrays(arrays)
-    pricing, rows, count = iterate.pricing, iterate.emergency_rows, len(network.voltage_ports)
+    pricing, rows, count = iterate.pricing, iterate.emergency_rows, len(network.voltage_scale)
     first = INEQUALITIES_PER_CONTROL * len(problem.controls)
-
-    def copy_limits(start: int, column: int, limit_count: int) -> int:
-        for offset in range(limit_count):
-            pricing[UNIT, start + offset] = limit_table[0, column + offset]
-            pricing[EMERGENCY_GAP, start + offset] = limit_table[1, column + offset]
-        return start + limit_count
-
-    end = copy_limits(first, 0, 2 * count)
-    for cluster in iterate.monitored:
-        end = copy_limits(end, cluster_columns[cluster], network.clusters[cluster].limit_count)
-    position = 0
+    for index, limit in enumerate(iterate.monitored, first):
+        pricing[UNIT, index], pricing[EMERGENCY_GAP, index] = limit_table[0, limit], limit_table[1, limit]
+    position, end = 0, first + len(iterate.monitored)
     for kind in range(KIND_COUNT):
         normal, emergency = groups[kind], groups[KIND_COUNT + kind]
-        normal.start, emergency.start = first + kind * count, end + position
-        normal.end = end if kind == KIND_COUNT - 1 else normal.start + count
+        normal.start, emergency.start = first + count_monitored(arrays, kind * count), end + position
+        normal.end = end if kind == KIND_COUNT - 1 else first + count_monitored(arrays, (kind + 1) * count)
         while position < len(rows) and rows[position] < normal.end:
             row, own = rows[position], end + position
             pricing[UNIT, own], pricing[EMERGENCY_GAP, own] = pricing[UNIT, row], pricing[EMERGENCY_GAP, row]

@@ -4,10 +4,11 @@ A chunk's terms are assembled just before its elimination, and the results that 
 after its substitution, so its blocks never leave the L1 cache.
 """
 
-from tdopf.solver.feeder.kernels.assembly import assemble_current_limits, close_source, recover_current_limits
+from tdopf.solver.feeder.kernels.assembly import assemble_row_limits, close_source, recover_row_limits
 from tdopf.solver.feeder.kernels.controls import assemble_ders, recover_ders
-from tdopf.solver.feeder.kernels.inequalities import assemble_voltage_limits, recover_voltage_limits
+from tdopf.solver.feeder.kernels.inequalities import assemble_port_limits, recover_port_limits
 from tdopf.solver.feeder.kernels.layout import unpack_arrays
+from tdopf.solver.feeder.kernels.limits import count_monitored
 from tdopf.solver.feeder.kernels.loads import assemble_loads
 from tdopf.solver.feeder.kernels.sweeps import KernelAddresses, eliminate_chunk, substitute_chunk
 from tdopf.solver.feeder.kernels.transfers import condense_ratio, recover_ratio
@@ -26,13 +27,16 @@ def factor_system(
     cost, and the balances' term of the Lagrangian.
     """
     network, _, _, _, work = unpack_arrays(arrays)
-    assemble_current_limits(arrays)
+    lower_end = count_monitored(arrays, len(network.voltage_ports))
+    upper_end = count_monitored(arrays, len(network.voltage_scale) + len(network.voltage_ports))
+    assemble_row_limits(arrays)
     clear_range(work.blocks, 0, len(work.blocks))
     negative_count, balance_error, dual_error, der_cost, balance_cost = 0, 0.0, 0.0, 0.0, 0.0
     for index in range(len(network.chunks) - 1, 0, -1):
         start, end = network.chunks[index - 1], network.chunks[index]
         first = network.clusters[start.cluster]
-        assemble_voltage_limits(arrays, start.voltage, end.voltage)
+        lower_end = assemble_port_limits(arrays, 0, start.voltage, lower_end)
+        upper_end = assemble_port_limits(arrays, 1, start.voltage, upper_end)
         assemble_loads(arrays, start.load, end.load)
         cost, der_error = assemble_ders(arrays, start.der, end.der, regularization)
         count, balance, network_error, chunk_cost = eliminate_chunk(
@@ -51,6 +55,7 @@ def factor_system(
 def solve_sensitivities(arrays: PackedArrays, addresses: KernelAddresses, voltage: float, marginal: complex) -> None:
     """Sweep down, after ``factor_system``. Write the sensitivity columns and ``Workspace.response``."""
     network = unpack_arrays(arrays)[0]
+    lower_start, upper_start = 0, count_monitored(arrays, len(network.voltage_scale))
     close_source(arrays, voltage, marginal)
     for index in range(1, len(network.chunks)):
         start, end = network.chunks[index - 1], network.chunks[index]
@@ -58,6 +63,7 @@ def solve_sensitivities(arrays: PackedArrays, addresses: KernelAddresses, voltag
         if first.device >= 0:
             recover_ratio(arrays, first)
         substitute_chunk(addresses, first, arrays, start.cluster, end.cluster)
-        recover_voltage_limits(arrays, start.voltage, end.voltage)
+        lower_start = recover_port_limits(arrays, 0, end.voltage, lower_start)
+        upper_start = recover_port_limits(arrays, 1, end.voltage, upper_start)
         recover_ders(arrays, start.der, end.der)
-    recover_current_limits(arrays)
+    recover_row_limits(arrays)

@@ -19,6 +19,7 @@ from tdopf.solver.feeder.kernels.layout import (
     RecordArray,
     unpack_arrays,
 )
+from tdopf.solver.feeder.kernels.limits import count_monitored
 from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS, SIDE_STEP
 from tdopf.solver.feeder.kernels.soft_pairs import center_soft_pairs, step_crossing_pairs
 from tdopf.solver.feeder.kernels.steps import (
@@ -69,7 +70,7 @@ def take_step(
 ) -> float:
     """Take the fraction ``length`` of the step just computed, which ends at the boundary values given.
 
-    Return the largest change of a limited voltage in pu.
+    Return the largest change of a monitored voltage in pu.
     """
     network, problem, iterate, linearization, work = unpack_arrays(arrays)
     start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to set_boundary.
@@ -89,8 +90,11 @@ def take_step(
         step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
     copy_array(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT])
     set_boundary(arrays, voltage, marginal)
-    first = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    return length * find_largest_magnitude(work.steps[CHANGE, first : first + len(network.voltage_ports)])
+    count, first = (
+        count_monitored(arrays, 2 * len(network.voltage_scale)),
+        INEQUALITIES_PER_CONTROL * len(problem.controls),
+    )
+    return length * find_largest_magnitude(work.steps[CHANGE, first : first + count])
 
 
 @compile_inline

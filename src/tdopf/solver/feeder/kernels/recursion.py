@@ -2,13 +2,13 @@
 
 Once its children and controls are eliminated, a cluster's share of the Newton model is the saddle function
 
-    a.v + b.l + r.i + v.Pv/2 + v.Ci + i.Wi/2 + l.Av - l.Dl/2 - l.i + m.i,    v = u - Z i,
+    a.v + b.l + r.i + v.Pv/2 + v.Ci + i.Wi/2 + l.Av - l.Dl/2 - l.Ki + m.i,    v = u - Z i,
 
 in the steps of its voltages v, branch currents i and balance multipliers l, given the steps u and m of the voltages
-and multipliers that its branch sees upstream. P is curvature, A the Norton admittance, and D the response of the
-subtree's current to its multipliers. Making it stationary in i and l leaves the same form in u and m, with
+and multipliers that its branch sees upstream. K is the current gain, P curvature, A the Norton admittance, and D the
+response of the subtree's current to its multipliers. Making it stationary in i and l leaves the same form in u and m:
 
-    F = (I + A Z)^-1     Q = Z'P - C'     E = W - Z'C     S = Q Z + E     N = S F A - Q
+    F = (K + A Z)^-1     Q = Z'P - C'     E = W - Z'C     S = Q Z + E     N = S F A - Q
     D = L Delta L'       Delta^-1 + (F L)' S (F L) = M Theta M'           X = F L M'^-1     Y = X'N
 
     P <- P - (F A)'Q + N'F A - Y' Theta^-1 Y     A <- F A - X Theta^-1 Y     D <- X Theta^-1 X'
@@ -99,7 +99,7 @@ def _prefetch_cluster(arrays: PackedArrays, index: int, cluster: Record, size: i
     """Prefetch as much as one cluster of ``size`` uses, for a sweep whose cluster index changes by ``direction``."""
     network, _, _, _, work = unpack_arrays(arrays)
     prefetch_element(network.clusters, index + direction * _CLUSTER_DISTANCE)
-    for offset in range(0, size * size // 2, len(FOUR)):
+    for offset in range(0, 3 * size * size // 4, len(FOUR)):
         prefetch_element(network.matrices, cluster.matrix + direction * _MATRIX_DISTANCE + offset)
     prefetch_range(work.factors, cluster.factor - direction * _FACTOR_DISTANCE, 4 * size * (size + 1))
 
@@ -127,7 +127,7 @@ def eliminate_clusters(
     its current, which makes it a cost.
     """
     network, _, iterate, _, work = unpack_arrays(arrays)
-    clusters, matrices, point, is_monitored = network.clusters, network.matrices, iterate.point, work.is_monitored
+    clusters, matrices, point, limit_offsets = network.clusters, network.matrices, iterate.point, work.limit_offsets
     blocks, factors, limits, rows, slot_count = work.blocks, work.factors, work.limit_blocks, work.rows, point.shape[1]
     negative_count, balance_error, dual_error, balance_cost = 0, 0.0, 0.0, 0.0
     for position in range(end - 1, start - 1, -1):
@@ -155,7 +155,7 @@ def eliminate_clusters(
             clear_vectors(blocks, SCRATCH_BLOCK, compute_block_length(own + count))
             transfer_multipliers(arrays, cluster, own + count, parent)
             target, upstream = SCRATCH_BLOCK, load_block(rows, own, 0, ONE, size)
-        limit = work.limit_offsets[index] if is_monitored[index] else -1
+        limit = limit_offsets[index] + 0
         if limit >= 0:
             _add_range(blocks, block + BLOCK_P * area, limits, limit + LIMIT_P * area, area)
             _add_range(blocks, block + BLOCK_RESIDUALS * area, limits, limit + LIMIT_RESIDUALS * area, stride)
@@ -163,16 +163,21 @@ def eliminate_clusters(
         z = load_block(matrices, at_z, count // 2, conductors, conductors)
         y = load_block(matrices, at_shunt, count // 2, conductors, conductors)
         a = load_block(blocks, block + BLOCK_A * area + corner, stride, size, width) + resize_block(y, width)
-        f = invert_block(make_diagonal(z, 1.0) + resize_block(a, size) @ z)
-        store_block(factors, at_f, count, f)
-
         voltage = load_block(point, VOLTAGE * slot_count + slot, 0, ONE, size)
         current = load_block(point, CURRENT * slot_count + slot, 0, ONE, size)
         multiplier = load_block(point, MULTIPLIER * slot_count + slot, 0, ONE, size)
+        if has_border is None:
+            at_gain = at_shunt + count * count // 4
+            gain = load_block(matrices, at_gain, count // 2, conductors, conductors)
+            inflow, by_current = current @ load_adjoint(matrices, at_gain, conductors), upstream - multiplier @ gain
+        else:
+            gain, inflow, by_current = make_diagonal(z, 1.0), current, upstream - multiplier
+        store_block(factors, at_f, count, invert_block(gain + resize_block(a, size) @ z))
+
         residuals = BLOCK_RESIDUALS * area + own
         by_voltage = resize_block(load_block(blocks, block + residuals, 0, ONE, width), size) + multiplier @ y
-        balance = resize_block(load_block(blocks, block + residuals + stride, 0, ONE, width), size) - current
-        balance, by_current = balance + voltage @ load_adjoint(matrices, at_shunt, conductors), upstream - multiplier
+        balance = resize_block(load_block(blocks, block + residuals + stride, 0, ONE, width), size) - inflow
+        balance = balance + voltage @ load_adjoint(matrices, at_shunt, conductors)
         p = load_block(blocks, block + BLOCK_P * area + corner, stride, size, width)
         if limit >= 0:
             by_current = by_current + load_block(limits, limit + LIMIT_RESIDUALS * area + stride + own, 0, ONE, size)
@@ -245,7 +250,7 @@ def substitute_clusters(
 ) -> None:
     """Sweep down a chunk, computing its entries of the sensitivity columns, with one column per SIMD lane."""
     network, _, _, linearization, work = unpack_arrays(arrays)
-    clusters, matrices, is_monitored = network.clusters, network.matrices, work.is_monitored
+    clusters, matrices, limit_offsets = network.clusters, network.matrices, work.limit_offsets
     blocks, factors, limits = work.blocks, work.factors, work.limit_blocks
     currents, multipliers = linearization.currents, linearization.multipliers
     for position in range(start, end):
@@ -276,8 +281,8 @@ def substitute_clusters(
             i, m = i + current_term, m + multiplier_term
         v = u - load_block(matrices, cluster.matrix, count // 2, conductors, conductors) @ i
         m = m - multiply_augmented(factors, at_q, size, v)
-        if is_monitored[index]:
-            limit, stride = work.limit_offsets[index] + 0, compute_stride(own + count)
+        if limit_offsets[index] >= 0:
+            limit, stride = limit_offsets[index] + 0, compute_stride(own + count)
             m = m + view_block(limits, limit + (LIMIT_W * (own + count) + own) * stride + own, stride, size) @ i
             store_block(limits, limit + at_v, VECTOR_LENGTH, v)
             store_block(limits, limit + at_m, VECTOR_LENGTH, i)
