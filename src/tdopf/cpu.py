@@ -5,7 +5,7 @@ import os
 # Parallelism is by process, and a BLAS thread pool does not survive a fork. BLAS reads these when it is loaded.
 SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 
-# For gc.set_threshold in short-lived processes. At the default of 700, collections take a tenth of an import's time.
+# For gc.set_threshold. At the default of 700, collections take a tenth of an import's time, and delay a solve's rounds.
 GC_ALLOCATION_THRESHOLD = 50_000
 
 

@@ -1,6 +1,7 @@
 """The worker's entry point and RPC handlers, which fence off replaced leaders and attempts."""
 
 import asyncio
+import gc
 import math
 import os
 import sys
@@ -37,7 +38,7 @@ from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.screening import ScreeningHandler
 from tdopf.cluster.worker.session import Session
 from tdopf.cluster.worker.study_sessions import StudySessions
-from tdopf.cpu import count_cores
+from tdopf.cpu import GC_ALLOCATION_THRESHOLD, count_cores
 from tdopf.results.pipeline import load_result_kernels
 from tdopf.results.warm_starts import WarmStart
 from tdopf.solver.contingency.screening import load_screening_kernels
@@ -191,6 +192,7 @@ def _lower_cpu_priority(context: NodeContext) -> None:
 
 
 async def run_worker(context: NodeContext) -> None:
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)  # Most of a case's objects are then freed before any collection.
     _lower_cpu_priority(context)
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     worker = Worker(context.rpc, context.blobs, _get_study_memory_bytes(context))

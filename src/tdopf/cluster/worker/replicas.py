@@ -29,6 +29,7 @@ from tdopf.results.warm_starts import COLD_START, WarmStart, WarmStartStore
 _MODEL_BATCH_SIZE = 16
 # These bound the background transfers that are in flight when a pause begins, and which still delay the forecast.
 _BACKGROUND_BATCH_SIZE = 2
+_WARM_START_BATCH_SIZE = 8
 _CONCURRENT_FETCHES = 2
 _FETCH_TIMEOUT_SECONDS = 5.0
 
@@ -115,9 +116,9 @@ class ReplicaStore:
 
         async def fetch_from_source(source: Address) -> None:
             keys = keys_by_source[source]
-            for start in range(0, len(keys), _BACKGROUND_BATCH_SIZE):
+            for start in range(0, len(keys), _WARM_START_BATCH_SIZE):
                 await self._gate.wait_until_open()
-                request = WarmStartRequest(assignment.version, keys[start : start + _BACKGROUND_BATCH_SIZE])
+                request = WarmStartRequest(assignment.version, keys[start : start + _WARM_START_BATCH_SIZE])
                 try:
                     fetched = await self._rpc.call(
                         source, FETCH_WARM_STARTS, request, timeout=_FETCH_TIMEOUT_SECONDS, channel=BULK_CHANNEL

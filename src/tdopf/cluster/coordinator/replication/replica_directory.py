@@ -2,7 +2,7 @@
 
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement
@@ -25,6 +25,13 @@ class Route(NamedTuple):
     warm_id: int
 
 
+class _CachedRoutes(NamedTuple):
+    models: Mapping[str, BlobRef]
+    placement: Mapping[str, Replicas]
+    reachable: frozenset[str]
+    routes: Sequence[Route]
+
+
 class ReplicaDirectory:
     """The workers' inventories are the only record of the placement: a new leader rebuilds it from them."""
 
@@ -34,6 +41,7 @@ class ReplicaDirectory:
         self._costs: Mapping[str, float] = {}
         # Invariant: _holders[key][worker] is inventories[worker][key].
         self._holders: dict[str, dict[str, Replica]] = defaultdict(dict)
+        self._cached_routes: _CachedRoutes | None = None  # None after any change of the inventories.
 
     def record_inventory(self, worker: str, inventory: Inventory) -> None:
         self.forget_worker(worker)
@@ -42,6 +50,7 @@ class ReplicaDirectory:
             self._holders[key][worker] = replica
 
     def forget_worker(self, worker: str) -> None:
+        self._cached_routes = None
         for key in self.inventories.pop(worker, ()):
             del self._holders[key][worker]
 
@@ -77,12 +86,23 @@ class ReplicaDirectory:
                     plans[worker].replicas[key] = Replica(held.model, False, warm_id)
         return plans
 
-    def choose_routes(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> list[Route]:
+    def choose_routes(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> Sequence[Route]:
         """Return each feeder's route, with the newest warm start. ``reachable`` must not be empty.
 
         A feeder whose primary is not ready goes to the least loaded worker that is, or else to one that can fetch its
         model.
         """
+        cached = self._cached_routes
+        if not (
+            cached and cached.models is models and cached.placement is self.placement and cached.reachable == reachable
+        ):
+            cached = _CachedRoutes(
+                models, self.placement, frozenset(reachable), self._compute_routes(models, reachable)
+            )
+            self._cached_routes = cached
+        return cached.routes
+
+    def _compute_routes(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> list[Route]:
         routes: dict[str, Route] = {}
         displaced: dict[str, list[Route]] = {}
         loads: dict[str, float] = defaultdict(float)

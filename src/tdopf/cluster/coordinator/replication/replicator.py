@@ -91,6 +91,7 @@ class Replicator:
                 self._is_reconciled.set()
                 await asyncio.sleep(_POLL_SECONDS)
                 if self.is_settled:
+                    self._precompute_routes()
                     await wait_for_event(self._has_new_inputs, _SETTLED_POLL_SECONDS)
                     self._last_settled_at = self._loop.time()
         finally:
@@ -169,6 +170,11 @@ class Replicator:
             self._is_reconciled.clear()
             await self._is_reconciled.wait()
         return revision
+
+    def _precompute_routes(self) -> None:
+        """Fill the directory's cache between cases."""
+        if self._membership.reachable_workers and not self._is_paused:
+            self.directory.choose_routes(self._model.blobs, self._membership.reachable_workers)
 
     def _is_loading_grid(self) -> bool:
         """Return whether so many feeders are loaded nowhere that a case depends on the assignments."""
