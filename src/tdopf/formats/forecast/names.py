@@ -11,7 +11,7 @@ from numba import njit
 
 from tdopf.formats.tables.arrow_arrays import get_string_buffers
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import BoolArray, IndexArray, IntegerArray
+from tdopf.model.arrays import IndexArray, IntegerArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.grid import GridHeader
 from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_generator_aliases, normalize_name
@@ -40,23 +40,6 @@ class ResolvedRows:
     def describe_row(self, row: int) -> str:
         return describe_row(row, *((column[row].as_py() or "").strip() for column in self.names.columns))
 
-    def select_rows(self, index: GridIndex, has_value: BoolArray) -> IndexArray:
-        """Return, per target, the most specific row that ``has_value``, or ``NOT_FOUND``."""
-        return _select_rows(self.own_row, self.wildcard_row, index.class_target, has_value)
-
-
-@njit(cache=True, nogil=True)
-def _select_rows(
-    own_row: IndexArray, wildcard_row: IndexArray, class_target: IndexArray, has_value: BoolArray
-) -> IndexArray:
-    selected = np.full(len(own_row), NOT_FOUND, np.int32)
-    for k in range(len(own_row)):
-        for row in (own_row[k], wildcard_row[k], own_row[class_target[k]], wildcard_row[class_target[k]]):
-            if row != NOT_FOUND and has_value[row]:
-                selected[k] = row
-                break
-    return selected
-
 
 @njit(cache=True, nogil=True)
 def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, IndexArray]:
@@ -72,8 +55,7 @@ def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, 
 
 
 def load_resolution_kernels() -> None:
-    own_row, _ = _invert_targets(np.empty(0, np.int32), 0)
-    _select_rows(own_row, own_row, own_row, np.empty(0, bool))
+    _invert_targets(np.empty(0, np.int32), 0)
 
 
 def _hash_cells(cells: pa.Array) -> HashArray:

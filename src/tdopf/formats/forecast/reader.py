@@ -34,7 +34,7 @@ from tdopf.formats.forecast.rules import (
 from tdopf.formats.forecast.versions import TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
-from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, IntegerArray
+from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.feeder_limits import LimitRow
 from tdopf.model.forecast import (
@@ -163,19 +163,29 @@ def _copy_cells(values: FloatArray, validity: np.ndarray, offset: int, cells: Fl
 
 
 @njit(cache=True, nogil=True)
-def _find_rows_with_values(cells: FloatArray, columns: IntegerArray) -> BoolArray:
-    has_value = np.zeros(len(cells), np.bool_)
-    for row in range(len(cells)):
+def _gather_cells(
+    cells: FloatArray,
+    columns: IntegerArray,
+    candidates: tuple[IndexArray, IndexArray, IndexArray],
+    selected_row: IndexArray,
+    values: FloatArray,
+    part: int,
+) -> None:
+    """For one part of the targets, select the most specific row with a value in ``columns``, and copy those cells."""
+    own_row, wildcard_row, class_target = candidates
+    for k in range(len(own_row) * part // _THREAD_COUNT, len(own_row) * (part + 1) // _THREAD_COUNT):
+        selected = NOT_FOUND
+        for level in range(4):
+            target = k if level < 2 else class_target[k]
+            row = wildcard_row[target] if level % 2 else own_row[target]
+            if row != NOT_FOUND:
+                for position in range(len(columns)):
+                    selected = selected if np.isnan(cells[row, columns[position]]) else row
+                if selected != NOT_FOUND:
+                    break
+        selected_row[k] = selected
         for position in range(len(columns)):
-            has_value[row] |= not np.isnan(cells[row, columns[position]])
-    return has_value
-
-
-@njit(cache=True, nogil=True)
-def _gather_cells(cells: FloatArray, columns: IntegerArray, rows: IndexArray, values: FloatArray, part: int) -> None:
-    for k in range(len(rows) * part // _THREAD_COUNT, len(rows) * (part + 1) // _THREAD_COUNT):
-        for position in range(len(columns)):
-            values[position, k] = np.nan if rows[k] == NOT_FOUND else cells[rows[k], columns[position]]
+            values[position, k] = np.nan if selected == NOT_FOUND else cells[selected, columns[position]]
 
 
 def _convert_cells(table: pa.Table) -> FloatArray:
@@ -196,14 +206,16 @@ def _gather_values(
 ) -> tuple[dict[str, FloatArray], dict[str, IndexArray]]:
     """Return each column's value per target, and each column group's row per target."""
     values, selected_rows = {}, {}
-    for group in dict.fromkeys(VALUE_COLUMNS[name].group for name in names):
-        columns = np.flatnonzero([VALUE_COLUMNS[name].group == group for name in names])
-        selected_rows[group] = rows.select_rows(index, _find_rows_with_values(cells, columns))
-        gathered = np.empty((len(columns), len(index.target_kind)))
-        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            gather_part = partial(_gather_cells, cells, columns, selected_rows[group], gathered)
-            list(executor.map(gather_part, range(_THREAD_COUNT)))
-        values.update({names[column]: gathered[position] for position, column in enumerate(columns)})
+    candidates, target_count, tasks = (rows.own_row, rows.wildcard_row, index.class_target), len(rows.own_row), []
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        for group in dict.fromkeys(VALUE_COLUMNS[name].group for name in names):
+            columns = np.flatnonzero([VALUE_COLUMNS[name].group == group for name in names])
+            selected_rows[group], gathered = np.empty(target_count, np.int32), np.empty((len(columns), target_count))
+            gather_part = partial(_gather_cells, cells, columns, candidates, selected_rows[group], gathered)
+            tasks += [executor.submit(gather_part, part) for part in range(_THREAD_COUNT)]
+            values.update({names[column]: gathered[position] for position, column in enumerate(columns)})
+    for task in tasks:
+        task.result()
     if "cost_per_mwh" in values:  # An offer without a quadratic term is linear.
         zeros = np.where(np.isnan(values["cost_per_mwh"]), np.nan, 0.0)
         values["cost_per_mw2h"] = override_values(zeros, values.get("cost_per_mw2h"))
@@ -233,6 +245,6 @@ def load_forecast_kernels() -> None:
     build_name_table(hashes).find_entries(hashes)
     load_resolution_kernels()
     cells, columns = _convert_cells(pa.table({"scale": [1.0]})), np.zeros(1, np.int64)
-    _find_rows_with_values(cells, columns)
-    _gather_cells(cells, columns, np.zeros(1, np.int32), cells, 0)
+    rows = np.zeros(1, np.int32)
+    _gather_cells(cells, columns, (rows, rows, rows), rows, cells, 0)
     find_representative_rows(cells, np.zeros(1, np.int32), np.zeros(1, np.uint8))

@@ -1,5 +1,6 @@
 """Conversion of a table column from its stored type to text, numbers, integers or booleans."""
 
+import math
 from collections.abc import Iterable
 
 import pyarrow as pa
@@ -66,7 +67,8 @@ def convert_numbers(
     """Return doubles. A cell such as 1,250 or 1.250 is accepted only if its separator is ``decimal_mark``."""
     if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
         numbers = values.cast(pa.float64())
-        _report_cells(pc.is_nan(numbers), numbers, name, "expected a number or an empty cell", problems)
+        if _may_have_nan(numbers):
+            _report_cells(pc.is_nan(numbers), numbers, name, "expected a number or an empty cell", problems)
         return numbers
     text = trim_text(values)
     plain = pc.replace_substring(pc.utf8_normalize(text, "NFKC"), "\N{MINUS SIGN}", "-")
@@ -100,7 +102,12 @@ def convert_booleans(values: pa.ChunkedArray, name: str, problems: ProblemList) 
 
 def replace_nan(values: pa.ChunkedArray) -> pa.ChunkedArray:
     """Replace NaN by null: NumPy arrays and data frames represent an empty cell as NaN."""
-    return pc.if_else(pc.is_nan(values), None, values) if pa.types.is_floating(values.type) else values
+    return pc.if_else(pc.is_nan(values), None, values) if _may_have_nan(values) else values
+
+
+def _may_have_nan(values: pa.ChunkedArray) -> bool:
+    """A sum is several times faster than a test of each cell, and skips runs of empty ones."""
+    return pa.types.is_floating(values.type) and math.isnan(pc.sum(values.cast(pa.float64()), min_count=0).as_py())
 
 
 def _report_cells(
