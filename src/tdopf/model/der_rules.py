@@ -29,12 +29,3 @@ def create_neutral_rules(der_count: int) -> DerRules:
     """Return rules that leave the ratings as they are."""
     zero, one, true = np.zeros(der_count), np.ones(der_count), np.ones(der_count, np.bool_)
     return DerRules(zero, one, zero, true, zero, zero, zero, np.full(der_count, NO_CURVE, np.int32), (), ~true)
-
-
-def evaluate_curve(points: FloatArray, x: FloatArray) -> FloatArray:
-    """Interpolate ``points`` linearly, and extend the first and last segments as the OpenDSS engine does."""
-    xs, ys = points
-    if len(xs) == 1:
-        return np.full_like(x, ys[0])
-    segment = np.clip(np.searchsorted(xs, x) - 1, 0, len(xs) - 2)
-    return ys[segment] + (x - xs[segment]) * (np.diff(ys) / np.diff(xs))[segment]

@@ -59,7 +59,9 @@ def list_connected_buses(header: GridHeader, feeders: Sequence[FeederOverrides])
 
 def override_values(own: np.ndarray | float, values: FloatArray | None, factor: float = 1.0) -> FloatArray:
     """Return ``factor * values`` where they are given, and ``own`` elsewhere."""
-    return np.asarray(own, float) if values is None else np.where(np.isnan(values), own, factor * values)
+    if values is None:
+        return np.asarray(own, float)
+    return np.where(np.isnan(values), own, values if factor == 1 else factor * values)
 
 
 def _slice_columns(columns: dict[str, FloatArray], start: int, count: int) -> dict[str, FloatArray]:

@@ -10,7 +10,8 @@ from tdopf.formats.opendss.engine import Batch, Engine, Handle
 from tdopf.formats.opendss.injections import VARIABLE_STATUS, read_ports
 from tdopf.model.arrays import BoolArray, FloatArray, compute_offsets, encode_names
 from tdopf.model.circuit import DerKind, Ders
-from tdopf.model.der_rules import NO_CURVE, DerRules, create_neutral_rules, evaluate_curve
+from tdopf.model.der_bounds import evaluate_curve
+from tdopf.model.der_rules import NO_CURVE, DerRules, create_neutral_rules
 
 DER_KINDS = {"pvsystem": DerKind.PV_SYSTEM, "generator": DerKind.GENERATOR, "storage": DerKind.STORAGE}
 INVERTER_GENERATOR_MODEL = 7

@@ -9,8 +9,7 @@ from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
 from tdopf.model.arrays import BoolArray
-from tdopf.model.der_bounds import MAX_STORAGE_DC_PU
-from tdopf.model.der_rules import evaluate_curve
+from tdopf.model.der_bounds import MAX_STORAGE_DC_PU, evaluate_curve
 
 _POSITIVE_PROPERTIES = {
     "vsource": ("basekv", "pu"),
