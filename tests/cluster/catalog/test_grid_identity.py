@@ -40,12 +40,13 @@ async def delete_and_roll_back_etcd(grid):
 @run_with_grid
 async def test_operations_of_a_deleted_grid_never_reach_its_successor(grid):
     old_id, case, catalog = grid.id, await grid.publish_case(await grid.submit_case(0)), grid.catalog
+    old_record = await catalog.get_grid(grid.name)
     await replace_grid(grid)
     await grid.submit_case(0)
     expected = await catalog.get_grid(grid.name)
     timing = {"received_at": time.time(), "deadline_seconds": 600}
     for operation in (
-        catalog.plan_submission(old_id, START_TIME, 1),
+        catalog.plan_submission(old_record, START_TIME, 1),
         catalog.accept_forecast(old_id, START_TIME, case.forecast, model=case.model, revision=1, **timing),
         catalog.accept_study(old_id, START_TIME, case.forecast, model=case.model, **timing),
         catalog.accept_replay(old_id, case.case_id, **timing),

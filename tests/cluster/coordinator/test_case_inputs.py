@@ -6,13 +6,17 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord, ModelVersion, Publication
+from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.inputs.parser_process import ParseReply
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.case_status import CaseKind, CaseStatus
@@ -103,3 +107,13 @@ async def test_failed_preparation_does_not_fail_the_case(leader):
     with mock.patch.object(leader.blobs, "put", side_effect=StorageUnavailableError("no majority")):
         await leader.inputs.prepare_next_case(GRID)
     assert await leader.inputs.store_initial_state(GRID, create_case(5)) in leader.blobs
+
+
+async def test_publication_records_the_initial_state_if_the_start_was_not_committed(leader):
+    case, update_grid = create_case(5), mock.AsyncMock(side_effect=[EtcdUnavailableError("timeout"), None])
+    services = mock.Mock(background=BackgroundTasks(), **{"catalog.store.update_grid": update_grid})
+    owner = ForecastOwner(services, None, leader.inputs, None, None, GRID, case)
+    ref = await owner.start_case()
+    await owner.end_case(lambda case: replace(case, status=CaseStatus.PUBLISHED), 2, REF)
+    published = update_grid.await_args.args[1](replace(GRID, pending=(case,))).grid.latest.case
+    assert (published.case_id, published.initial_state, published.start_count) == ("5", ref, 1)

@@ -10,6 +10,7 @@ applies the ``mark_`` functions to studies.
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 
 from msgspec.structs import replace
 
@@ -39,6 +40,11 @@ def set_model(grid: GridRecord, model: ModelVersion) -> Change:
         # Only the source digests differ, as after an edit of a comment.
         return Change(replace(grid, model=replace(grid.model, manifest=model.manifest)), has_new_model=True)
     return Change(replace(grid, model=replace(model, number=grid.model.number + 1)), has_new_model=True)
+
+
+def is_unused_time(grid: GridRecord, sequence_time: datetime) -> bool:
+    """Return whether the record alone shows that no forecast has ``sequence_time`` or a later one."""
+    return all(time < sequence_time for time in (grid.newest_accepted_time, *grid.withdrawn_times) if time)
 
 
 def accept_forecast(grid: GridRecord, case: CaseRecord) -> Change:

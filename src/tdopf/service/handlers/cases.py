@@ -68,7 +68,7 @@ async def submit_forecast(
     forecast_time, revision = parse_revision(time)
     record = await gateway.catalog.get_grid(grid)
     _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
-    plan = await gateway.catalog.plan_submission(record.id, forecast_time, revision)
+    plan = await gateway.catalog.plan_submission(record, forecast_time, revision)
     if record.policy.is_priority and plan.new_revision is not None:
         _pause_background_work(gateway)
     async with receive_table(gateway, request, is_priority=record.policy.is_priority) as table:

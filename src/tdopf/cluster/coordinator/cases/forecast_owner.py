@@ -6,6 +6,8 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_progress
@@ -19,6 +21,7 @@ from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.case_status import CaseStatus
 
 
 @dataclass
@@ -31,11 +34,15 @@ class ForecastOwner:
     grid: GridRecord
     case: CaseRecord
     progress_interval_seconds: float = 0.25
+    # The initial state, and the commit that records it.
+    _start: tuple[BlobRef | None, asyncio.Future[transitions.Change]] | None = None
 
     async def start_case(self) -> BlobRef | None:
+        """The solve overlaps the commit, because nothing of it is visible before ``end_case``, which is fenced too."""
         ref = await self.inputs.store_initial_state(self.grid, self.case)
         start_case = partial(transitions.start_case, case_id=self.case.case_id, initial_state=ref)
-        await self.services.catalog.store.update_grid(self.grid.id, start_case, self.leadership)
+        commit = self.services.catalog.store.update_grid(self.grid.id, start_case, self.leadership)
+        self._start = ref, self.services.background.start(commit, log_failure=False)
         return ref
 
     async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
@@ -61,8 +68,15 @@ class ForecastOwner:
     async def end_case(
         self, end_case: Callable[[CaseRecord], CaseRecord], solve_id: int = 0, warm_state: BlobRef | None = None
     ) -> None:
+        if self._start:
+            await asyncio.wait([self._start[1]])
+
         def apply_ending(grid: GridRecord) -> transitions.Change:
-            case = end_case(transitions.get_pending_case(grid, self.case.case_id))
+            case = transitions.get_pending_case(grid, self.case.case_id)
+            if self._start:  # Its commit may have failed.
+                ref, is_queued = self._start[0], case.status is CaseStatus.QUEUED
+                case = transitions.mark_solving(case, ref) if is_queued else replace(case, initial_state=ref)
+            case = end_case(case)
             if warm_state:
                 return transitions.publish_case(grid, case, Publication(case, solve_id, warm_state))
             return transitions.write_cases(grid, [case])
