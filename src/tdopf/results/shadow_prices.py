@@ -1,7 +1,5 @@
 """The shadow price of each row of limits.parquet: the $/h that relaxing the limit by one unit would save."""
 
-from collections import defaultdict
-
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
@@ -9,26 +7,32 @@ from tdopf.model.capability import compute_capability_lines
 from tdopf.model.circuit import Circuit
 from tdopf.model.prices import FeederPrices, TransmissionPrices
 from tdopf.model.ratings import get_rated_element
-from tdopf.model.result import Columns
+from tdopf.model.result import LIMIT_PRICE_SCHEMA, Columns
 from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork, find_bus_indices
 from tdopf.verification.findings import Elements
 
 
 def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: Columns) -> Columns:
     """Return the columns of ``LIMIT_PRICE_SCHEMA`` for a feeder's binding ``limits``."""
-    own, total = np.full((2, len(limits["limit"])), np.nan)
-    if prices is not None and len(own):
-        ports = Elements(circuit.nodes.name, "node.", circuit.voltage_limits.port)
-        by_row, totals = {}, defaultdict[bytes, float](float)
-        for limit, index, price, is_shared in prices.limits:
-            element = get_rated_element(circuit, index) if limit == b"current_max" else ports.get_name(index)
-            by_row[element.encode(), limit] = np.nan if is_shared else price
-            totals[limit] += price
-        rows = list(zip(limits["element"].tolist(), limits["limit"].tolist(), strict=True))
-        # The ratings of a feeder are relaxed together by a common fraction of each.
-        unit = np.where(limits["limit"] == b"current_max", limits["bound"], 1.0)
-        own, total = np.array([(by_row.get(row, 0.0), totals[row[1]]) for row in rows]).T / unit
-    return {"shadow_price": own, "feeder_shadow_price": total}
+    rows = list(zip(limits["element"].tolist(), limits["limit"].tolist(), strict=True))
+    if prices is None or not rows:
+        return dict.fromkeys(LIMIT_PRICE_SCHEMA, np.array([np.nan] * len(rows)))
+    ports, by_row, totals = Elements(circuit.nodes.name, "node.", circuit.voltage_limits.port), {}, {}
+    for limit in {row[1] for row in rows}:
+        own = [each for each in prices.limits if each.limit == limit]
+        indices, totals[limit] = [each.subject_index for each in own], sum(each.price for each in own)
+        is_current = limit == b"current_max"
+        names = (
+            [get_rated_element(circuit, index).encode() for index in indices]
+            if is_current
+            else ports.list_names(indices)
+        )
+        for name, each in zip(names, own, strict=True):
+            by_row[name, limit] = np.nan if each.is_shared else each.price
+    # The ratings of a feeder are relaxed together by a common fraction of each.
+    unit = np.where(limits["limit"] == b"current_max", limits["bound"], 1.0)
+    columns = np.array([[by_row.get(row, 0.0) for row in rows], [totals[row[1]] for row in rows]]) / unit
+    return {"shadow_price": columns[0], "feeder_shadow_price": columns[1]}
 
 
 def price_transmission_limits(
