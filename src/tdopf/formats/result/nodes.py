@@ -26,13 +26,16 @@ from tdopf.formats.tables.thrift import (
     I32,
     I64,
     LIST,
+    PLACEHOLDER,
     STRUCT,
     Value,
+    create_template,
     encode_binary,
     encode_integer,
     encode_list,
     encode_struct,
     encode_zigzag,
+    fill_integers,
 )
 from tdopf.model.arrays import FloatArray, IntegerArray, NameArray
 from tdopf.model.result import FEEDER_SCHEMAS, Columns, Schema
@@ -44,7 +47,6 @@ _NUMBER_BYTES = 8
 _NUMBER_COLUMNS = ("vm_pu", "va_deg")
 # A negative level omits entropy coding, which gains nothing on mantissas.
 _CODECS = {bytes: pa.Codec("zstd", 1), float: pa.Codec("zstd", -1)}
-_PLACEHOLDER = b"\xff" * 10  # Occurs in neither a varint nor UTF-8.
 
 # Enumerations of parquet.thrift.
 _DATA_PAGE = _REQUIRED = _UTF8 = _PLAIN = encode_integer(0)
@@ -123,7 +125,7 @@ def _encode_page(column: str, values: bytes, row_count: int, feeder_name: bytes 
     header = header_template % (encode_zigzag(len(values)), encode_zigzag(len(data)), count)
     sizes = encode_zigzag(len(header) + len(values)), encode_zigzag(len(header) + len(data))
     statistics = () if feeder_name is None else (encode_binary(feeder_name)[1],) * 2
-    return _Page(header, data, len(values), (STRUCT, chunk_template % (count, *sizes, _PLACEHOLDER, *statistics)))
+    return _Page(header, data, len(values), (STRUCT, chunk_template % (count, *sizes, PLACEHOLDER, *statistics)))
 
 
 def _decode_numbers(data: bytes, row_count: int) -> FloatArray:
@@ -131,15 +133,10 @@ def _decode_numbers(data: bytes, row_count: int) -> FloatArray:
     return _join_streams(streams.reshape(_NUMBER_BYTES, row_count)).view(np.float64)
 
 
-def _create_template(encoded: bytes) -> bytes:
-    """Return a format string with a field for each placeholder."""
-    return encoded.replace(b"%", b"%%").replace(_PLACEHOLDER, b"%b")
-
-
 @cache
 def _create_page_templates(column: str) -> tuple[bytes, bytes]:
     """Return the templates of the PageHeader and the ColumnChunk structures."""
-    column_type, short, long = _SCHEMA[column], (I32, _PLACEHOLDER), (I64, _PLACEHOLDER)
+    column_type, short, long = _SCHEMA[column], (I32, PLACEHOLDER), (I64, PLACEHOLDER)
     data_page_header = encode_struct({1: short, 2: _ENCODINGS[column_type], 3: _RLE, 4: _RLE})
     _, page_header = encode_struct({1: _DATA_PAGE, 2: short, 3: short, 5: data_page_header})
     column_metadata = {
@@ -150,21 +147,19 @@ def _create_page_templates(column: str) -> tuple[bytes, bytes]:
         **dict.fromkeys((5, 6, 7, 9), long),  # The row count, the two sizes and the offset.
     }
     if column == "feeder":  # Statistics let a reader skip the other feeders' row groups.
-        name = (BINARY, _PLACEHOLDER)
+        name = (BINARY, PLACEHOLDER)
         column_metadata[12] = encode_struct({3: encode_integer(0, I64), 5: name, 6: name})
     _, column_chunk = encode_struct({2: encode_integer(0, I64), 3: encode_struct(column_metadata)})
-    return _create_template(page_header), _create_template(column_chunk)
+    return create_template(page_header), create_template(column_chunk)
 
 
 def encode_node_footer(layouts: Sequence[PartLayout]) -> bytes:
     """Return the bytes that make the concatenated parts with these ``layouts`` one Parquet file."""
-    row_groups, part_offset = [], 0
-    for layout in layouts:
-        offsets = [encode_zigzag(part_offset + page_offset) for page_offset in layout.page_offsets]
-        row_groups.append((STRUCT, _create_template(layout.row_group) % tuple(offsets)))
-        part_offset += layout.byte_count
+    starts = accumulate([layout.byte_count for layout in layouts], initial=0)
+    offsets = [start + offset for layout, start in zip(layouts, starts, strict=False) for offset in layout.page_offsets]
+    _, row_groups = encode_list(STRUCT, [(STRUCT, layout.row_group) for layout in layouts])
     row_count = encode_zigzag(sum(layout.row_count for layout in layouts))
-    file_metadata = _create_footer_template() % (row_count, encode_list(STRUCT, row_groups)[1])
+    file_metadata = _create_footer_template() % (row_count, fill_integers(row_groups, offsets))
     return (b"" if layouts else _MAGIC) + file_metadata + len(file_metadata).to_bytes(_LENGTH_BYTES, "little") + _MAGIC
 
 
@@ -173,12 +168,12 @@ def _create_footer_template() -> bytes:
     file_metadata = {
         1: encode_integer(1),
         2: _encode_schema(),
-        3: (I64, _PLACEHOLDER),
-        4: (LIST, _PLACEHOLDER),
+        3: (I64, PLACEHOLDER),
+        4: (LIST, PLACEHOLDER),
         6: encode_binary(b"tdopf"),
         7: encode_list(STRUCT, [encode_struct({1: encode_struct({})})] * len(_SCHEMA)),  # Type-defined sort order.
     }
-    return _create_template(encode_struct(file_metadata)[1])
+    return create_template(encode_struct(file_metadata)[1])
 
 
 def _encode_schema() -> Value:

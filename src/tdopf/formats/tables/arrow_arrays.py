@@ -52,6 +52,23 @@ def _pad_strings(offsets: IndexArray, data: np.ndarray) -> np.ndarray:
     return matrix
 
 
+@njit(cache=True, nogil=True)
+def _remove_terminators(joined: np.ndarray, name_count: int) -> tuple[IndexArray, np.ndarray]:
+    offsets, data, length, row = np.zeros(name_count + 1, np.int32), np.empty(len(joined), np.uint8), 0, 1
+    for byte in joined:
+        data[np.uintp(length)], offsets[np.uintp(min(row, name_count))] = byte, length
+        length, row = length + (byte != 0), row + (byte == 0)
+    if row != name_count + 1:
+        raise ValueError("joined does not have name_count terminators")
+    return offsets, data[:length]
+
+
+def split_names(joined: bytes, name_count: int) -> pa.Array:
+    """Invert ``join_names`` with a ``suffix_size`` of 1."""
+    buffers = map(pa.py_buffer, _remove_terminators(np.frombuffer(joined, np.uint8), name_count))
+    return pa.Array.from_buffers(pa.string(), name_count, [None, *buffers])
+
+
 def join_names(names: NameArray, *, prefix_size: int = 0, suffix_size: int = 0) -> bytes:
     """Concatenate ``names``, each after its little-endian length and before zero bytes, of the given sizes."""
     if not len(names):
