@@ -36,13 +36,17 @@ class FeederModels:
     """The quadratic models of one round of replies, at the master iterate and the barrier of that round."""
 
     def __init__(self, attachment: Attachment, replies: FloatArray, iterate: MasterIterate, barrier: float) -> None:
+        replies = np.asfortranarray(replies)  # Every expression below reads whole columns.
+        self._right_hand_sides: dict[float, tuple[FloatArray, FloatArray]] = {}  # By barrier.
         self.attachment, self.replies, self.barrier = attachment, replies, barrier
         self._voltage = iterate.voltage
         self._compliance = replies[:, Reply.COMPLIANCE_P : Reply.COMPLIANCE_Q + 1]
         self._slope = replies[:, Reply.SLOPE_P : Reply.SLOPE_Q + 1]
         self.voltage_mismatch = iterate.voltage[attachment.bus_index] - replies[:, Reply.ANCHOR_V]
         # The master's stationarity residual in the feeders' P and Q.
-        self.price_mismatch = iterate.y[attachment.bus_index] + replies[:, Reply.GRADIENT_P : Reply.GRADIENT_Q + 1]
+        self.price_mismatch = (
+            iterate.y.take(attachment.bus_index, 0) + replies[:, Reply.GRADIENT_P : Reply.GRADIENT_Q + 1]
+        )
 
     def compute_matrix_terms(self) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the curvature, slope and compliance that ``NewtonSystem`` takes."""
@@ -56,7 +60,9 @@ class FeederModels:
         bus_index = self.attachment.bus_index
         if direction is None:
             return self._voltage[bus_index], self.price_mismatch
-        return self._voltage[bus_index] + direction.voltage[bus_index], self.price_mismatch + direction.y[bus_index]
+        return self._voltage[bus_index] + direction.voltage[bus_index], self.price_mismatch + direction.y.take(
+            bus_index, 0
+        )
 
     def _compute_responses(self, marginal_step: FloatArray) -> FloatArray:
         """Return [feeder, (u, w)]; see ``Reply``."""
@@ -83,6 +89,7 @@ class FeederModels:
         if not (abs(response) > allowed + options.power_excess_fraction * size).any():
             return False
         self._compliance = self._compliance / np.maximum(abs(response) / allowed, 1.0)
+        self._right_hand_sides.clear()
         return True
 
     def compute_voltage_residuals(self, point: MasterPoint) -> FloatArray:
@@ -103,6 +110,11 @@ class FeederModels:
 
     def compute_right_hand_sides(self, barrier: float) -> tuple[FloatArray, FloatArray]:
         """Return each bus's draw and voltage gradient at the master's present iterate and at ``barrier``."""
+        if barrier not in self._right_hand_sides:
+            self._right_hand_sides[barrier] = self._sum_right_hand_sides(barrier)
+        return self._right_hand_sides[barrier]
+
+    def _sum_right_hand_sides(self, barrier: float) -> tuple[FloatArray, FloatArray]:
         replies, sum_by_bus = self.replies, self.attachment.sum_by_bus
         gradient = replies[:, Reply.GRADIENT_V] + (barrier - self.barrier) * replies[:, Reply.GRADIENT_V_BY_BARRIER]
         gradient += replies[:, Reply.CURVATURE] * self.voltage_mismatch + (self._slope * self.price_mismatch).sum(

@@ -49,4 +49,5 @@ def start_warm(iterate: CoupledIterate, warm: MasterIterate, cost_weight: float)
     smallest, largest = options.warm_barrier_range
     if smallest < barrier <= largest:
         iterate.start(float(barrier), warm, weights)
+    iterate.screen_limits()
     return bool(barrier <= largest)

@@ -39,23 +39,23 @@ def assemble_network(
     z: FloatArray,
     mutual: ComplexArray,
     weight: FloatArray,
-    diagonal: FloatArray,
     off_diagonal: FloatArray,
+    diagonal: FloatArray,
+    start: int,
+    stop: int,
 ) -> None:
-    """Fill ``diagonal[bus]`` and ``off_diagonal[branch]``, block (from, to), with the shunt and branch terms.
+    """Fill ``off_diagonal[branch]``, block (from, to), and add to ``diagonal[bus]``, for a range of terminals.
 
-    ``diagonal`` holds only the upper triangle of each block's first two rows; these terms add nothing to the others.
+    The first range also adds the shunts. ``diagonal`` holds only the upper triangle of each block's first two rows;
+    these terms add nothing to the others.
     """
-    for bus in range(len(y)):
-        for row in range(2):
-            for column in range(4):
-                diagonal[bus, row, column] = 0.0
-        diagonal[bus, 1, 1] = 2 * compute_inner_product(complex(y[bus, 0], y[bus, 1]), model.shunt[bus])
-        diagonal[bus, 1, 2] = 2 * x[2 * bus + 1] * model.shunt[bus].real
-        diagonal[bus, 1, 3] = 2 * x[2 * bus + 1] * model.shunt[bus].imag
+    for bus in range(0 if start else len(y)):
+        diagonal[bus, 1, 1] += 2 * compute_inner_product(complex(y[bus, 0], y[bus, 1]), model.shunt[bus])
+        diagonal[bus, 1, 2] += 2 * x[2 * bus + 1] * model.shunt[bus].real
+        diagonal[bus, 1, 3] += 2 * x[2 * bus + 1] * model.shunt[bus].imag
 
-    angle_row = flow_row = 0
-    for terminal, bus in enumerate(model.terminal_bus):
+    angle_row, flow_row = np.searchsorted(model.angle_terminal, start), np.searchsorted(model.flow_terminal, start)
+    for terminal, bus in enumerate(model.terminal_bus[start:stop], start):
         far_bus = model.terminal_bus[terminal ^ 1]
         near, far = x[2 * bus + 1], x[2 * far_bus + 1]
         admittance, transfer = model.self_admittance[terminal], mutual[terminal]

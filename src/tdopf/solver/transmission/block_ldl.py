@@ -9,7 +9,6 @@ Pivoting stays inside each diagonal block. With ``S`` the Schur complement befor
 An explicit inverse of ``S[k, k]`` would be less stable, because barrier terms make that block ill-conditioned.
 """
 
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
@@ -18,12 +17,14 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.solver.linalg.compilation import compile_kernel, compile_subroutine
+from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.transmission.block_arrays import allocate_blocks, get_block, get_vector, set_block, set_vector
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.pivot import SINGULAR, factor_pivot
 from tdopf.solver.transmission.symbolic import PARTITION_COUNT, FactorPattern, analyze_graph
 
 ROW_BATCH_SIZE = 128  # Rows are loaded in batches so that their cache misses overlap.
+_VERTICES_PER_THREAD = 9000  # With fewer, waking a thread costs a solve more than it saves.
 _ZERO_BLOCK = np.zeros((4, 4))
 
 
@@ -45,17 +46,13 @@ class BlockLDL:
         starts = self._pattern.partition_start.tolist()
         self._partitions = [(start, stop) for start, stop in pairwise(starts) if start < stop]
         self._separator = (starts[-1], vertex_count)
-        # Threads start on the first submission, which only a large graph makes, and exit with this object.
-        self._executor = ThreadPoolExecutor(PARTITION_COUNT - 1, thread_name_prefix="block-ldl")
+        self._factor_runner = TaskRunner(len(self._partitions))
+        self._solve_runner = TaskRunner(min(vertex_count // _VERTICES_PER_THREAD, PARTITION_COUNT))
 
     def factor_matrix(self) -> int | None:
         """Return the number of negative eigenvalues, or ``None`` if a pivot block is singular."""
         factor_rows = partial(_factor_rows, self._pattern, self.diagonal, self.off_diagonal, self._factor)
-        futures = [self._executor.submit(factor_rows, *rows) for rows in self._partitions[1:]]
-        counts = [factor_rows(*rows) for rows in self._partitions[:1]]
-        # On a busy machine this thread takes over the partitions that have not started.
-        counts += [factor_rows(*self._partitions[index]) for index, future in enumerate(futures, 1) if future.cancel()]
-        counts += [future.result() for future in futures if not future.cancelled()]
+        counts = self._factor_runner.run_tasks([partial(factor_rows, *rows) for rows in self._partitions])
         counts.append(factor_rows(*self._separator))
         return None if SINGULAR in counts else sum(counts)
 
@@ -75,7 +72,19 @@ class BlockLDL:
 
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
-        return _solve_system(self._pattern, self._factor, np.ascontiguousarray(right_hand_side))
+        work, solution = np.zeros(right_hand_side.shape), np.empty(right_hand_side.shape)
+        forward = partial(_substitute_forward, self._pattern, self._factor, np.ascontiguousarray(right_hand_side), work)
+        backward = partial(_substitute_backward, self._pattern, self._factor, work, solution)
+        separator = work[self._separator[0] :]
+        updates = np.zeros((len(self._partitions), *separator.shape))
+        self._solve_runner.run_tasks(
+            [partial(forward, terms, *rows) for terms, rows in zip(updates, self._partitions, strict=True)]
+        )
+        separator[:] = updates.sum(axis=0)
+        forward(work[:0], *self._separator)
+        backward(*self._separator)
+        self._solve_runner.run_tasks([partial(backward, *rows) for rows in self._partitions[::-1]])
+        return solution
 
 
 @compile_subroutine
@@ -150,20 +159,38 @@ def _factor_runs(
 
 
 @compile_kernel
-def _solve_system(pattern: FactorPattern, factor: Factor, right_hand_side: FloatArray) -> FloatArray:
-    """Substitute forward and backward. The vectors are rows, so every product appears transposed."""
+def _substitute_forward(
+    pattern: FactorPattern,
+    factor: Factor,
+    right_hand_side: FloatArray,
+    work: FloatArray,
+    updates: FloatArray,
+    start: int,
+    stop: int,
+) -> None:
+    """The rows from ``stop`` get their terms in ``updates``. The vectors are rows, so products appear transposed."""
     upper, transform, inverse = factor
-    work, solution = np.empty(right_hand_side.shape), np.empty(right_hand_side.shape)
-    for row, vertex in enumerate(pattern.order):
-        set_vector(work, row, get_vector(right_hand_side, vertex))
-    for row in range(len(work)):
-        reduced = get_vector(work, row) @ get_block(transform, row).T
+    first_updated = len(work) - len(updates)
+    for row in range(start, stop):
+        reduced = (get_vector(work, row) + get_vector(right_hand_side, pattern.order[row])) @ get_block(
+            transform, row
+        ).T
         scaled = reduced @ get_block(inverse, row)
         set_vector(work, row, reduced)
         for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
-            column = pattern.block_column[block]
-            set_vector(work, column, get_vector(work, column) - scaled @ get_block(upper, block))
-    for row in range(len(work) - 1, -1, -1):
+            column, term = pattern.block_column[block] + 0, scaled @ get_block(upper, block)
+            if column < stop:
+                set_vector(work, column, get_vector(work, column) - term)
+            else:
+                set_vector(updates, column - first_updated, get_vector(updates, column - first_updated) - term)
+
+
+@compile_kernel
+def _substitute_backward(
+    pattern: FactorPattern, factor: Factor, work: FloatArray, solution: FloatArray, start: int, stop: int
+) -> None:
+    upper, transform, inverse = factor
+    for row in range(stop - 1, start - 1, -1):
         reduced = get_vector(work, row)
         # Descending blocks within descending rows form one stream for the hardware prefetcher.
         for block in range(np.int64(pattern.row_start[row + 1]) - 1, np.int64(pattern.row_start[row]) - 1, -1):
@@ -171,4 +198,3 @@ def _solve_system(pattern: FactorPattern, factor: Factor, right_hand_side: Float
         value = reduced @ get_block(inverse, row) @ get_block(transform, row)
         set_vector(work, row, value)
         set_vector(solution, pattern.order[row], value)
-    return solution

@@ -61,22 +61,64 @@ def evaluate_costs(polynomial: FloatArray, generation: FloatArray, axis: int) ->
 @compile_kernel
 def evaluate_balance(model: Formulation, x: FloatArray, mutual: ComplexArray, balance: ComplexArray) -> None:
     """Fill ``mutual`` per terminal and ``balance``, consumption minus generation, per bus."""
+    balance[:] = 0
+    add_bus_injections(model, x, balance)
+    add_branch_flows(model, x, mutual, balance, 0, len(mutual))
+
+
+@compile_kernel
+def add_bus_injections(model: Formulation, x: FloatArray, balance: ComplexArray) -> None:
     for bus in range(len(balance)):
-        balance[bus] = model.load[bus] + scale_complex(x[2 * bus + 1] * x[2 * bus + 1], model.shunt[bus])
+        balance[bus] += model.load[bus] + scale_complex(x[2 * bus + 1] * x[2 * bus + 1], model.shunt[bus])
     generation = x[2 * len(balance) :]
     for generator, bus in enumerate(model.generator_bus):
         active = generation[3 * generator]
         balance[bus] -= complex(active, generation[3 * generator + 1] + model.q_per_p[generator] * active)
     for line, bus in enumerate(model.dc_to_bus):
         balance[bus] -= model.dc_gain[line] * generation[3 * model.dc_generator[line]]
-    for terminal in range(0, len(mutual), 2):
+
+
+@compile_kernel
+def add_branch_flows(
+    model: Formulation, x: FloatArray, mutual: ComplexArray, balance: ComplexArray, start: int, stop: int
+) -> None:
+    """Fill ``mutual`` for the terminals from ``start`` to ``stop``, and add their powers to ``balance``."""
+    for terminal in range(start, stop, 2):
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal + 1]]
         rotation = complex(np.cos(difference), np.sin(difference))
         mutual[terminal] = model.mutual_admittance[terminal] * rotation
         mutual[terminal + 1] = model.mutual_admittance[terminal + 1] * rotation.conjugate()
-    for terminal, bus in enumerate(model.terminal_bus):
+    for terminal, bus in enumerate(model.terminal_bus[start:stop], start):
         near, far = x[2 * bus + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
         balance[bus] += compute_terminal_power(model.self_admittance[terminal], mutual[terminal], near, far)[0]
+
+
+@compile_kernel
+def add_second_differences(
+    model: Formulation,
+    x: FloatArray,
+    mutual: ComplexArray,
+    dx: FloatArray,
+    squared_power: FloatArray,
+    balance: ComplexArray,
+    start: int,
+    stop: int,
+) -> None:
+    """Compute ``(f(x + dx) + f(x - dx)) / 2 - f(x)`` of each terminal's squared power, and of the balances."""
+    for bus in range(0 if start else len(balance)):
+        balance[bus] += scale_complex(dx[2 * bus + 1] ** 2, model.shunt[bus])
+    for first in range(start, stop, 2):
+        difference = dx[2 * model.terminal_bus[first]] - dx[2 * model.terminal_bus[first + 1]]
+        rotation = complex(np.cos(difference), np.sin(difference))
+        for terminal in range(first, first + 2):
+            near, far = 2 * model.terminal_bus[terminal] + 1, 2 * model.terminal_bus[terminal ^ 1] + 1
+            own, transfer, inverse = model.self_admittance[terminal], mutual[terminal], rotation.conjugate()
+            power = compute_terminal_power(own, transfer, x[near], x[far])[0]
+            ahead = compute_terminal_power(own, transfer * rotation, x[near] + dx[near], x[far] + dx[far])[0]
+            behind = compute_terminal_power(own, transfer * inverse, x[near] - dx[near], x[far] - dx[far])[0]
+            balance[model.terminal_bus[terminal]] += scale_complex(0.5, ahead + behind) - power
+            mean_square = (compute_inner_product(ahead, ahead) + compute_inner_product(behind, behind)) / 2
+            squared_power[terminal], rotation = mean_square - compute_inner_product(power, power), inverse
 
 
 @compile_kernel

@@ -124,6 +124,20 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     )
 
 
+def select_branch_limits(model: Formulation, is_selected: BoolArray) -> Formulation:
+    """Return ``model`` with only the angle and flow rows that ``is_selected``, a mask of all its inequalities."""
+    angles, flows = is_selected[model.angle_start : model.flow_start], is_selected[model.flow_start :]
+    flow_start = model.angle_start + int(np.count_nonzero(angles))
+    return model._replace(
+        angle_terminal=model.angle_terminal[angles],
+        angle_limit=model.angle_limit[angles],
+        flow_terminal=model.flow_terminal[flows],
+        flow_weight=model.flow_weight[flows],
+        flow_start=flow_start,
+        inequality_count=flow_start + int(np.count_nonzero(flows)),
+    )
+
+
 def list_edges(model: Formulation) -> UnsignedArray:
     """Return the pairs of buses that the KKT matrix couples: of each branch, then of each DC line."""
     dc_ends = np.column_stack([model.generator_bus[model.dc_generator], model.dc_to_bus])

@@ -11,7 +11,7 @@ from tdopf.model.arrays import IndexArray, IntegerArray
 from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.transmission.formulation import UnsignedArray
 
-PARTITION_COUNT = 4  # One thread each.
+PARTITION_COUNT = 8  # One thread each.
 PARALLEL_VERTEX_COUNT_MIN = 3000  # Below this, waking threads costs more than it saves.
 ROW_OVERHEAD = 60  # The cost of one pivot block, in block updates.
 
@@ -102,7 +102,7 @@ def _partition_tree(parent: IntegerArray, block_keys: IntegerArray) -> IntegerAr
     subtree_cost = cumulative_cost[1:] - cumulative_cost[subtree_start]
     parent_cost = np.append(subtree_cost, np.inf)[parent]
     best_cost = total_cost = cumulative_cost[-1]
-    for threshold in total_cost * np.geomspace(0.5, 0.02, 12):
+    for threshold in total_cost * np.geomspace(0.5, 0.01, 15):
         roots = np.flatnonzero((subtree_cost <= threshold) & (parent_cost > threshold))
         partition, partition_cost = np.full(row_count, PARTITION_COUNT), np.zeros(PARTITION_COUNT)
         for root in roots[np.argsort(-subtree_cost[roots], kind="stable")]:
