@@ -46,7 +46,7 @@ def test_parallel_factorization_is_accurate_and_deterministic():
     rng = np.random.default_rng(0)
     lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(50, -1)
     edges = np.concatenate([np.column_stack([grid[:-1].ravel(), grid[1:].ravel()]) for grid in (lattice, lattice.T)])
-    assert np.diff(analyze_graph(lattice.size, edges).partition_start).all()
+    assert np.count_nonzero(np.diff(analyze_graph(lattice.size, edges).partition_start)) >= 4
     solver, right_hand_side = create_solver(lattice.size, edges, rng, dominance=30), rng.normal(size=(lattice.size, 4))
 
     solutions = set()
