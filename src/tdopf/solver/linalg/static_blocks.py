@@ -370,6 +370,19 @@ def make_static_diagonal(_: Any, template: Any, diagonal: Any) -> Any:
 
 
 @intrinsic
+def make_unit_row(_: Any, columns: Any, column: Any) -> Any:
+    block = BlockType(1, columns.count)
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        row_type, count = block.row_type, block.row_type.count
+        selected = pack_lanes(builder, [builder.sitofp(arguments[1], _DOUBLE)] * count)
+        is_selected = builder.fcmp_ordered("==", selected, row_type([float(lane) for lane in range(count)]))
+        return pack_rows(builder, [builder.select(is_selected, row_type([1.0] * count), row_type(None))])
+
+    return block(columns, types.intp), generate
+
+
+@intrinsic
 def scale_static_rows(_: Any, block: Any, factors: Any) -> Any:
     def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         rows, (lanes,) = (unpack_rows(builder, argument) for argument in arguments)

@@ -11,6 +11,7 @@ from tdopf.model.arrays import ComplexArray, FloatArray
 from tdopf.solver.feeder.kernels.layout import (
     COLUMN_COUNT,
     CURRENT,
+    MULTIPLIER,
     NO_CLUSTER,
     VOLTAGE,
     Record,
@@ -19,14 +20,26 @@ from tdopf.solver.feeder.kernels.layout import (
     unpack_arrays,
 )
 from tdopf.solver.feeder.kernels.ports import get_port_value, read_port
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_subroutine, keep_loop_rolled
+from tdopf.solver.linalg.compilation import (
+    compile_in_place,
+    compile_inline,
+    compile_subroutine,
+    keep_loop_rolled,
+    prevent_inlining,
+)
 from tdopf.solver.linalg.packing import PackedArrays
-from tdopf.solver.linalg.primitives import get_complex, mark_nonnegative, prefetch_element, subtract_product
+from tdopf.solver.linalg.primitives import (
+    get_complex,
+    mark_nonnegative,
+    prefetch_element,
+    select_larger,
+    subtract_product,
+)
 from tdopf.solver.linalg.static_blocks import Block, store_static
 
 # A current's whole range changes its limit's value about as much as it changes a voltage.
 CURRENT_LIMIT_SCALE = 0.1
-_PREFETCH_DISTANCE = 128
+_SCREEN_DISTANCE, _SLOT_DISTANCE = 96, 256  # How far ahead screening prefetches, in elements of each array.
 
 
 @compile_inline
@@ -80,74 +93,85 @@ def compute_voltage_values(bounds: FloatArray, quantity: int, squared_pu: float)
     return (squared_pu - lower * lower) / 2, (upper * upper - squared_pu) / 2
 
 
+@compile_inline
+def _compute_squared_voltage(arrays: PackedArrays, port: int) -> float:
+    network, _, iterate, _, _ = unpack_arrays(arrays)
+    voltage = get_port_value(iterate.point, VOLTAGE, read_port(network.voltage_ports, port))
+    return network.voltage_scale.flat[port] * compute_dot(voltage, voltage)
+
+
 @compile_subroutine
-def _mark_port_limits(arrays: PackedArrays, distance: float, marks_nearest: bool) -> int:
-    """With ``marks_nearest``, also mark each chunk's nearest two, which bound the step for its distant limits."""
-    network, problem, iterate, _, work = unpack_arrays(arrays)
-    ports, scale, bounds, point = network.voltage_ports, network.voltage_scale, problem.voltage_bounds, iterate.point
-    is_monitored, count = work.is_monitored.flat, 0
+def _mark_nearest_ports(arrays: PackedArrays) -> None:
+    """Mark each chunk's nearest lower and upper limit, which restrict a step on behalf of its distant ones."""
+    network, problem, _, _, work = unpack_arrays(arrays)
     for chunk in range(1, len(network.chunks)):
         start, end = network.chunks[chunk - 1].voltage + 0, network.chunks[chunk].voltage + 0
         nearest_lower = nearest_upper = (np.inf, start)
         for index in range(start, end):
-            keep_loop_rolled()
-            prefetch_element(ports, index + _PREFETCH_DISTANCE)
-            voltage = get_port_value(point, VOLTAGE, read_port(ports, index))
-            lower, upper = compute_voltage_values(bounds, index, scale.flat[index] * compute_dot(voltage, voltage))
-            if min(lower, upper) < distance:
-                for limit, value in ((index, lower), (len(scale) + index, upper)):
-                    count += value < distance and not is_monitored[limit]
-                    is_monitored[limit] |= value < distance
-            if marks_nearest:
-                nearest_lower = (lower, index) if lower < nearest_lower[0] else nearest_lower
-                nearest_upper = (upper, index) if upper < nearest_upper[0] else nearest_upper
-        if marks_nearest and start < end:
-            is_monitored[nearest_lower[1]] = is_monitored[len(scale) + nearest_upper[1]] = True
+            lower, upper = compute_voltage_values(
+                problem.voltage_bounds, index, _compute_squared_voltage(arrays, index)
+            )
+            nearest_lower = (lower, index) if lower < nearest_lower[0] else nearest_lower
+            nearest_upper = (upper, index) if upper < nearest_upper[0] else nearest_upper
+        if start < end:
+            work.is_monitored[nearest_lower[1]] = True
+            work.is_monitored[len(network.voltage_scale) + nearest_upper[1]] = True
+
+
+@compile_subroutine
+def _mark_voltage_limits(arrays: PackedArrays, cluster: int, start: int, end: int, distance: float) -> int:
+    """Mark the limits within ``distance`` of a cluster's voltages from ``start`` to ``end``; count the new ones."""
+    prevent_inlining()
+    network, problem, iterate, _, work = unpack_arrays(arrays)
+    scale, is_monitored, count = network.voltage_scale, work.is_monitored.flat, 0
+    for index in range(start, end):
+        if index < len(network.voltage_ports):
+            squared = _compute_squared_voltage(arrays, index)
+        else:
+            offset = network.limit_rows[mark_nonnegative(index - len(network.voltage_ports))].offset
+            voltage = evaluate_row(network.clusters[cluster], offset, network.row_coefficients, iterate.point)
+            squared = scale.flat[index] * compute_dot(voltage, voltage)
+        lower, upper = compute_voltage_values(problem.voltage_bounds, index, squared)
+        for limit, value in ((index, lower), (len(scale) + index, upper)):
+            if (value < distance) & ~is_monitored[limit]:
+                is_monitored[limit], count = True, count + 1
     return count
 
 
 @compile_subroutine
-def _mark_eliminated_limits(arrays: PackedArrays, distance: float) -> int:
-    network, problem, iterate, _, work = unpack_arrays(arrays)
-    clusters, rows, coefficients = network.clusters, network.limit_rows, network.row_coefficients
-    scale, bounds, point = network.voltage_scale, problem.voltage_bounds, iterate.point
-    is_monitored, first, count = work.is_monitored.flat, len(network.voltage_ports), 0
-    for index in range(first, len(scale)):
-        row = rows[mark_nonnegative(index - first)]
-        prefetch_element(coefficients, row.offset + _PREFETCH_DISTANCE)
-        voltage = evaluate_row(clusters[mark_nonnegative(row.cluster)], row.offset, coefficients, point)
-        lower, upper = compute_voltage_values(bounds, index, scale.flat[index] * compute_dot(voltage, voltage))
-        if min(lower, upper) < distance:
-            for limit, value in ((index, lower), (len(scale) + index, upper)):
-                count += value < distance and not is_monitored[limit]
-                is_monitored[limit] |= value < distance
+def _mark_current_limits(arrays: PackedArrays, cluster: int, start: int, end: int, loading: float) -> int:
+    """Mark those of a cluster's quantities from ``start`` to ``end`` that reach ``loading``; count the new ones."""
+    prevent_inlining()
+    network, _, iterate, _, work = unpack_arrays(arrays)
+    is_monitored, count = work.is_monitored[len(network.voltage_scale) :].flat, 0
+    for index in range(start, end):
+        if not is_monitored[index]:
+            offset = network.limit_rows[mark_nonnegative(index - len(network.voltage_ports))].offset
+            current = evaluate_row(network.clusters[cluster], offset, network.row_coefficients, iterate.point)
+            is_monitored[index] = compute_dot(current, current) >= loading**2
+            count += is_monitored[index]
     return count
 
 
-@compile_subroutine
-def _mark_current_limits(arrays: PackedArrays, loading: float) -> int:
-    """Mark the currents that may exceed ``loading`` times their scaled rating."""
-    network, problem, iterate, _, work = unpack_arrays(arrays)
-    clusters, point, is_monitored, count = network.clusters, iterate.point, work.is_monitored.flat, 0
-    loading, range_fraction = loading * problem.ampacity_scale, problem.options[0].monitored_range_fraction
-    end, first = 2 * len(network.voltage_scale), len(network.voltage_scale) + len(network.voltage_ports)
-    for index in range(len(clusters)):
-        cluster, largest = clusters[index], 0.0
-        start, end = end, end + cluster.limit_count
-        for conductor in range(cluster.carried_count, cluster.conductor_count):
+@compile_inline
+def _measure_cluster(arrays: PackedArrays, screen: Record, first_port: int) -> tuple[float, float, float]:
+    """Return the squares of a cluster's lowest and highest limited port voltage, and of its largest current."""
+    point, lowest, highest, largest = unpack_arrays(arrays)[2].point, np.inf, 0.0, 0.0
+    for row in (VOLTAGE, CURRENT, MULTIPLIER):
+        prefetch_element(point, row * point.shape[1] + screen.slot + _SLOT_DISTANCE)
+    for conductor in range(screen.conductor_count):
+        keep_loop_rolled()
+        slot = screen.slot + 2 * conductor
+        voltage, current = get_complex(point, slot), get_complex(point, CURRENT * point.shape[1] + slot)
+        squared, largest = compute_dot(voltage, voltage), max(largest, compute_dot(current, current))
+        lowest, highest = min(lowest, squared), max(highest, squared)
+    if not screen.is_regular:
+        lowest, highest = np.inf, 0.0
+        for port in range(first_port, first_port + screen.port_count):
             keep_loop_rolled()
-            current = get_complex(point, CURRENT * point.shape[1] + cluster.slot + 2 * conductor)
-            largest = max(largest, compute_dot(current, current))
-        threshold = max(loading - range_fraction * cluster.loading_range, 0.0)
-        if largest * cluster.loading_gain**2 < max(threshold - cluster.loading_offset, 0.0) ** 2:
-            continue
-        for limit in range(start, end):
-            if not is_monitored[limit]:
-                offset = network.limit_rows[mark_nonnegative(limit - first)].offset
-                current = evaluate_row(cluster, offset, network.row_coefficients, point)
-                is_monitored[limit] = compute_dot(current, current) >= threshold**2
-                count += is_monitored[limit]
-    return count
+            squared = _compute_squared_voltage(arrays, port)
+            lowest, highest = min(lowest, squared), max(highest, squared)
+    return lowest, highest, largest
 
 
 @compile_in_place
@@ -156,8 +180,34 @@ def mark_near_limits(arrays: PackedArrays, is_wide: bool) -> int:
 
     ``is_wide`` also marks those that are a little farther, so that the next steps seldom add any.
     """
-    options = unpack_arrays(arrays)[1].options[0]
-    factor = options.monitored_widening if is_wide else 1.0
-    count = _mark_port_limits(arrays, factor * options.monitored_distance_pu, is_wide)
-    count += _mark_eliminated_limits(arrays, factor * options.monitored_eliminated_distance_pu)
-    return count + _mark_current_limits(arrays, 1 - factor * (1 - options.monitored_loading))
+    network, problem, _, _, _ = unpack_arrays(arrays)
+    options, bounds, screens = problem.options[0], problem.voltage_bounds, network.screens
+    factor, range_fraction = options.monitored_widening if is_wide else 1.0, options.monitored_range_fraction
+    distance, row_distance = factor * options.monitored_distance_pu, factor * options.monitored_eliminated_distance_pu
+    loading, lower, upper = (1 - factor * (1 - options.monitored_loading)) * problem.ampacity_scale, 0.0, -np.inf
+    for column in range(bounds.shape[1]):
+        lower, upper = select_larger(lower, bounds[0, column] ** 2), select_larger(upper, -(bounds[1, column] ** 2))
+    # No limit is near while the squared port voltages, or the eliminated voltages, are in these ranges.
+    port_min, port_max = lower + 2 * distance, -upper - 2 * distance
+    row_min, row_max = np.sqrt(lower + 2 * row_distance), np.sqrt(max(-upper - 2 * row_distance, 0.0))
+    port, eliminated, current, count = 0, len(network.voltage_ports), len(network.voltage_scale), 0
+    for index in range(len(screens)):
+        screen = screens[index]
+        prefetch_element(screens, index + _SCREEN_DISTANCE)
+        # The sweep up reads parents and transfers in an order that it cannot prefetch by itself.
+        prefetch_element(network.clusters, index)
+        prefetch_element(network.transfers, min(2 * index, len(network.transfers)))
+        lowest, highest, largest = _measure_cluster(arrays, screen, port)
+        if lowest < port_min or highest > port_max:
+            count += _mark_voltage_limits(arrays, index, port, port + screen.port_count, distance)
+        drop = screen.drop_offset + screen.drop_gain * np.sqrt(largest)
+        if ((lowest < (row_min + drop) ** 2) | (highest >= max(row_max - drop, 0.0) ** 2)) and screen.eliminated_count:
+            count += _mark_voltage_limits(arrays, index, eliminated, eliminated + screen.eliminated_count, row_distance)
+        threshold = max(loading - range_fraction * screen.loading_range, 0.0)
+        if screen.loading_offset + screen.loading_gain * np.sqrt(largest) >= threshold:
+            count += _mark_current_limits(arrays, index, current, current + screen.current_count, threshold)
+        port, eliminated = port + screen.port_count, eliminated + screen.eliminated_count
+        current += screen.current_count
+    if is_wide:
+        _mark_nearest_ports(arrays)
+    return count

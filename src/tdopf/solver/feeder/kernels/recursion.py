@@ -43,6 +43,7 @@ from tdopf.solver.feeder.kernels.layout import (
     LIMIT_W,
     MULTIPLIER,
     SCRATCH_BLOCK,
+    TILE_CONDUCTOR_COUNT,
     VOLTAGE,
     Record,
     compute_block_length,
@@ -54,6 +55,7 @@ from tdopf.solver.feeder.kernels.transfers import (
     transfer_multipliers,
     transfer_tiles_to_parent,
     transfer_to_parent,
+    transfer_vectors_to_parent,
 )
 from tdopf.solver.linalg.block_factorization import factor_symmetric, invert_block
 from tdopf.solver.linalg.blocks import (
@@ -239,8 +241,14 @@ def eliminate_clusters(
         if not is_identity:
             if has_border is not None:
                 transfer_tiles_to_parent(arrays, cluster, parent)
-            else:
+            elif static_size is None:  # noqa: SIM114 - Numba prunes only a plain test for None.
                 transfer_to_parent(arrays, cluster, count, parent)
+            elif count == 2 or parent.conductor_count > TILE_CONDUCTOR_COUNT:
+                transfer_to_parent(arrays, cluster, count, parent)
+            elif parent.conductor_count == 1:
+                transfer_vectors_to_parent(arrays, cluster, size, parent, FOUR)
+            else:
+                transfer_vectors_to_parent(arrays, cluster, size, parent, VECTOR)
     return negative_count, balance_error, dual_error, balance_cost
 
 

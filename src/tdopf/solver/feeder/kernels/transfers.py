@@ -35,6 +35,7 @@ from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
     add_complex,
     clear_range,
+    clear_vectors,
     get_complex,
     mark_nonnegative,
     multiply_complex,
@@ -42,13 +43,17 @@ from tdopf.solver.linalg.primitives import (
 )
 from tdopf.solver.linalg.static_blocks import (
     ONE,
+    TWO,
     VECTOR,
     VECTOR_LENGTH,
     Block,
+    Size,
     load_static,
     make_size,
+    make_unit_row,
     resize_static,
     store_static,
+    view_static,
 )
 
 _TILE = make_size(2 * TILE_CONDUCTOR_COUNT)
@@ -166,6 +171,64 @@ def transfer_to_parent(arrays: PackedArrays, cluster: Record, size: int, parent:
         row = network.transfers[index]
         _transfer_right_sides(work.blocks, size, parent, row, get_coefficient(row, ratio_change))
         _transfer_entries(arrays, cluster, size, parent, index, indices)
+
+
+@compile_inline
+def _add_lanes(array: FloatArray, offset: int, lanes: Size, addend: Block) -> None:
+    store_static(array, offset, 0, load_static(array, offset, 0, ONE, lanes) + addend)
+
+
+@compile_inline
+def _add_row_pair(array: FloatArray, offset: int, lanes: Size, factor: complex, first: Block, second: Block) -> None:
+    """Add ``factor * (first + 1j * second)`` to the real row at ``offset`` and the imaginary row after it."""
+    _add_lanes(array, offset, lanes, factor.real * first - factor.imag * second)
+    _add_lanes(array, offset + len(lanes), lanes, factor.imag * first + factor.real * second)
+
+
+@compile_subroutine
+def transfer_vectors_to_parent(arrays: PackedArrays, cluster: Record, size: Size, parent: Record, lanes: Size) -> None:
+    """Do what ``transfer_to_parent`` does, for a static ``size`` and a parent whose rows are one vector of ``lanes``.
+
+    Its cost is linear in the count of transfers, not quadratic.
+    """
+    network, _, _, _, work = unpack_arrays(arrays)
+    blocks, arena, ratio_change = work.blocks, work.arena, get_ratio_change(arrays, cluster)
+    count, width, parent_size, parent_block = len(size), len(lanes), 2 * parent.conductor_count, parent.block + 0
+    stride, length = compute_stride(count), count * width
+    # The arena holds T, its conjugate, and the product of a matrix with one of those.
+    clear_vectors(arena, 0, 2 * length)
+    for index in list_transfers(cluster):
+        keep_loop_rolled()
+        transfer = network.transfers[index]
+        factor, own, upstream = get_coefficient(transfer, ratio_change), transfer.own + 0, transfer.upstream + 0
+        first, second = make_unit_row(lanes, upstream), make_unit_row(lanes, upstream + 1)
+        _add_row_pair(arena, own * width, lanes, factor, first, second)
+        _add_row_pair(arena, length + own * width, lanes, factor.conjugate(), first, second)
+        for matrix, left in ((BLOCK_P, factor.conjugate()), (BLOCK_A, factor)):
+            residual = get_complex(blocks, SCRATCH_BLOCK + (BLOCK_RESIDUALS * count + matrix) * stride + own)
+            at_residual = parent_block + (BLOCK_RESIDUALS * parent_size + matrix) * width + upstream
+            add_complex(blocks, at_residual, multiply_complex(left, residual))
+    store_static(arena, 2 * length, 0, make_unit_row(lanes, parent_size + NEWTON))
+    store_static(arena, 2 * length + width, 0, make_unit_row(lanes, parent_size + BY_BARRIER))
+    right_side_columns = load_static(arena, 2 * length, width, TWO, lanes)
+    for matrix in range(BLOCK_D + cluster.has_control):
+        keep_loop_rolled()
+        start = SCRATCH_BLOCK + matrix * count * stride
+        right = load_static(arena, length * (matrix == BLOCK_D), width, size, lanes)
+        right_sides = load_static(blocks, start + count, stride, size, TWO) @ right_side_columns
+        store_static(arena, 2 * length, width, view_static(blocks, start, stride, size) @ right + right_sides)
+        for index in list_transfers(cluster):
+            keep_loop_rolled()
+            transfer = network.transfers[index]
+            factor, at_product = get_coefficient(transfer, ratio_change), 2 * length + transfer.own * width
+            _add_row_pair(
+                blocks,
+                parent_block + (matrix * parent_size + transfer.upstream) * width,
+                lanes,
+                factor.conjugate() if matrix == BLOCK_P else factor,
+                load_static(arena, at_product, 0, ONE, lanes),
+                load_static(arena, at_product + width, 0, ONE, lanes),
+            )
 
 
 @compile_inline

@@ -8,9 +8,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, IntegerArray, compute_offsets
+from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray, compute_offsets
 from tdopf.model.circuit import GROUND, Circuit
-from tdopf.solver.feeder.kernels.layout import CHUNK, NO_CLUSTER, PORT, ROW, Network, RecordArray, compute_stride
+from tdopf.solver.feeder.kernels.layout import (
+    CHUNK,
+    NO_CLUSTER,
+    PORT,
+    ROW,
+    SCREEN,
+    Network,
+    RecordArray,
+    compute_stride,
+)
 from tdopf.solver.feeder.model.branches import build_branch_form
 from tdopf.solver.feeder.model.cluster_tree import (
     ClusterTree,
@@ -22,11 +31,9 @@ from tdopf.solver.feeder.model.current_limits import build_current_limits
 from tdopf.solver.feeder.model.reduction import reduce_tree
 from tdopf.solver.feeder.model.rows import build_rows
 from tdopf.solver.feeder.model.schedule import schedule_clusters
+from tdopf.solver.feeder.model.screens import fill_screens
 from tdopf.solver.feeder.model.wiring import Wiring
-from tdopf.solver.linalg.compilation import compile_in_place, compile_kernel
-
-# No feeder voltage exceeds this, so it bounds charging and magnetizing currents.
-_VOLTAGE_BOUND_PU = 2.0
+from tdopf.solver.linalg.compilation import compile_kernel
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,19 +69,6 @@ def _summarize_subtrees(
     for bus in retained[:0:-1]:
         total[clusters[bus].parent] += total[bus] + (clusters[bus].device >= 0) * np.finfo(np.float64).tiny
     return depth, level, total
-
-
-@compile_in_place
-def _bound_loadings(clusters: RecordArray, rows: RecordArray, coefficients: ComplexArray) -> None:
-    """Set ``loading_offset`` and ``loading_gain`` from the ``rows`` of the limited currents."""
-    for row in rows:
-        cluster, offset, gain = clusters[row.cluster], 0.0, 0.0
-        for index in range(row.offset, row.offset + cluster.conductor_count):
-            by_voltage, by_current = coefficients[index], coefficients[index + cluster.conductor_count]
-            offset += _VOLTAGE_BOUND_PU * np.sqrt(by_voltage.real**2 + by_voltage.imag**2)
-            gain += np.sqrt(by_current.real**2 + by_current.imag**2)
-        cluster.loading_offset = max(cluster.loading_offset, offset)
-        cluster.loading_gain = max(cluster.loading_gain, gain)
 
 
 def _gather_ranges(values: Any, starts: IndexArray, lengths: IndexArray) -> tuple[Any, IndexArray]:
@@ -151,17 +145,14 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
     node_rows = np.empty(node_count, ROW)
     node_rows["cluster"], node_rows["offset"] = NO_CLUSTER, layout.node_slot[:node_count]
     node_rows[eliminated_nodes] = rows.node_rows
-    clusters, current_rows = layout.clusters, rows.limit_rows[len(eliminated_ports) :]
-    clusters["limit_count"] = np.bincount(current_rows["cluster"], minlength=len(clusters))
-    _bound_loadings(clusters, current_rows, rows.coefficients)
-    clusters["loading_range"] = clusters["loading_gain"] * layout.control_mva
 
     # Grouping loads by model and by connection to ground makes branches predictable.
     port_load = np.repeat(np.arange(len(loads.model), dtype=np.int32), np.diff(loads.offset))
     by_model = np.lexsort((loads.port[:, 1] != GROUND, loads.model[port_load]))
     load_nodes = loads.port[by_model]
     network = Network(
-        clusters=clusters,
+        clusters=layout.clusters,
+        screens=np.zeros(len(layout.clusters), SCREEN),
         chunks=layout.chunks,
         transfers=layout.transfers,
         matrices=layout.matrices,
@@ -176,6 +167,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         load_order=layout.sort_by_chunk("load", load_nodes, load_nodes[:, 1] != GROUND),
         der_order=layout.sort_by_chunk("der", der_nodes, der_nodes[:, 1] != GROUND),
     )
+    fill_screens(network, layout.control_mva)
     devices = tuple(
         Device(stage.device_index, stage.settings, stage.ratios, is_stage_reversed(stage, node_bus))
         for stage in wiring.stages
