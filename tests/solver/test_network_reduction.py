@@ -69,12 +69,12 @@ def test_only_buses_with_ports_are_retained(tmp_path):
 
 def test_current_limit_binds_in_an_eliminated_branch(tmp_path, monkeypatch):
     tables = solve_and_compare(create_grid(tmp_path, weak_amps=60), monkeypatch)
-    assert "line.weak" in tables["binding.parquet"]["element"]
+    assert "line.weak" in tables["limits.parquet"]["element"]
 
 
 def test_voltage_limit_binds_at_an_eliminated_node(tmp_path, monkeypatch):
     tables = solve_and_compare(create_grid(tmp_path), monkeypatch)
-    assert "node.end.2" in tables["binding.parquet"]["element"]
+    assert "node.end.2" in tables["limits.parquet"]["element"]
 
 
 def test_excess_at_an_eliminated_node_is_priced(tmp_path, monkeypatch):

@@ -23,7 +23,7 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
     unpack_arrays,
 )
-from tdopf.solver.feeder.kernels.limits import get_quantity, store_limit_columns
+from tdopf.solver.feeder.kernels.limits import get_quantity, get_row_coefficient, store_limit_columns
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
@@ -51,7 +51,7 @@ from tdopf.solver.linalg.static_blocks import (
 @compile_inline
 def _add_row_limit(arrays: PackedArrays, cluster: Record, offset: int, block: int, index: int) -> None:
     """Add the monitored limit ``index``, whose row's coefficients start at ``offset``, to the limit block ``block``."""
-    network, problem, _, _, work = unpack_arrays(arrays)
+    _, problem, _, _, work = unpack_arrays(arrays)
     terms, blocks, rows, length = work.terms, work.limit_blocks, work.rows, work.rows.shape[1]
     count, size = cluster.conductor_count, 2 * cluster.conductor_count
     stride, area = compute_stride(size), size * compute_stride(size)
@@ -64,7 +64,7 @@ def _add_row_limit(arrays: PackedArrays, cluster: Record, offset: int, block: in
     for side in range(2):
         for conductor in range(count):
             keep_loop_rolled()
-            value = network.row_coefficients.flat[offset + side * count + conductor]
+            value = get_row_coefficient(arrays, offset, side * count + conductor)
             entry, by_limit = 3 * side * length + 2 * conductor, multiply_complex(gradient, value.conjugate())
             set_complex(rows, entry, value.conjugate())
             set_complex(rows, entry + length, complex(value.imag, value.real))
@@ -110,25 +110,25 @@ def assemble_row_limits(arrays: PackedArrays) -> None:
             length = compute_limit_block_length(2 * network.clusters[owner].conductor_count)
             clear_vectors(work.limit_blocks, end, length)
             offsets[owner], end = end, end + length
-        _add_row_limit(arrays, network.clusters[owner], row.offset, offsets[owner], index)
+        _add_row_limit(arrays, network.clusters[owner], row.offset + 0, offsets[owner], index)
 
 
 @compile_subroutine
 def recover_row_limits(arrays: PackedArrays) -> None:
     """Compute the sensitivity columns of the monitored limit rows."""
     network, _, iterate, _, work = unpack_arrays(arrays)
-    coefficients, blocks = network.row_coefficients, work.limit_blocks
+    blocks = work.limit_blocks
     for index, limit in enumerate(iterate.monitored):
         position = get_quantity(limit, len(network.voltage_scale)) - len(network.voltage_ports)
         if position < 0:
             continue
         row, gradient = network.limit_rows[position], get_complex(work.gradients, 3 * index)
-        owner, offset = mark_nonnegative(row.cluster), row.offset
+        owner, offset = mark_nonnegative(row.cluster), row.offset + 0
         block = work.limit_offsets[owner]
         total = make_static_diagonal(load_static(blocks, block, 0, ONE, VECTOR), 0.0)
         for entry in range(2 * network.clusters[owner].conductor_count):
             keep_loop_rolled()
-            by_entry = coefficients.flat[offset + entry].conjugate() * gradient
+            by_entry = get_row_coefficient(arrays, offset, entry).conjugate() * gradient
             real = load_static(blocks, block + 2 * entry * VECTOR_LENGTH, 0, ONE, VECTOR)
             imaginary = load_static(blocks, block + (2 * entry + 1) * VECTOR_LENGTH, 0, ONE, VECTOR)
             total = total + (by_entry.real * real + by_entry.imag * imaginary)

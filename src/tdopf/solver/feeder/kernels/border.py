@@ -41,6 +41,8 @@ from tdopf.solver.linalg.blocks import (
 )
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.linalg.prefetch import prefetch_range
+from tdopf.solver.linalg.primitives import clear_vectors, mark_nonnegative, prefetch_element
 from tdopf.solver.linalg.static_blocks import ONE, VECTOR, VECTOR_LENGTH, Block, make_size
 
 _TILE_SIZE, _MATRIX_LENGTH = 2 * TILE_CONDUCTOR_COUNT, TILE_CONDUCTOR_COUNT**2
@@ -192,6 +194,33 @@ def _compute_results(arrays: PackedArrays, index: int, tile: int, at_f: int) -> 
 
 
 @compile_inline
+def _add_result(
+    arrays: PackedArrays, cluster: Record, target: int, matrix: int, row: int, column: int, addend: Block
+) -> None:
+    """Add a tile to the block ``target``, or directly to the parent's if it couples copies that move as tiles."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    size = 2 * cluster.conductor_count
+    if cluster.is_tiled and max(row, column) < 2 * cluster.carried_count:
+        parent, first = network.clusters[mark_nonnegative(cluster.parent)], cluster.transfer_end - cluster.carried_count
+        target, size = parent.block + 0, 2 * parent.conductor_count
+        row = network.transfers[mark_nonnegative(first + (row >> 1))].upstream + 0
+        column = network.transfers[mark_nonnegative(first + (column >> 1))].upstream + 0
+    stride = compute_stride(size)
+    _add_tile(work.blocks, target + (matrix * size + row) * stride + column, stride, addend)
+
+
+@compile_inline
+def clear_bus_tiles(blocks: FloatArray, block: int, size: int) -> None:
+    """Clear the residuals of a block, and the bus's rows and columns of its matrices."""
+    stride, own = compute_stride(size), size - _TILE_SIZE
+    for row in range(BLOCK_RESIDUALS * size):
+        keep_loop_rolled()
+        clear_vectors(blocks, block + row * stride + own, VECTOR_LENGTH)
+    for matrix in range(BLOCK_RESIDUALS):
+        clear_vectors(blocks, block + (matrix * size + own) * stride, (_TILE_SIZE + 2) * stride)
+
+
+@compile_inline
 def _update_curvature(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
     """Add a tile of the new P, on or above the diagonal, and its transpose to the block ``target``."""
     work, size = unpack_arrays(arrays)[4], 2 * cluster.conductor_count
@@ -205,33 +234,41 @@ def _update_curvature(arrays: PackedArrays, cluster: Record, row: int, column: i
     if row == column:
         p = symmetrize_block(p)
     else:
-        mirrored = target + (BLOCK_P * size + column) * stride + row
-        _add_tile(blocks, mirrored, stride, transpose_block(resize_block(p, _TILE)))
-    _add_tile(blocks, target + entry, stride, p)
+        _add_result(arrays, cluster, target, BLOCK_P + 0, column, row, transpose_block(resize_block(p, _TILE)))
+    _add_result(arrays, cluster, target, BLOCK_P + 0, row, column, p)
 
 
 @compile_inline
 def _update_admittance(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
-    """Add a tile of the new A and D to the block ``target``, and store those of the bus's rows in the factors."""
+    """Add a tile of the new A to the block ``target``, and store those of the bus's rows in the factors."""
     work, size, own = unpack_arrays(arrays)[4], 2 * cluster.conductor_count, 2 * cluster.carried_count
     blocks, factors, arena, stride = work.blocks, work.factors, work.arena, compute_stride(size)
-    at_a, at_d = (BLOCK_A * size + row) * stride + column, (BLOCK_D * size + row) * stride + column
+    at_a = (BLOCK_A * size + row) * stride + column
     a = _load_result(arena, column, _FA)
     if row < own:
         g = _view_factor(factors, cluster, row, _FACTOR_G)
         a = _load_tile(blocks, cluster.block + at_a, stride, column == own) - g @ a
     if cluster.has_control:
-        x = _view_result(arena, row, _X_TRANSPOSED).T
-        a, d = a - x @ _load_result(arena, column, _SCALED_Y), x @ _load_result(arena, column, _SCALED_X)
-        if max(row, column) < own:
-            eliminated = _view_result(arena, row, _SOLVED_D).T @ _load_result(arena, column, _SCALED_D)
-            d = d + (_load_tile(blocks, cluster.block + at_d, stride, False) - eliminated)
-        if row == own:
-            _store_factor(factors, cluster, column, _FACTOR_D, d)
-        _add_tile(blocks, target + at_d, stride, d)
+        a = a - _view_result(arena, row, _X_TRANSPOSED).T @ _load_result(arena, column, _SCALED_Y)
     if row == own:
         _store_factor(factors, cluster, column, _FACTOR_A, a)
-    _add_tile(blocks, target + at_a, stride, a)
+    _add_result(arrays, cluster, target, BLOCK_A + 0, row, column, a)
+
+
+@compile_inline
+def _update_response(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
+    """Do the same for a tile of D, on or below the diagonal, and its transpose."""
+    work, size = unpack_arrays(arrays)[4], 2 * cluster.conductor_count
+    arena, stride = work.arena, compute_stride(size)
+    d = _view_result(arena, row, _X_TRANSPOSED).T @ _load_result(arena, column, _SCALED_X)
+    if row < 2 * cluster.carried_count:
+        previous = _load_tile(work.blocks, cluster.block + (BLOCK_D * size + row) * stride + column, stride, False)
+        d = d + (previous - _view_result(arena, row, _SOLVED_D).T @ _load_result(arena, column, _SCALED_D))
+    else:
+        _store_factor(work.factors, cluster, column, _FACTOR_D, d)
+    if row != column:
+        _add_result(arrays, cluster, target, BLOCK_D + 0, column, row, transpose_block(resize_block(d, _TILE)))
+    _add_result(arrays, cluster, target, BLOCK_D + 0, row, column, d)
 
 
 @compile_subroutine
@@ -249,12 +286,17 @@ def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s
     _save_result(work.arena, own, _S, s)
     for tile in range(0, own, _TILE_SIZE):
         keep_loop_rolled()
+        for line in range(5):  # The next clusters of the sweep up have about as much data per tile.
+            prefetch_element(network.matrices, cluster.matrix - 4 * (tile + line + _TILE_SIZE))
+            prefetch_element(network.transfers, cluster.transfer_start - tile - 2 * line)
         _compute_results(arrays, index, tile, at_f)
     # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
     for column in range(0, size, _TILE_SIZE):
         for row in range(0, size if column < own else own, _TILE_SIZE):
             keep_loop_rolled()
             _update_admittance(arrays, cluster, row, column, target)
+            if row >= column and cluster.has_control:
+                _update_response(arrays, cluster, row, column, target)
             if row <= column:
                 _update_curvature(arrays, cluster, row, column, target)
 
@@ -270,7 +312,8 @@ def substitute_border(arrays: PackedArrays, index: int, upstream: int) -> tuple[
     i, by_copies = zero, zero
     for tile in range(0, own, _TILE_SIZE):
         keep_loop_rolled()
-        entry = tile * VECTOR_LENGTH
+        entry, length_per_tile = tile * VECTOR_LENGTH, _FACTOR_COUNT * _TILE_LENGTH
+        prefetch_range(factors, cluster.factor - _FACTOR_COUNT * entry - 2 * length_per_tile, length_per_tile)
         v = load_block(blocks, upstream + entry, VECTOR_LENGTH, _TILE, VECTOR)
         m = load_block(blocks, upstream + entry + length, VECTOR_LENGTH, _TILE, VECTOR)
         i = i + _view_factor(factors, cluster, tile, _FACTOR_A) @ v

@@ -43,26 +43,32 @@ _SCREEN_DISTANCE, _SLOT_DISTANCE = 96, 256  # How far ahead screening prefetches
 
 
 @compile_inline
-def evaluate_row(cluster: Record, offset: int, coefficients: ComplexArray, point: FloatArray) -> complex:
+def get_row_coefficient(arrays: PackedArrays, offset: int, index: int) -> complex:
+    network = unpack_arrays(arrays)[0]
+    if offset < 0:
+        return complex(network.compact_coefficients.flat[~offset + index])
+    return get_complex(network.row_coefficients, offset + index)
+
+
+@compile_inline
+def evaluate_row(arrays: PackedArrays, row: Record) -> complex:
+    network, _, iterate, _, _ = unpack_arrays(arrays)
+    cluster, offset, point = network.clusters[mark_nonnegative(row.cluster)], row.offset + 0, iterate.point
     count, slot, by_voltage, by_current = cluster.conductor_count, cluster.slot, 0j, 0j
     for conductor in range(count):
         keep_loop_rolled()
         voltage = get_complex(point, slot + 2 * conductor)
         current = get_complex(point, CURRENT * point.shape[1] + slot + 2 * conductor)
-        by_voltage = subtract_product(by_voltage, voltage, get_complex(coefficients, offset + conductor))
-        by_current = subtract_product(by_current, current, get_complex(coefficients, offset + count + conductor))
+        by_voltage = subtract_product(by_voltage, voltage, get_row_coefficient(arrays, offset, conductor + 0))
+        by_current = subtract_product(by_current, current, get_row_coefficient(arrays, offset, count + conductor))
     return -(by_voltage + by_current)
 
 
 @compile_in_place
 def evaluate_rows(arrays: PackedArrays, rows: RecordArray, values: ComplexArray) -> None:
-    network, _, iterate, _, _ = unpack_arrays(arrays)
+    point = unpack_arrays(arrays)[2].point
     for index, row in enumerate(rows):
-        if row.cluster == NO_CLUSTER:
-            values[index] = get_complex(iterate.point, row.offset)
-        else:
-            cluster = network.clusters[row.cluster]
-            values[index] = evaluate_row(cluster, row.offset, network.row_coefficients, iterate.point)
+        values[index] = get_complex(point, row.offset) if row.cluster == NO_CLUSTER else evaluate_row(arrays, row)
 
 
 @compile_inline
@@ -119,17 +125,16 @@ def _mark_nearest_ports(arrays: PackedArrays) -> None:
 
 
 @compile_subroutine
-def _mark_voltage_limits(arrays: PackedArrays, cluster: int, start: int, end: int, distance: float) -> int:
-    """Mark the limits within ``distance`` of a cluster's voltages from ``start`` to ``end``; count the new ones."""
+def _mark_voltage_limits(arrays: PackedArrays, start: int, end: int, distance: float) -> int:
+    """Mark the limits within ``distance`` of the voltages from ``start`` to ``end``; count the new ones."""
     prevent_inlining()
-    network, problem, iterate, _, work = unpack_arrays(arrays)
+    network, problem, _, _, work = unpack_arrays(arrays)
     scale, is_monitored, count = network.voltage_scale, work.is_monitored.flat, 0
     for index in range(start, end):
         if index < len(network.voltage_ports):
             squared = _compute_squared_voltage(arrays, index)
         else:
-            offset = network.limit_rows[mark_nonnegative(index - len(network.voltage_ports))].offset
-            voltage = evaluate_row(network.clusters[cluster], offset, network.row_coefficients, iterate.point)
+            voltage = evaluate_row(arrays, network.limit_rows[mark_nonnegative(index - len(network.voltage_ports))])
             squared = scale.flat[index] * compute_dot(voltage, voltage)
         lower, upper = compute_voltage_values(problem.voltage_bounds, index, squared)
         for limit, value in ((index, lower), (len(scale) + index, upper)):
@@ -139,18 +144,27 @@ def _mark_voltage_limits(arrays: PackedArrays, cluster: int, start: int, end: in
 
 
 @compile_subroutine
-def _mark_current_limits(arrays: PackedArrays, cluster: int, start: int, end: int, loading: float) -> int:
-    """Mark those of a cluster's quantities from ``start`` to ``end`` that reach ``loading``; count the new ones."""
+def _mark_current_limits(arrays: PackedArrays, start: int, end: int, loading: float) -> int:
+    """Mark those of the quantities from ``start`` to ``end`` that reach ``loading``; count the new ones."""
     prevent_inlining()
-    network, _, iterate, _, work = unpack_arrays(arrays)
+    network, _, _, _, work = unpack_arrays(arrays)
     is_monitored, count = work.is_monitored[len(network.voltage_scale) :].flat, 0
     for index in range(start, end):
         if not is_monitored[index]:
-            offset = network.limit_rows[mark_nonnegative(index - len(network.voltage_ports))].offset
-            current = evaluate_row(network.clusters[cluster], offset, network.row_coefficients, iterate.point)
+            current = evaluate_row(arrays, network.limit_rows[mark_nonnegative(index - len(network.voltage_ports))])
             is_monitored[index] = compute_dot(current, current) >= loading**2
             count += is_monitored[index]
     return count
+
+
+@compile_inline
+def _prefetch_ports(arrays: PackedArrays, index: int) -> None:
+    """Prefetch cache line ``index`` of the short arrays that assembly reads in the order of the chunks."""
+    network = unpack_arrays(arrays)[0]
+    if 16 * index < len(network.load_order):
+        for indices in (network.load_order, network.der_order, network.der_offset):
+            prefetch_element(indices, min(16 * index, len(indices)))
+        prefetch_element(network.der_ports, min(4 * index, len(network.der_ports)))
 
 
 @compile_inline
@@ -197,15 +211,18 @@ def mark_near_limits(arrays: PackedArrays, is_wide: bool) -> int:
         # The sweep up reads parents and transfers in an order that it cannot prefetch by itself.
         prefetch_element(network.clusters, index)
         prefetch_element(network.transfers, min(2 * index, len(network.transfers)))
+        prefetch_element(network.voltage_ports, port + _SCREEN_DISTANCE)
+        prefetch_element(network.voltage_scale, port + _SCREEN_DISTANCE)
+        _prefetch_ports(arrays, index)
         lowest, highest, largest = _measure_cluster(arrays, screen, port)
         if lowest < port_min or highest > port_max:
-            count += _mark_voltage_limits(arrays, index, port, port + screen.port_count, distance)
+            count += _mark_voltage_limits(arrays, port, port + screen.port_count, distance)
         drop = screen.drop_offset + screen.drop_gain * np.sqrt(largest)
         if ((lowest < (row_min + drop) ** 2) | (highest >= max(row_max - drop, 0.0) ** 2)) and screen.eliminated_count:
-            count += _mark_voltage_limits(arrays, index, eliminated, eliminated + screen.eliminated_count, row_distance)
+            count += _mark_voltage_limits(arrays, eliminated, eliminated + screen.eliminated_count, row_distance)
         threshold = max(loading - range_fraction * screen.loading_range, 0.0)
         if screen.loading_offset + screen.loading_gain * np.sqrt(largest) >= threshold:
-            count += _mark_current_limits(arrays, index, current, current + screen.current_count, threshold)
+            count += _mark_current_limits(arrays, current, current + screen.current_count, threshold)
         port, eliminated = port + screen.port_count, eliminated + screen.eliminated_count
         current += screen.current_count
     if is_wide:

@@ -22,6 +22,7 @@ Delta, summed over the clusters. The sweep down is i = A u - D m and l = F'(m - 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.border import (
     assemble_border,
+    clear_bus_tiles,
     compute_border_length,
     eliminate_border,
     save_pivots,
@@ -154,7 +155,10 @@ def eliminate_clusters(
                 load_block(point, MULTIPLIER * slot_count + parent.slot + own, 0, ONE, size),
             )
         else:
-            clear_vectors(blocks, SCRATCH_BLOCK, compute_block_length(own + count))
+            if own and cluster.is_tiled:
+                clear_bus_tiles(blocks, SCRATCH_BLOCK + 0, own + count)
+            else:
+                clear_vectors(blocks, SCRATCH_BLOCK, compute_block_length(own + count))
             transfer_multipliers(arrays, cluster, own + count, parent)
             target, upstream = SCRATCH_BLOCK, load_block(rows, own, 0, ONE, size)
         limit = limit_offsets[index] + 0

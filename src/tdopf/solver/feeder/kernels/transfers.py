@@ -275,10 +275,10 @@ def transfer_tiles_to_parent(arrays: PackedArrays, cluster: Record, parent: Reco
         _transfer_right_sides(work.blocks, size, parent, row, get_coefficient(row, ratio_change))
         run_lengths[index - start] = TILE_CONDUCTOR_COUNT if _starts_unit_tile(transfers, index, end) else 1
     # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
-    column_index = start
+    column_index, first_added = start, end - cluster.carried_count * cluster.is_tiled  # See border._add_result.
     while column_index < end:
         row_index, column_end = start, column_index + int(run_lengths[column_index - start])
-        while row_index < end:
+        while row_index < (end if column_index < first_added else first_added):
             row_end = row_index + int(run_lengths[row_index - start])
             if row_end - row_index > 1 and column_end - column_index > 1:
                 _add_tiles(work.blocks, cluster, parent, transfers[row_index], transfers[column_index])

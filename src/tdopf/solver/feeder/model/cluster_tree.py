@@ -138,6 +138,13 @@ def _connect_clusters(tree: ClusterTree, form: BranchForm, stages: list[RatioSta
     transfer_count = np.bincount(bus, minlength=len(clusters))
     unit_count = np.bincount(bus, (coefficient == 1) & (transfers["own"] == transfers["upstream"]), len(clusters))
     clusters["is_identity"] = (unit_count == count) & (transfer_count == count) & (count == count[parent])
+    tile, upstream = TILE_CONDUCTOR_COUNT, tree.find_conductors(parent[copy_bus], copy_node)
+    order = np.argsort(copy_bus, kind="stable")
+    continues_tile = (np.sort(tree.copy_conductor)[order] % tile == 0) | (np.diff(upstream[order], prepend=0) == 1)
+    is_tiled = np.bincount(copy_bus[order], continues_tile, len(clusters)) == clusters["carried_count"]
+    clusters["is_tiled"] = (
+        is_tiled & (clusters["carried_count"] > 0) & ~clusters["is_identity"] & (clusters["device"] < 0)
+    )
     offsets, order = compute_offsets(transfer_count * ~clusters["is_identity"]), np.argsort(bus, kind="stable")
     clusters["transfer_start"], clusters["transfer_end"] = offsets[:-1], offsets[1:]
     return transfers.take(order[~clusters["is_identity"][bus[order]]])

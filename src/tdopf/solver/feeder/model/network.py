@@ -29,7 +29,7 @@ from tdopf.solver.feeder.model.cluster_tree import (
 )
 from tdopf.solver.feeder.model.current_limits import build_current_limits
 from tdopf.solver.feeder.model.reduction import reduce_tree
-from tdopf.solver.feeder.model.rows import build_rows
+from tdopf.solver.feeder.model.rows import build_rows, compact_current_rows
 from tdopf.solver.feeder.model.schedule import schedule_clusters
 from tdopf.solver.feeder.model.screens import fill_screens
 from tdopf.solver.feeder.model.wiring import Wiring
@@ -158,6 +158,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         matrices=layout.matrices,
         limit_rows=rows.limit_rows,
         row_coefficients=rows.coefficients,
+        compact_coefficients=np.empty(0, np.complex64),
         load_ports=layout.build_ports(load_nodes),
         der_ports=layout.build_ports(ders.port),
         der_offset=ders.offset.astype(np.int32),
@@ -168,6 +169,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         der_order=layout.sort_by_chunk("der", der_nodes, der_nodes[:, 1] != GROUND),
     )
     fill_screens(network, layout.control_mva)
+    network = compact_current_rows(network)
     devices = tuple(
         Device(stage.device_index, stage.settings, stage.ratios, is_stage_reversed(stage, node_bus))
         for stage in wiring.stages

@@ -3,13 +3,18 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tdopf.model.arrays import ComplexArray, IndexArray, IntegerArray
 from tdopf.model.circuit import GROUND
-from tdopf.solver.feeder.kernels.layout import RecordArray
+from tdopf.solver.feeder.kernels.layout import Network, RecordArray
 from tdopf.solver.feeder.model.cluster_tree import ClusterTree
 from tdopf.solver.feeder.model.current_limits import CurrentLimits
 from tdopf.solver.feeder.model.reduction import Reduction, RowEntries
+from tdopf.solver.linalg.compilation import compile_in_place
+
+# No voltage of a feeder exceeds the first, and no current the second.
+VOLTAGE_BOUND_PU, _CURRENT_BOUND_PU = 2.0, 1e3
 
 
 class Rows(NamedTuple):
@@ -29,15 +34,14 @@ def build_rows(
     nodes: IntegerArray,
 ) -> Rows:
     """Return limit rows for the voltages of ``ports`` and then the ordered ``currents``, and rows for ``nodes``."""
-    limit_count = len(ports) + len(current_order)
     (grounded,), (ungrounded,) = (ports[:, 1] == GROUND).nonzero(), (ports[:, 1] != GROUND).nonzero()
     node_row = np.full(len(tree.node_bus), -1)
     node_row[ports[grounded, 0]] = grounded
     unlimited_nodes = nodes[node_row[nodes] < 0]
-    node_row[unlimited_nodes] = limit_count + np.arange(len(unlimited_nodes))
-    bus = np.r_[tree.node_bus[ports[:, 0]], currents.bus[current_order], tree.node_bus[unlimited_nodes]]
-    current_row = np.empty_like(current_order)
-    current_row[current_order] = np.arange(len(ports), limit_count)
+    node_row[unlimited_nodes] = len(ports) + np.arange(len(unlimited_nodes))
+    bus = np.r_[tree.node_bus[ports[:, 0]], tree.node_bus[unlimited_nodes], currents.bus[current_order]]
+    current_row, voltage_count = np.empty_like(current_order), len(ports) + len(unlimited_nodes)
+    current_row[current_order] = np.arange(voltage_count, len(bus))
     by_voltage, by_current = currents.by_voltage, currents.by_current
     parts = [
         (np.arange(len(ports)), ports[:, 0], np.ones(len(ports))),
@@ -50,4 +54,35 @@ def build_rows(
     column, first_current = tree.find_conductors(bus[row], node).astype(np.int64), len(row) - by_current.nnz
     column[first_current:] += tree.clusters["conductor_count"][bus[row[first_current:]]]
     rows, coefficients = reduction.rewrite_rows(RowEntries(bus.astype(np.int64), row, column, value))
-    return Rows(rows[:limit_count], rows.take(node_row[nodes]), coefficients)
+    return Rows(np.append(rows[: len(ports)], rows[voltage_count:]), rows.take(node_row[nodes]), coefficients)
+
+
+def compact_current_rows(network: Network) -> Network:
+    """Move the currents without cancellation to single precision, which changes a loading near 1 by at most 3e-7."""
+    rows = network.limit_rows[len(network.voltage_scale) - len(network.voltage_ports) :]
+    exact, compact = network.row_coefficients, np.empty(len(network.row_coefficients), np.complex64)
+    exact_length, compact_length = _split_coefficients(network.clusters, rows, exact, compact)
+    return network._replace(
+        row_coefficients=exact[:exact_length].copy(), compact_coefficients=compact[:compact_length].copy()
+    )
+
+
+@compile_in_place
+def _split_coefficients(
+    clusters: RecordArray, rows: RecordArray, exact: ComplexArray, compact: NDArray[np.complex64]
+) -> tuple[int, int]:
+    """``rows`` own the end of ``exact``, in order. Return the lengths of both arrays that are then in use."""
+    exact_length, compact_length = rows[0].offset + 0 if len(rows) else len(exact), 0
+    for row in rows:
+        count, start, total, largest = clusters[row.cluster].conductor_count, row.offset, 0.0, 0.0
+        for index in range(2 * count):
+            size = abs(exact[start + index].real) + abs(exact[start + index].imag)
+            total += size * (VOLTAGE_BOUND_PU if index < count else _CURRENT_BOUND_PU)
+            largest = max(largest, size * _CURRENT_BOUND_PU * (index >= count))
+        for index in range(2 * count):
+            exact[exact_length + index] = compact[compact_length + index] = exact[start + index]
+        if total - largest <= 1:
+            row.offset, compact_length = ~compact_length, compact_length + 2 * count
+        else:
+            row.offset, exact_length = exact_length, exact_length + 2 * count
+    return exact_length, compact_length

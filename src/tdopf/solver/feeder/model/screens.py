@@ -4,10 +4,8 @@ import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, compute_offsets
 from tdopf.solver.feeder.kernels.layout import Network, compute_dot
+from tdopf.solver.feeder.model.rows import VOLTAGE_BOUND_PU
 from tdopf.solver.linalg.compilation import compile_in_place, compile_subroutine
-
-# No feeder voltage exceeds this, so it bounds charging and magnetizing currents.
-_VOLTAGE_BOUND_PU = 2.0
 
 
 @compile_subroutine
@@ -31,7 +29,7 @@ def _bound_rows(network: Network, port_offsets: IndexArray) -> None:
         by_voltage = _sum_magnitudes(coefficients, row.offset + 0, count)
         by_current = _sum_magnitudes(coefficients, row.offset + count, count)
         if quantity >= len(scale):
-            screen.loading_offset = max(screen.loading_offset, _VOLTAGE_BOUND_PU * by_voltage)
+            screen.loading_offset = max(screen.loading_offset, VOLTAGE_BOUND_PU * by_voltage)
             screen.loading_gain, screen.current_count = max(screen.loading_gain, by_current), screen.current_count + 1
             continue
         factor, smallest = np.sqrt(scale[quantity]), np.inf
@@ -42,7 +40,7 @@ def _bound_rows(network: Network, port_offsets: IndexArray) -> None:
                 difference += _compute_magnitude(value - (1 - 2 * side) * np.sqrt(scale[index]))
                 difference -= _compute_magnitude(value)
             smallest = min(smallest, difference)
-        screen.drop_offset = max(screen.drop_offset, _VOLTAGE_BOUND_PU * smallest)
+        screen.drop_offset = max(screen.drop_offset, VOLTAGE_BOUND_PU * smallest)
         screen.drop_gain = max(screen.drop_gain, factor * by_current)
         screen.eliminated_count += 1
 
