@@ -86,7 +86,7 @@ class FaultInjector:
         for node in self._deployment.config.get_nodes(Role.STORAGE):
             host = self._deployment.get_host(node.host)
             for ref in refs:
-                wait_until(host.get_blob_path(node.name, ref).exists)
+                wait_until(host.get_blob_copy(node.name, ref).exists)
 
     def kill_nodes(self):
         for host in self._sample_hosts():

@@ -18,6 +18,7 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid, stop_supervisor
 from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context, start_local_cluster
 from tdopf.cluster.supervisor.operations import start_node, stop_node
 from tdopf.cluster.supervisor.status import get_process_states, wait_until_ready
+from testbed.stored_blobs import StoredCopy
 
 INFRASTRUCTURE_ROLES = (Role.ETCD, Role.STORAGE)
 
@@ -135,8 +136,8 @@ class RunningCluster:
         nodes = [self.config.get_node(name) for name in names] or self.config.nodes
         self.run(lambda context: wait_until_ready(context, nodes, timeout))
 
-    def get_blob_path(self, name, ref):
-        return self.directory.get_node_directory(name) / "blobs-v1" / ref.digest[:2] / f"{ref.digest}-{ref.size}"
+    def get_blob_copy(self, name, ref):
+        return StoredCopy(self.directory.get_node_directory(name), ref)
 
     def erase_disk(self, name):
         shutil.rmtree(self.directory.get_node_directory(name))

@@ -34,10 +34,10 @@ def test_summary_appears_only_after_the_result_is_durable(tmp_path, fsync_calls)
     assert fsync_calls[-1] == (".", {"summary.json", "buses.parquet"})
 
 
-def test_restarted_blob_store_syncs_existing_buckets(tmp_path, fsync_calls):
-    (tmp_path / "blobs" / "00").mkdir(parents=True)
-    BlobStore(tmp_path / "blobs")
-    assert {path for path, _ in fsync_calls} == {"blobs", "."}
+def test_restarted_blob_store_syncs_existing_directories(tmp_path, fsync_calls):
+    (tmp_path / "node" / "blobs-v1" / "00").mkdir(parents=True)
+    BlobStore(tmp_path / "node")
+    assert {path for path, _ in fsync_calls} == {".", "node", "node/blobs-v1", "node/blobs-v1/00", "node/blobs-v2"}
 
 
 def test_restarted_mark_store_syncs_the_existing_file_entry(tmp_path, fsync_calls):

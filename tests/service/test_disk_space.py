@@ -83,12 +83,12 @@ def test_retention_frees_space_on_full_disks(cluster, client, grid, monkeypatch)
     for index in range(2):
         publish_forecast(client, grid, index, encode_forecast(0.77 + index / 100))
     case = cluster.run(lambda context: Catalog(context.etcd, context.blobs).get_case(grid, format_interval(0)))
-    path = cluster.get_blob_path("storage-0", case.result)
-    wait_until(path.exists)
+    copy = cluster.get_blob_copy("storage-0", case.result)
+    wait_until(copy.exists)
 
     def is_result_deleted():
         cluster.run(lambda context: collect_garbage(context, grace_seconds=0))
-        return not path.exists()
+        return not copy.exists()
 
     with fill_disks(cluster, "storage-0", "storage-1"):
         client.update_policy(grid, result_retention_seconds=1e-6)
@@ -106,4 +106,4 @@ def test_empty_replica_is_not_ready_until_it_has_copied_everything(cluster, http
         assert (get_report().state, get_report().problem) == ("not_ready", "copying from the other replicas")
         assert http.get("/readyz").status_code == 200
     assert get_report().state == "ready"
-    assert cluster.get_blob_path("storage-2", ref).exists()
+    assert cluster.get_blob_copy("storage-2", ref).exists()

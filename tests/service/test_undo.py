@@ -119,7 +119,7 @@ def test_deleted_grid_frees_its_data_and_its_name(cluster, client, grid, tmp_pat
     def is_result_collected():
         cluster.run(lambda context: collect_garbage(context, 0.5))
         nodes = cluster.get_node_names(Role.STORAGE)
-        return not any(cluster.get_blob_path(name, record.latest.case.result).exists() for name in nodes)
+        return not any(cluster.get_blob_copy(name, record.latest.case.result).exists() for name in nodes)
 
     wait_until(is_result_collected)
     assert client.add_grid(write_grid(tmp_path / "again", grid)).grid.model.number == 1

@@ -152,8 +152,8 @@ def test_blob_that_is_collected_during_a_backup_is_not_lost(source, tmp_path, mo
         grids = await create.read_grid_snapshots(etcd)
         with connect_client(source) as client:
             publish_forecast(client, GRID_NAME, 10, encode_forecast(0.85))
-        path = source.get_blob_path("storage-0", grids[0].record.latest.warm_state)
-        wait_until(lambda: run_collection(source) == 0 and not path.exists())
+        copy = source.get_blob_copy("storage-0", grids[0].record.latest.warm_state)
+        wait_until(lambda: run_collection(source) == 0 and not copy.exists())
         return grids
 
     monkeypatch.setattr(create, "read_grid_snapshots", read_then_supersede)
@@ -165,7 +165,7 @@ def test_blob_that_is_collected_during_a_backup_is_not_lost(source, tmp_path, mo
 def test_blob_that_the_cluster_has_lost_is_reported(source, tmp_path):
     case = source.run(lambda context: Catalog(context.etcd, context.blobs).get_case(GRID_NAME, format_interval(0)))
     for name in source.get_node_names("storage"):
-        source.get_blob_path(name, case.result).write_bytes(b"corrupt")
+        source.get_blob_copy(name, case.result).corrupt_byte()
     output = run_tdopf("cluster", "backup", tmp_path, "--data-dir", source.path, expected_status=1)
     assert "lacks 1 blobs" in output
     assert BackupDirectory(tmp_path).read_snapshot(None)[1].lost_blobs == {case.result}

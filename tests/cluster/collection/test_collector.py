@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 
 import pytest
 from msgspec import json
@@ -12,9 +13,11 @@ from tdopf.cluster.collection import collector
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, read_collection_status
 from tdopf.cluster.collection.schedule import collect_garbage_if_due, is_collection_due
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd import endpoints
 from tdopf.cluster.etcd.messages import EtcdUnavailableError, KeyValue, encode_bytes
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage.messages import LIST_BUCKET, READ_CLOCK, SWEEP_BUCKET, SweepRequest, get_bucket
 from testbed.cluster import wait_until_async
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
 
@@ -31,12 +34,22 @@ async def grid(context):
 
 
 def list_copies(cluster, ref):
-    return [path for name in cluster.get_node_names("storage") if (path := cluster.get_blob_path(name, ref)).exists()]
+    return [copy for name in cluster.get_node_names("storage") if (copy := cluster.get_blob_copy(name, ref)).exists()]
 
 
 async def wait_for_copies(cluster, ref):
     await wait_until_async(lambda: len(list_copies(cluster, ref)) == 3)
     return list_copies(cluster, ref)
+
+
+async def lose_blob(cluster, context, ref):
+    """Delete every copy of ``ref``, and nothing else."""
+    await wait_for_copies(cluster, ref)
+    bucket = get_bucket(ref.digest)
+    for node in cluster.config.get_nodes(Role.STORAGE):
+        call = partial(context.rpc.call, node.address, timeout=60)
+        others = {other.digest for other in await call(LIST_BUCKET, bucket) if other != ref}
+        await call(SWEEP_BUCKET, SweepRequest(bucket, others, await call(READ_CLOCK, None)))
 
 
 def damage_member(monkeypatch, member, rewrite_value):
@@ -92,18 +105,17 @@ async def test_nothing_is_deleted_unless_a_majority_agrees(cluster, grid, monkey
         damage_member(patch, cluster.config.get_node("etcd-0"), lambda item: None)
         damage_member(patch, cluster.config.get_node("etcd-1"), lambda item: item.value + b" ")
         await collect_garbage(grid.context, 0.0)
-    assert all(path.exists() for path in copies)
+    assert all(copy.exists() for copy in copies)
 
 
 @pytest.mark.parametrize("field", ["result", "tables", "model"])
 async def test_lost_blob_is_reported_and_does_not_stop_the_collection(cluster, grid, field):
     old, *_, latest = await publish_history(grid, range(2))
     unreferenced = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
-    for path in await wait_for_copies(cluster, old.model.manifest if field == "model" else getattr(old, field)):
-        path.unlink()
+    await lose_blob(cluster, grid.context, old.model.manifest if field == "model" else getattr(old, field))
     report = await collect_garbage(grid.context, 0.0)
     assert report.lost_blob_counts == {grid.name: 1}
-    assert not any(path.exists() for path in unreferenced)
+    assert not any(copy.exists() for copy in unreferenced)
     assert await grid.catalog.read_result_file(latest, "nodes.parquet") == b"desno"
 
 
@@ -111,8 +123,7 @@ async def test_lost_archive_index_postpones_the_deletion_of_its_results(cluster,
     oldest, *_ = await publish_history(grid, range(4))
     with use_small_archive_pages():
         await collect_garbage(grid.context, 0.0)
-    for path in await wait_for_copies(cluster, decode_root(await grid.etcd.get(keys.ARCHIVES + grid.name)).index):
-        path.unlink()
+    await lose_blob(cluster, grid.context, decode_root(await grid.etcd.get(keys.ARCHIVES + grid.name)).index)
     assert "nothing is deleted for 7 days" in (await collect_garbage(grid.context, 0.0)).error
     assert list_copies(cluster, oldest.tables)
     monkeypatch.setattr(collector, "_SALVAGE_DAYS", -1)

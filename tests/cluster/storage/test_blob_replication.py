@@ -23,8 +23,7 @@ REPLICAS = ["storage-0", "storage-1", "storage-2"]
 
 
 def list_holders(cluster, data):
-    paths = {name: cluster.get_blob_path(name, compute_blob_ref(data)) for name in REPLICAS}
-    return [name for name, path in paths.items() if path.exists() and path.read_bytes().startswith(data)]
+    return [name for name in REPLICAS if cluster.get_blob_copy(name, compute_blob_ref(data)).read_bytes() == data]
 
 
 async def wait_for_replication(cluster, data):
@@ -38,9 +37,8 @@ async def put_everywhere(cluster, context, size=3 * CHUNK_BYTES):
     return data, ref
 
 
-def corrupt_byte(path, offset):
-    with path.open("r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+def delete_segment(cluster, name, ref):
+    cluster.get_blob_copy(name, ref).find_record()[0].unlink()
 
 
 async def test_blobs_and_ranges_are_read_back_identically(context):
@@ -58,7 +56,7 @@ async def test_repair_waits_while_background_work_is_paused(cluster, context):
     data, ref = await put_everywhere(cluster, context, size=2 * PART_BYTES + 1)
     address = cluster.config.get_node("storage-0").address
     await context.rpc.call(address, PAUSE_BACKGROUND_WORK, 600.0, timeout=60)
-    cluster.get_blob_path("storage-0", ref).unlink()
+    delete_segment(cluster, "storage-0", ref)
     await context.rpc.call(address, REPAIR_BLOB, ref, timeout=60)
     await asyncio.sleep(1.5)
     assert list_holders(cluster, data) == REPLICAS[1:]
@@ -107,7 +105,7 @@ async def test_one_replica_serves_reads_and_refuses_writes(cluster, context):
 async def test_corrupt_bytes_are_never_returned(cluster, context):
     data, ref = await put_everywhere(cluster, context)
     for name in REPLICAS:
-        corrupt_byte(cluster.get_blob_path(name, ref), CHUNK_BYTES + 5)
+        cluster.get_blob_copy(name, ref).corrupt_byte(CHUNK_BYTES + 5)
     assert await context.blobs.get_range(ref, 10, 10) == data[10:20]
     with pytest.raises(BlobNotFoundError):
         await context.blobs.get_range(ref, CHUNK_BYTES, 10)
@@ -118,8 +116,9 @@ async def test_corrupt_bytes_are_never_returned(cluster, context):
 
 async def test_scrub_repairs_blobs_that_nobody_reads(cluster, context):
     data, ref = await put_everywhere(cluster, context)
-    corrupt_byte(cluster.get_blob_path("storage-0", ref), 100)
-    os.truncate(cluster.get_blob_path("storage-1", ref), 1000)
+    cluster.get_blob_copy("storage-0", ref).corrupt_byte(100)
+    path, offset = cluster.get_blob_copy("storage-1", ref).find_record()
+    os.truncate(path, offset + 1000)
     await wait_for_replication(cluster, data)
 
 
@@ -127,8 +126,8 @@ async def test_read_repairs_the_replicas_that_failed_it(tmp_path):
     with start_cluster(tmp_path, roles=["storage"], settings={"storage": {"repair_interval_seconds": 3600}}) as cluster:
         async with cluster.connect() as context:
             data, ref = await put_everywhere(cluster, context, size=40 * CHUNK_BYTES)
-            cluster.get_blob_path("storage-0", ref).unlink()
-            cluster.get_blob_path("storage-1", ref).write_bytes(bytes(ref.size))
+            delete_segment(cluster, "storage-0", ref)
+            cluster.get_blob_copy("storage-1", ref).find_record()[0].write_bytes(bytes(ref.size))
             for offset in range(0, ref.size, CHUNK_BYTES):
                 assert await context.blobs.get_range(ref, offset, 10) == data[offset : offset + 10]
             await wait_for_replication(cluster, data)

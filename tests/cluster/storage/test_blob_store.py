@@ -1,8 +1,6 @@
-import errno
 import itertools
 import os
 import random
-import stat
 import time
 import uuid
 
@@ -19,7 +17,7 @@ from tdopf.cluster.storage.digest import (
     compute_hash_list,
     verify_chunks,
 )
-from tdopf.cluster.storage.disk import BlobStore
+from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.marks import MarkStore
 from tdopf.cluster.storage.messages import get_bucket
 from tdopf.cluster.storage.repair import count_required_peers
@@ -57,47 +55,16 @@ def test_self_consistent_wrong_bytes_are_detected(hash_list, chunks):
         verify_chunks(REF, hash_list, 0, 2 * CHUNK_BYTES, chunks)
 
 
-def test_write_syncs_the_file_before_it_is_visible_and_then_its_directory(tmp_path, monkeypatch):
-    store, events = BlobStore(tmp_path), []
-    path = store.get_path(REF)
-
-    def record_sync(descriptor):
-        status = os.fstat(descriptor)
-        events.append((status.st_ino, status.st_size if stat.S_ISREG(status.st_mode) else None, path.exists()))
-
-    monkeypatch.setattr(os, "fsync", record_sync)
-    store.write_blob(REF, DATA)
-    assert events == [
-        (tmp_path.stat().st_ino, None, False),
-        (path.stat().st_ino, REF.size + len(HASH_LIST), False),
-        (path.parent.stat().st_ino, None, True),
-    ]
-
-
-def test_failed_fsync_leaves_no_file(tmp_path, monkeypatch):
-    def fail_sync(_):
-        raise OSError(errno.EIO, "input/output error")
-
-    store = BlobStore(tmp_path)
-    store.get_path(REF).parent.mkdir()
-    monkeypatch.setattr(os, "fsync", fail_sync)
-    with pytest.raises(OSError, match="input/output"):
-        store.write_blob(REF, DATA)
-    assert list(tmp_path.glob("*/*")) == []
-
-
 def test_write_refuses_wrong_bytes_and_keeps_the_free_space_reserve(tmp_path):
-    with pytest.raises(CorruptBlobError):
-        BlobStore(tmp_path).write_blob(REF, DATA[::-1])
-    with pytest.raises(OSError, match="disk is full"):
-        BlobStore(tmp_path, min_free_bytes=1 << 62).write_blob(REF, DATA)
+    assert isinstance(BlobStore(tmp_path).write_blobs([BlobWrite(REF, DATA[::-1])])[0], CorruptBlobError)
+    assert "disk is full" in str(BlobStore(tmp_path, min_free_bytes=1 << 62).write_blobs([BlobWrite(REF, DATA)])[0])
     assert list(tmp_path.glob("*/*")) == []
 
 
 def test_sweep_spares_live_blobs_and_those_used_after_the_cutoff(tmp_path, monkeypatch):
     monkeypatch.setattr(disk, "_MAX_USE_TIMES", 2)
     store = BlobStore(tmp_path)
-    store.write_blob(REF, DATA)
+    store.write_blobs([BlobWrite(REF, DATA)])
     cutoff = time.monotonic()
     assert store.sweep_bucket(BUCKET, {REF.digest}, cutoff) == []
     assert store.retain_blob(REF)
@@ -107,9 +74,9 @@ def test_sweep_spares_live_blobs_and_those_used_after_the_cutoff(tmp_path, monke
         store.record_use(compute_blob_ref(bytes(index)))
     assert store.sweep_bucket(BUCKET, set(), cutoff) == []
     assert BlobStore(tmp_path).sweep_bucket(BUCKET, set(), cutoff) == []
-    assert store.summarize_buckets()[BUCKET].stored_bytes == REF.size
+    assert store.log.index.get_summaries()[BUCKET].stored_bytes == REF.size
     assert store.sweep_bucket(BUCKET, set(), time.monotonic()) == [REF.digest]
-    assert store.summarize_buckets()[BUCKET].blob_count == 0
+    assert store.log.index.get_summaries()[BUCKET].blob_count == 0
 
 
 @pytest.mark.anyio
@@ -129,18 +96,17 @@ def test_replica_without_marks_consults_a_peer_of_every_majority(replica_count):
         assert all(set(consulted) & set(holders) for holders in itertools.combinations(peers, replica_count // 2))
 
 
-def test_multipart_upload_is_visible_only_when_complete_verified_and_synced(tmp_path, monkeypatch):
-    store, upload_id, synced = BlobStore(tmp_path), uuid.uuid4(), []
-    path = store.get_path(REF)
+def test_multipart_upload_is_visible_only_when_complete_and_verified(tmp_path):
+    store, upload_id = BlobStore(tmp_path), uuid.uuid4()
     store.write_part(upload_id, 1000, DATA[1000:])
     with pytest.raises(CorruptBlobError):
         store.complete_upload(upload_id, REF)
-    assert not path.exists()
+    assert not store.has_blob(REF)
+    store.write_part(upload_id, 1000, DATA[1000:])
     store.write_part(upload_id, 0, DATA[:1000])
-    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append((os.fstat(descriptor).st_ino, path.exists())))
     store.complete_upload(upload_id, REF)
-    assert synced == [(path.stat().st_ino, False), (path.parent.stat().st_ino, True)]
     assert store.is_intact(REF)
+    assert BlobStore(tmp_path).is_intact(REF)
 
 
 def test_only_abandoned_uploads_are_removed(tmp_path):
@@ -149,4 +115,4 @@ def test_only_abandoned_uploads_are_removed(tmp_path):
     os.utime(next(tmp_path.glob("uploads/*")), (0, 0))
     store.write_part(uuid.uuid4(), 0, b"active")
     store.remove_abandoned_uploads()
-    assert [path.read_bytes() for path in tmp_path.glob("uploads/*")] == [b"active"]
+    assert [path.read_bytes().lstrip(b"\0") for path in tmp_path.glob("uploads/*")] == [b"active"]

@@ -35,7 +35,7 @@ async def test_lost_host_is_replaced_while_serving_and_stays_out_when_it_returns
 
     await replace_host(cluster, context, replica_index=0)
     assert [cluster.get_pid(name) for name in ("etcd-1", "etcd-2")] == surviving_pids
-    wait_until(cluster.get_host("d").get_blob_path("storage-0", ref).exists)
+    wait_until(cluster.get_host("d").get_blob_copy("storage-0", ref).exists)
 
     cluster.start_host("a")
     wait_until(lambda: cluster.get_host("a").config == cluster.config)

@@ -16,7 +16,7 @@ from tdopf.model.errors import InputError
 logger = logging.getLogger(__name__)
 
 # Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
-DIRECTORY_FORMAT_VERSION = 2
+DIRECTORY_FORMAT_VERSION = 3
 
 
 class Tokens(msgspec.Struct, frozen=True):

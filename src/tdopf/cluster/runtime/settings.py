@@ -10,7 +10,7 @@ SETTINGS_TYPES = {
     "coordinator": "tdopf.cluster.coordinator.settings:CoordinatorSettings",
     "etcd": "tdopf.cluster.etcd.process:EtcdSettings",
     "gateway": "tdopf.service.limits:GatewaySettings",
-    "storage": "tdopf.cluster.storage.node:StorageSettings",
+    "storage": "tdopf.cluster.storage.settings:StorageSettings",
     "studies": "tdopf.cluster.supervisor.study_coordinators:StudySettings",
     "worker": "tdopf.cluster.worker.node:WorkerSettings",
 }

@@ -1,100 +1,114 @@
-"""One replica's blobs on disk. Every method blocks and may be called from any thread.
+"""One replica's blobs: what is admitted to its segments, and what a sweep may delete.
 
-A blob is the file ``<first byte of digest>/<digest>-<size>``, which holds the data and then its hash list. The file
-system is the only index, so memory does not grow with the blob count and a deleted file is noticed.
+Every method may block, and may be called from any thread.
 """
 
 import errno
 import mmap
 import os
-import re
 import shutil
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Iterator, Set
+from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 from uuid import UUID
 
-from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, verify_blob, verify_chunks
-from tdopf.cluster.storage.messages import BUCKET_COUNT, get_bucket
+from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, verify_blob
+from tdopf.cluster.storage.messages import BUCKET_COUNT, MAX_WRITE_BYTES
+from tdopf.cluster.storage.segment_format import HEADER_BYTES, encode_header
+from tdopf.cluster.storage.segments import SegmentLog, VerifiedBlob
 from tdopf.cluster.storage.tombstones import TombstoneStore
-from tdopf.filesystem.durability import TEMPORARY_SUFFIX, create_directory, sync_path, write_durably
+from tdopf.filesystem.durability import create_directory
 
-_FILE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)")
 _MAX_USE_TIMES = 100_000
 _UPLOAD_TIMEOUT_SECONDS = 600.0
 
 
-class BucketSummary(NamedTuple):
-    checksum: int = 0
-    blob_count: int = 0
-    stored_bytes: int = 0
+class BlobWrite(NamedTuple):
+    ref: BlobRef
+    data: bytes | memoryview
+    uses_reserve: bool = False
 
 
 class BlobStore:
-    def __init__(self, directory: Path, min_free_bytes: int = 0) -> None:
-        self._bucket_directories = [directory / f"{bucket:02x}" for bucket in range(BUCKET_COUNT)]
-        self._file_system_path = directory.parent
-        self._upload_directory = directory / "uploads"
-        self._tombstones = TombstoneStore(directory / "tombstones-v1")
+    def __init__(self, node_directory: Path, min_free_bytes: int = 0) -> None:
+        self.log = SegmentLog(node_directory)
+        self._node_directory = node_directory
+        self._upload_directory = node_directory / "uploads"
+        self._tombstones = TombstoneStore(node_directory / "tombstones-v1")
         self.sweep_counts = [0] * BUCKET_COUNT  # Only a sweep changes a bucket's tombstones.
         self._min_free_bytes = min_free_bytes
-        self._lock = threading.Lock()
+        self._use_lock = threading.Lock()
         # When each blob was last written or retained, oldest first. Any other blob was last used no later than
         # _default_use_time.
         self._use_times: OrderedDict[str, float] = OrderedDict()
         self._default_use_time = time.monotonic()
-        # A summary is valid while the directory's modification time and the count of our own changes stay the same.
-        self._change_counts = [0] * BUCKET_COUNT
-        self._summaries: dict[int, tuple[tuple[int, int], BucketSummary]] = {}
-        for path in directory.glob(f"*/*{TEMPORARY_SUFFIX}"):
-            path.unlink()
-        if directory.is_dir():  # An earlier process may have been killed between a mkdir and its fsync.
-            sync_path(directory)
-            sync_path(directory.parent)
-
-    def get_path(self, ref: BlobRef) -> Path:
-        return self._bucket_directories[get_bucket(ref.digest)] / f"{ref.digest}-{ref.size}"
+        shutil.rmtree(self._upload_directory, ignore_errors=True)
 
     def measure_free_bytes(self) -> int:
         """Return the space that blobs may still take, which excludes the reserve."""
-        return max(0, shutil.disk_usage(self._file_system_path).free - self._min_free_bytes)
+        return max(0, self._measure_disk_space() - self._min_free_bytes)
 
-    def check_free_space(self, ref: BlobRef) -> None:
-        self._prepare_write(self.get_path(ref), ref.size)
+    def is_full(self) -> bool:
+        return self.measure_free_bytes() < MAX_WRITE_BYTES
 
-    def write_blob(self, ref: BlobRef, data: bytes | memoryview, uses_reserve: bool = False) -> None:
-        """Verify ``data`` and store it durably, replacing any existing copy."""
-        self._prepare_write(self.get_path(ref), ref.size, uses_reserve)
-        write_durably(self.get_path(ref), data, verify_blob(ref, data))
-        self._record_change(ref)
+    def check_free_space(self, size: int) -> None:
+        self._check_reserve(self._measure_disk_space(), size, uses_reserve=False)
+
+    def write_blobs(self, writes: Sequence[BlobWrite]) -> list[Exception | None]:
+        """Verify ``writes`` and store them with one fsync. Return each one's error, or None if it is durable."""
+        errors: dict[int, Exception] = {}
+        blobs: dict[BlobRef, VerifiedBlob] = {}
+        free_bytes = self._measure_disk_space()
+        for index, (ref, data, uses_reserve) in enumerate(writes):
+            try:
+                self._check_reserve(free_bytes, ref.size, uses_reserve)
+                hash_list = verify_blob(ref, data)
+            except (OSError, CorruptBlobError) as error:
+                errors[index] = error
+            else:
+                if not self.is_intact(ref):
+                    blobs[ref] = VerifiedBlob(ref, hash_list, data)
+                    free_bytes -= ref.size
+        try:
+            self.log.append_blobs(list(blobs.values()))
+        except OSError as error:
+            return [error] * len(writes)
+        return [errors.get(index) for index in range(len(writes))]
 
     def write_part(self, upload_id: UUID, offset: int, data: bytes | memoryview) -> None:
-        path = self._upload_directory / f"{upload_id}{TEMPORARY_SUFFIX}"
-        self._prepare_write(path, len(data))
-        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            file.seek(offset)
-            file.write(data)
-            file.flush()
-            os.fdatasync(file.fileno())
+        self.check_free_space(len(data))
+        self._upload_directory.mkdir(mode=0o700, exist_ok=True)
+        path = self._upload_directory / str(upload_id)
+        try:
+            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.seek(HEADER_BYTES + offset)
+                file.write(data)
+                file.flush()
+                os.fdatasync(file.fileno())
+        except OSError:
+            path.unlink(missing_ok=True)  # Its cached pages might pass verification although the disk lacks them.
+            raise
 
     def complete_upload(self, upload_id: UUID, ref: BlobRef) -> None:
-        """Verify the uploaded parts and make them the durable copy of ``ref``."""
-        upload_path, path = self._upload_directory / f"{upload_id}{TEMPORARY_SUFFIX}", self.get_path(ref)
-        self._prepare_write(path, 0)
-        with upload_path.open("r+b") as file:
-            with mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ) as data:
-                hash_list = verify_blob(ref, data)
-            file.seek(ref.size)
-            file.write(hash_list)
-            file.flush()
-            os.fsync(file.fileno())
-        upload_path.replace(path)
-        sync_path(path.parent)
-        self._record_change(ref)
+        """Verify the uploaded parts and make them the durable copy of ``ref``, as a segment of its own."""
+        path = self._upload_directory / str(upload_id)
+        try:
+            with path.open("r+b") as file:
+                contents = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
+                hash_list = verify_blob(ref, memoryview(contents)[HEADER_BYTES:])
+                contents.close()
+                file.write(encode_header(ref))
+                file.seek(HEADER_BYTES + ref.size)
+                file.write(hash_list)
+                file.flush()
+                os.fsync(file.fileno())
+            self.log.adopt_file(path, ref)
+        finally:
+            path.unlink(missing_ok=True)
 
     def remove_abandoned_uploads(self) -> None:
         """Delete the uploads to which no part has been written for ``_UPLOAD_TIMEOUT_SECONDS``."""
@@ -103,25 +117,16 @@ class BlobStore:
                 if abs(time.time() - path.stat().st_mtime) > _UPLOAD_TIMEOUT_SECONDS:
                     path.unlink()
 
-    def read_range(self, ref: BlobRef, start: int, end: int) -> tuple[bytes, bytes]:
-        """Return the hash list and the bytes [``start``, ``end``), both unverified."""
-        with self.get_path(ref).open("rb") as file:
-            file.seek(start)
-            data = file.read(end - start)
-            file.seek(ref.size)
-            return file.read(), data
+    def has_blob(self, ref: BlobRef) -> bool:
+        """Return whether a copy is stored, intact or not. This does not block."""
+        return self.log.find_location(ref) is not None
 
     def is_intact(self, ref: BlobRef) -> bool:
-        try:
-            hash_list, data = self.read_range(ref, 0, ref.size)
-            verify_chunks(ref, hash_list, 0, ref.size, data)
-        except (OSError, CorruptBlobError):
-            return False
-        return True
+        return self.has_blob(ref) and self.log.read_intact_blob(ref) is not None
 
     def record_use(self, ref: BlobRef) -> None:
         """Protect ``ref`` from every sweep whose cutoff is before now."""
-        with self._lock:
+        with self._use_lock:
             self._use_times[ref.digest] = time.monotonic()
             self._use_times.move_to_end(ref.digest)
             if len(self._use_times) > _MAX_USE_TIMES:
@@ -130,21 +135,7 @@ class BlobStore:
     def retain_blob(self, ref: BlobRef) -> bool:
         """Record a use of ``ref``, and return whether an intact copy is durably stored."""
         self.record_use(ref)
-        if not self.is_intact(ref):
-            return False
-        sync_path(self.get_path(ref).parent)
-        return True
-
-    def list_bucket(self, bucket: int) -> list[BlobRef]:
-        try:
-            with os.scandir(self._bucket_directories[bucket]) as entries:
-                matches = [_FILE_NAME.fullmatch(entry.name) for entry in entries]
-        except FileNotFoundError:
-            return []
-        return [BlobRef(match[1], int(match[2])) for match in matches if match]
-
-    def summarize_buckets(self) -> list[BucketSummary]:
-        return [self._summarize_bucket(bucket) for bucket in range(BUCKET_COUNT)]
+        return self.is_intact(ref)
 
     def sweep_bucket(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> list[str]:
         """Delete the blobs that are not live and were last used before ``cutoff_time``; return their digests."""
@@ -158,34 +149,20 @@ class BlobStore:
         return self._tombstones.list_digests(bucket)
 
     def _delete_unused_blobs(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> Iterator[str]:
-        for ref in self.list_bucket(bucket):
+        for ref in self.log.index.list_bucket(bucket):
             if ref.digest not in live_digests:
-                with self._lock, suppress(FileNotFoundError):
+                with self.log.write_lock, self._use_lock:
                     if self._use_times.get(ref.digest, self._default_use_time) < cutoff_time:
-                        self.get_path(ref).unlink()
-                        self._change_counts[bucket] += 1
+                        self.log.delete_blob(ref)
                         yield ref.digest
 
-    def _prepare_write(self, path: Path, size: int, uses_reserve: bool = False) -> None:
-        with self._lock:
-            if not path.parent.is_dir():
-                create_directory(path.parent)
-        free_bytes = shutil.disk_usage(path.parent).free
+    def _measure_disk_space(self) -> int:
+        if not self._node_directory.is_dir():
+            with self.log.write_lock:
+                create_directory(self._node_directory)
+        return shutil.disk_usage(self._node_directory).free
+
+    def _check_reserve(self, free_bytes: int, size: int, uses_reserve: bool) -> None:
         reserved_bytes = self._min_free_bytes // 2 if uses_reserve else self._min_free_bytes
         if free_bytes - size < reserved_bytes:
             raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {reserved_bytes} reserved")
-
-    def _record_change(self, ref: BlobRef) -> None:
-        with self._lock:
-            self._change_counts[get_bucket(ref.digest)] += 1
-
-    def _summarize_bucket(self, bucket: int) -> BucketSummary:
-        try:
-            version = (self._bucket_directories[bucket].stat().st_mtime_ns, self._change_counts[bucket])
-        except FileNotFoundError:
-            return BucketSummary()
-        if bucket not in self._summaries or self._summaries[bucket][0] != version:
-            refs = self.list_bucket(bucket)
-            checksum = sum(int(ref.digest, 16) for ref in refs) % (1 << 63)
-            self._summaries[bucket] = (version, BucketSummary(checksum, len(refs), sum(ref.size for ref in refs)))
-        return self._summaries[bucket][1]

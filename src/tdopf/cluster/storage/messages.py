@@ -9,7 +9,7 @@ import msgspec
 from tdopf.cluster.storage.digest import CHUNK_BYTES, BlobRef
 from tdopf.cluster.transport.method import Method
 
-# Blobs are partitioned by the first byte of their digest, for directories, repair and garbage collection.
+# Blobs are partitioned by the first byte of their digest, for repair and garbage collection.
 BUCKET_COUNT = 256
 PART_BYTES = 8 * CHUNK_BYTES
 MAX_WRITE_BYTES = 2 * PART_BYTES  # A larger blob is uploaded in parts.

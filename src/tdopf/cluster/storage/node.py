@@ -3,20 +3,21 @@
 import asyncio
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Annotated, Any
-
-import msgspec
+from typing import Any
 
 from tdopf.cluster.config.schema import Address, Role
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage import messages
+from tdopf.cluster.storage.compaction import run_compaction
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.disk import BlobStore
+from tdopf.cluster.storage.disk import BlobStore, BlobWrite
+from tdopf.cluster.storage.group_commit import GroupCommitter
 from tdopf.cluster.storage.marks import MarkStore
 from tdopf.cluster.storage.repair import Repairer
+from tdopf.cluster.storage.settings import StorageSettings
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers
@@ -25,19 +26,12 @@ _THREAD_COUNT = 48
 # Bounds the memory of a node whose disk is slower than its network.
 _MAX_PENDING_WRITE_BYTES = 1 << 30
 
-Positive = Annotated[float, msgspec.Meta(gt=0)]
-
-
-class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    repair_interval_seconds: Positive = 10.0
-    scrub_interval_seconds: Positive = 3600.0
-    scrub_bytes_per_second: Positive = 8e6
-    min_free_bytes: int = 256 << 20  # Left for etcd, the marks and the logs.
-
 
 class StorageNode:
-    def __init__(self, store: BlobStore, marks: MarkStore, repairer: Repairer) -> None:
+    def __init__(self, store: BlobStore, committer: GroupCommitter, marks: MarkStore, repairer: Repairer) -> None:
         self._store = store
+        self._committer = committer
+        self.is_sweep_finished = asyncio.Event()
         self._marks = marks
         self._repairer = repairer
         self._process_id = uuid.uuid4().hex
@@ -55,8 +49,8 @@ class StorageNode:
             PAUSE_BACKGROUND_WORK: self._repairer.gate.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
             messages.CHECK_WRITABLE: self._check_writable,
-            messages.GET_BUCKET_CHECKSUMS: self._get_bucket_checksums,
-            messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.list_bucket, bucket),
+            messages.GET_BUCKET_CHECKSUMS: lambda _: [each.checksum for each in self._store.log.index.get_summaries()],
+            messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.log.index.list_bucket, bucket),
             messages.ADVANCE_MARKS: self._marks.advance_marks,
             messages.GET_LOCAL_MARKS: lambda _: self._marks.marks,
             messages.READ_MARKS: self._read_marks,
@@ -65,12 +59,13 @@ class StorageNode:
         }
 
     def get_details(self) -> dict[str, Any]:
-        """Return the free space now, and counts as of the last repair pass."""
+        summaries = self._store.log.index.get_summaries()
         repairer, free_bytes = self._repairer, self._store.measure_free_bytes()
         is_full = free_bytes < messages.MAX_WRITE_BYTES
         return {
-            "blob_count": sum(summary.blob_count for summary in repairer.summaries),
-            "stored_bytes": sum(summary.stored_bytes for summary in repairer.summaries),
+            "blob_count": sum(summary.blob_count for summary in summaries),
+            "stored_bytes": sum(summary.stored_bytes for summary in summaries),
+            "garbage_bytes": self._store.log.count_garbage_bytes(),
             "missing_count": len(repairer.suspect_blobs),
             "repaired_count": repairer.repaired_count,
             "free_bytes": free_bytes,
@@ -82,45 +77,42 @@ class StorageNode:
         }
 
     def _check_writable(self, _: None) -> None:
-        if self._store.measure_free_bytes() < messages.MAX_WRITE_BYTES:
+        if self._store.is_full():
             raise RefusedError("the disk is full")
 
     async def _write_blob(self, request: messages.WriteRequest, uses_reserve: bool = False) -> None:
-        def write_blob() -> None:
-            self._store.record_use(request.ref)
-            self._store.write_blob(request.ref, request.data, uses_reserve)
-
-        await self._run_write(write_blob, len(request.data))
+        self._store.record_use(request.ref)
+        write = BlobWrite(request.ref, request.data, uses_reserve)
+        await self._run_write(partial(self._committer.write_blob, write), len(request.data))
 
     async def _write_part(self, request: messages.PartRequest) -> None:
         write_part = partial(self._store.write_part, request.upload_id, request.offset, request.data)
-        await self._run_write(write_part, len(request.data))
+        await self._run_write(lambda: asyncio.to_thread(write_part), len(request.data))
 
     def _complete_upload(self, request: messages.CompletionRequest) -> None:
         self._store.record_use(request.ref)
         self._store.complete_upload(request.upload_id, request.ref)
 
-    async def _run_write(self, write: Callable[[], None], size: int) -> None:
+    async def _run_write(self, write: Callable[[], Awaitable[None]], size: int) -> None:
         if self._pending_write_bytes > _MAX_PENDING_WRITE_BYTES:
             raise RefusedError(f"{self._pending_write_bytes} bytes are already waiting for the disk")
         self._pending_write_bytes += size
         try:
-            await asyncio.to_thread(write)
+            await write()
         finally:
             self._pending_write_bytes -= size
 
     async def _read_blob(self, request: messages.ReadRequest) -> messages.ReadReply:
         try:
-            hash_list, data = await asyncio.to_thread(self._store.read_range, request.ref, request.start, request.end)
+            hash_list, data = await asyncio.to_thread(
+                self._store.log.read_range, request.ref, request.start, request.end
+            )
         except FileNotFoundError:
             return messages.ReadReply(None, memoryview(b""))
         return messages.ReadReply(hash_list, memoryview(data))
 
     async def _retain_blobs(self, refs: list[BlobRef]) -> list[bool]:
         return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])
-
-    async def _get_bucket_checksums(self, _: None) -> list[int]:
-        return [summary.checksum for summary in await asyncio.to_thread(self._store.summarize_buckets)]
 
     def _read_marks(self, _: None) -> messages.Marks:
         if not self._repairer.has_current_marks:
@@ -131,7 +123,11 @@ class StorageNode:
         if request.cutoff.process_id != self._process_id:
             raise RefusedError("the sweep's cutoff was read before this process started")
         cutoff_time = self._start_time + request.cutoff.seconds
-        return await asyncio.to_thread(self._store.sweep_bucket, request.bucket, request.live_digests, cutoff_time)
+        deleted = await asyncio.to_thread(self._store.sweep_bucket, request.bucket, request.live_digests, cutoff_time)
+        if request.bucket == messages.BUCKET_COUNT - 1:
+            await asyncio.to_thread(self._store.log.write_indexes)
+            self.is_sweep_finished.set()
+        return deleted
 
 
 async def run_storage(context: NodeContext) -> None:
@@ -140,12 +136,17 @@ async def run_storage(context: NodeContext) -> None:
 
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
-    store = BlobStore(context.data_directory / "blobs-v1", settings.min_free_bytes)
+    store = BlobStore(context.data_directory, settings.min_free_bytes)
+    committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
-    repairer = Repairer(store, marks, context.rpc, get_peers)
-    node = StorageNode(store, marks, repairer)
+    repairer = Repairer(store, committer, marks, context.rpc, get_peers)
+    node = StorageNode(store, committer, marks, repairer)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(context.serve(node.get_handlers(), get_details=node.get_details))
+        tasks.create_task(committer.commit_batches())
+        tasks.create_task(
+            run_compaction(store, repairer.gate, node.is_sweep_finished, settings.repair_interval_seconds)
+        )
         tasks.create_task(repairer.run_mark_exchange(settings.repair_interval_seconds))
         tasks.create_task(repairer.run_anti_entropy(settings.repair_interval_seconds))
         tasks.create_task(repairer.run_scrub(settings.scrub_interval_seconds, settings.scrub_bytes_per_second))

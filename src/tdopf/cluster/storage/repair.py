@@ -12,7 +12,8 @@ from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.storage.capacity import GrowthEstimator
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.disk import BlobStore, BucketSummary
+from tdopf.cluster.storage.disk import BlobStore, BlobWrite
+from tdopf.cluster.storage.group_commit import GroupCommitter
 from tdopf.cluster.storage.marks import MarkStore
 from tdopf.cluster.storage.messages import (
     BUCKET_COUNT,
@@ -32,7 +33,8 @@ from tdopf.cluster.transport.tasks import map_concurrently, wait_for_event
 
 logger = logging.getLogger(__name__)
 
-_CONCURRENT_COPIES = 4
+_CONCURRENT_SMALL_COPIES = 64  # Of at most PART_BYTES. They share their commits.
+_CONCURRENT_LARGE_COPIES = 4
 _MARKS_TIMEOUT_SECONDS = 1.0
 _CATCH_UP_RETRY_SECONDS = 0.1
 # A blob that only a peer holds is usually still in transit from its writer.
@@ -50,9 +52,15 @@ def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
 
 class Repairer:
     def __init__(
-        self, store: BlobStore, marks: MarkStore, rpc: RpcClient, get_peers: Callable[[], list[Address]]
+        self,
+        store: BlobStore,
+        committer: GroupCommitter,
+        marks: MarkStore,
+        rpc: RpcClient,
+        get_peers: Callable[[], list[Address]],
     ) -> None:
         self._store = store
+        self._committer = committer
         self._marks = marks
         self._rpc = rpc
         self._get_peers = get_peers
@@ -63,7 +71,6 @@ class Repairer:
         self._complete_buckets: dict[int, object] = {}
         self.gate = BackgroundGate()
         self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
-        self.summaries: list[BucketSummary] = []
         self.repaired_count = 0
         self.has_current_marks = False
         self.has_copied_blobs = False  # Every blob that the peers held at this process's start is stored here.
@@ -96,7 +103,7 @@ class Repairer:
             needs_more_peers = False
             try:
                 await asyncio.to_thread(self._store.remove_abandoned_uploads)
-                self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
+                await asyncio.to_thread(self._store.log.drop_missing_segments)
                 peers = self._get_peers()
                 reply_count = await self._find_missing_blobs(peers)
                 required_count = count_required_peers(len(peers) + 1, self._had_own_marks)
@@ -104,13 +111,13 @@ class Repairer:
                 outcomes = []
                 if self.suspect_blobs:
                     await asyncio.sleep(_IN_TRANSIT_SECONDS)
-                    outcomes = await map_concurrently(self._repair_blob, list(self.suspect_blobs), _CONCURRENT_COPIES)
-                    self.summaries = await asyncio.to_thread(self._store.summarize_buckets)
+                    outcomes = await self._repair_suspect_blobs()
                     counts = {"repaired_count": self.repaired_count, "missing_count": len(self.suspect_blobs)}
                     logger.info("repair pass finished", extra=counts)
                 self.has_copied_blobs |= not needs_more_peers and all(outcomes)
                 if self.has_copied_blobs:  # Catching up is not growth.
-                    self.growth.record_size(time.monotonic(), sum(each.stored_bytes for each in self.summaries))
+                    stored_bytes = sum(each.stored_bytes for each in self._store.log.index.get_summaries())
+                    self.growth.record_size(time.monotonic(), stored_bytes)
             except OSError as error:
                 logger.error("repair pass failed", extra={"error": str(error)})
             await wait_for_event(self._is_requested, _CATCH_UP_RETRY_SECONDS if needs_more_peers else interval_seconds)
@@ -119,9 +126,9 @@ class Repairer:
         """Verify every stored blob, in random bucket order so that frequent restarts still cover all of them."""
         while True:
             for bucket in random.sample(range(BUCKET_COUNT), BUCKET_COUNT):
-                for ref in await asyncio.to_thread(self._store.list_bucket, bucket):
+                for ref in await asyncio.to_thread(self._store.log.index.list_bucket, bucket):
                     await self.gate.wait_until_open()
-                    if not await asyncio.to_thread(self._store.is_intact, ref) and self._store.get_path(ref).exists():
+                    if not await asyncio.to_thread(self._store.is_intact, ref) and self._store.has_blob(ref):
                         logger.warning("scrub found a corrupt blob", extra={"digest": ref.digest})
                         self.request_repair(ref)
                     await asyncio.sleep(ref.size / bytes_per_second)
@@ -130,7 +137,7 @@ class Repairer:
     async def _find_missing_blobs(self, peers: list[Address]) -> int:
         """Add what only ``peers`` hold to ``suspect_blobs``, and return how many of them answered throughout."""
         checksums = await self._call_peers(peers, GET_BUCKET_CHECKSUMS, None)
-        for bucket, summary in enumerate(self.summaries):
+        for bucket, summary in enumerate(self._store.log.index.get_summaries()):
             differing = {
                 peer: values[bucket]
                 for peer, values in checksums.items()
@@ -152,7 +159,7 @@ class Repairer:
     def _select_missing_blobs(self, bucket: int, listings: Iterable[list[BlobRef]], majority: int) -> list[BlobRef]:
         """A blob with a tombstone is copied only if a majority holds it, as it does after any acknowledged write."""
         holder_counts = Counter(chain.from_iterable(listings))
-        absent = holder_counts.keys() - self._store.list_bucket(bucket)
+        absent = holder_counts.keys() - self._store.log.index.list_bucket(bucket)
         tombstones = self._store.list_tombstones(bucket)
         return [ref for ref in absent if ref.digest not in tombstones or holder_counts[ref] >= majority]
 
@@ -172,17 +179,23 @@ class Repairer:
             await self.gate.wait_until_open()
         return b"".join(parts)
 
+    async def _repair_suspect_blobs(self) -> list[bool]:
+        small = [ref for ref in self.suspect_blobs if ref.size <= PART_BYTES]
+        large = [ref for ref in self.suspect_blobs if ref.size > PART_BYTES]
+        outcomes = await map_concurrently(self._repair_blob, small, _CONCURRENT_SMALL_COPIES)
+        return outcomes + await map_concurrently(self._repair_blob, large, _CONCURRENT_LARGE_COPIES)
+
     async def _repair_blob(self, ref: BlobRef) -> bool:
         """Return False if a peer that may hold ``ref`` did not deliver it."""
         await self.gate.wait_until_open()
-        if not await asyncio.to_thread(self._store.is_intact, ref):
+        if not (self._store.has_blob(ref) and await asyncio.to_thread(self._store.is_intact, ref)):
             try:
-                await asyncio.to_thread(self._store.check_free_space, ref)
-                await asyncio.to_thread(self._store.write_blob, ref, await self._fetch_blob(ref))
+                self._store.check_free_space(ref.size)
+                await self._committer.write_blob(BlobWrite(ref, await self._fetch_blob(ref)))
                 self.repaired_count += 1
             except BlobNotFoundError:
-                # With no local file either, the blob has been garbage collected.
-                if self._store.get_path(ref).exists():
+                # With no local copy either, the blob has been garbage collected.
+                if self._store.has_blob(ref):
                     logger.error("no replica has an intact copy of a blob", extra={"digest": ref.digest})
                     return True
             except StorageError:
