@@ -12,6 +12,8 @@ from tdopf.cluster.transport.method import Method
 from tdopf.cluster.transport.versions import BUILD_ID, PROTOCOL_VERSION
 
 SCHEMA_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "protocols"
+# Omitted at their default, and given another value only once every host runs a release that has them.
+GATED_FIELDS = {"storage_group"}
 
 
 def describe_type(info):
@@ -23,6 +25,7 @@ def describe_type(info):
             fields = {
                 str(index) if is_array else field.encode_name: [describe_type(field.type), field.required]
                 for index, field in enumerate(info.fields)
+                if field.name not in GATED_FIELDS
             }
             # An older node refuses a further element of a named tuple, and an unknown field if it forbids them.
             is_closed = getattr(info, "forbid_unknown_fields", isinstance(info, inspect.NamedTupleType))

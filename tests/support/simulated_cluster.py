@@ -133,7 +133,11 @@ class MemoryBlobs(dict):
         self[compute_blob_ref(data)] = data
         return compute_blob_ref(data)
 
-    async def put(self, data):
+    @property
+    def sharded(self):
+        return self
+
+    async def put(self, data, placement_key=None):
         return self.add_blob(data)
 
     async def get_many(self, refs):

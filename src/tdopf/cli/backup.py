@@ -68,12 +68,17 @@ def _run_copy(
     from tdopf.cluster.catalog.errors import CatalogError
     from tdopf.cluster.etcd.messages import EtcdError
     from tdopf.cluster.storage.messages import StorageError
+    from tdopf.cluster.supervisor.config_exchange import pull_config
     from tdopf.cluster.supervisor.local_cluster import run_with_context
     from tdopf.model.forecast_time import format_time
 
+    async def run_with_current_config(context: "ClusterContext") -> "BackupReport":
+        await pull_config(context)  # A storage group may have been added from another directory.
+        return await operation(context, report_progress)
+
     try:
         with show_progress("Copying blobs") as report_progress:
-            report = run_with_context(data_directory, lambda context: operation(context, report_progress))
+            report = run_with_context(data_directory, run_with_current_config)
     except CatalogError as error:
         raise CommandError(str(error)) from error
     except (EtcdError, StorageError) as error:

@@ -101,6 +101,20 @@ def scale_cluster(data_directory: Path, worker_count: int, host_names: tuple[str
     _run_operation(data_directory, lambda context: operations.scale_hosts(context, worker_count, host_names), as_json)
 
 
+@command.command("add-storage-group")
+@click.argument("host_names", nargs=-1, metavar="[HOST]...")
+@data_directory_option
+@json_option
+def add_storage_group(host_names: tuple[str, ...], data_directory: Path, as_json: bool) -> None:
+    """Add a replica group for the node voltages of new results, while serving.
+
+    Name one HOST per replica, or none for the hosts with the fewest storage nodes. A group cannot be removed.
+    """
+    from tdopf.cluster.supervisor import operations
+
+    _run_operation(data_directory, lambda context: operations.add_storage_group(context, host_names), as_json)
+
+
 @command.command("stop-node")
 @click.argument("node_name", metavar="NODE")
 @data_directory_option

@@ -10,7 +10,7 @@ from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.collection.report import read_collection_status
-from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.config.schema import PRIMARY_GROUP, ClusterConfig, Role, compute_majority
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
@@ -57,7 +57,12 @@ class HealthProbe:
             )
             for node, status in zip(configs, statuses.values(), strict=True)
         )
-        problems = (*_find_node_problems(nodes), *CLUSTER_CLOCK.find_problems(), *grid_problems)
+        problems = (
+            *_find_node_problems(nodes),
+            *_find_unwritable_groups(self._context.config, nodes),
+            *CLUSTER_CLOCK.find_problems(),
+            *grid_problems,
+        )
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
         warnings += _find_shared_hosts(self._context.config)
         return ClusterHealth(problems, nodes, grids, tuple(warnings))
@@ -89,10 +94,20 @@ def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:
 
 
 def _find_shared_hosts(config: ClusterConfig) -> Iterator[str]:
+    members = config.get_nodes(Role.ETCD)
     for host in config.hosts if len(config.hosts) > 1 else ():
-        for role in (Role.ETCD, Role.STORAGE):
-            if len(names := [node.name for node in config.get_host_nodes(host.name) if node.role is role]) > 1:
+        for replicas in (members, *config.storage_groups.values()):
+            if len(names := [node.name for node in replicas if node.host == host.name]) > 1:
                 yield f"host {host.name} runs the replicas {', '.join(names)}: separate them with `cluster move-node`"
+
+
+def _find_unwritable_groups(config: ClusterConfig, nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
+    # A storage node that answers has details, even while it catches up.
+    unwritable_names = {node.name for node in nodes if node.details.get("is_full", True)}
+    for group, replicas in config.storage_groups.items():
+        names = [replica.name for replica in replicas]
+        if group != PRIMARY_GROUP and len(set(names) - unwritable_names) < compute_majority(len(names)):
+            yield f"storage group {group} ({', '.join(names)}) has no writable majority, so other groups take its share"
 
 
 def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:

@@ -69,7 +69,7 @@ class _BlobCopier:
 
     async def _read_blob(self, ref: BlobRef) -> bytes:
         if (data := await asyncio.to_thread(self._directory.read_blob, ref)) is None:
-            data = await self._blobs.get(ref)
+            data = await self._blobs.sharded.get(ref)
             self.copied_bytes += ref.size
         return data
 

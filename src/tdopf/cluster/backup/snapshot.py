@@ -16,7 +16,9 @@ class Snapshot(Struct, frozen=True, tag_field="format", tag="backup/1"):
     token_revocations: dict[str, float] = {}  # The result of ``read_revocations``.
 
 
-async def list_blobs(grids: tuple[GridSnapshot, ...], read_blob: ReadBlob) -> set[BlobRef]:
+async def list_blobs(
+    grids: tuple[GridSnapshot, ...], read_blob: ReadBlob, *, lists_node_voltages: bool = True
+) -> set[BlobRef]:
     """Return the blobs that ``grids`` need. A manifest that cannot be found is listed without its contents."""
-    walker = ReferenceWalker(read_blob)
+    walker = ReferenceWalker(read_blob, lists_node_voltages=lists_node_voltages)
     return {ref for grid in grids async for batch in walker.iterate_batches(grid) for ref in batch}

@@ -34,7 +34,8 @@ class _ResultBlobs(Struct):
 class ReferenceWalker:
     """Lists a lost manifest or archive blob without the blobs that it names. Any other read error is raised."""
 
-    def __init__(self, read_blob: ReadBlob) -> None:
+    def __init__(self, read_blob: ReadBlob, *, lists_node_voltages: bool = True) -> None:
+        self._lists_node_voltages = lists_node_voltages
         self._read_blob = read_blob
         self.lost_manifests: set[BlobRef] = set()
         self.lost_archive_blobs: set[BlobRef] = set()
@@ -67,7 +68,7 @@ class ReferenceWalker:
         refs: list[BlobRef | None] = []
         if not case.result_expired:
             refs += (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
-        has_nodes = not case.nodes_expired
+        has_nodes = self._lists_node_voltages and not case.nodes_expired
         if case.result and has_nodes and (data := await self._read_unless_lost(case.result, self.lost_manifests)):
             refs += json.decode(data, type=_ResultBlobs).files[NODES_FILE].blobs
         return list(filter(None, refs))

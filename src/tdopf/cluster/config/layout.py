@@ -10,7 +10,15 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.config.schema import (
+    PRIMARY_GROUP,
+    Address,
+    ClusterConfig,
+    HostConfig,
+    NodeConfig,
+    Role,
+    compute_majority,
+)
 from tdopf.model.errors import InputError
 
 DEFAULT_SUPERVISOR_PORT = 7400
@@ -151,6 +159,25 @@ def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> Clus
     return assign_relays(scale_workers(replace(config, hosts=(*config.hosts, host)), host.name, worker_count))
 
 
+def add_storage_group(
+    config: ClusterConfig, host_names: Sequence[str] = (), is_port_free: PortFilter = accept_any_port
+) -> ClusterConfig:
+    """Add a group of the primary one's size on ``host_names``, by default in the domains with the fewest replicas."""
+    replica_count, group = len(config.storage_groups[PRIMARY_GROUP]), max(config.storage_groups) + 1
+    if host_names and not len(host_names) == len(set(host_names)) == replica_count:
+        raise InputError(f"a storage group requires {replica_count} different hosts, got {', '.join(host_names)}")
+    domain_hosts: dict[str, str] = {}
+    for name in host_names or [host.name for host in config.hosts]:
+        domains = [node.failure_domain for node in config.get_host_nodes(name)] or [name]
+        domain_hosts |= dict.fromkeys(domains if len(config.hosts) == 1 else domains[:1], name)
+    if len(domain_hosts) < replica_count:
+        raise InputError(f"a storage group requires {replica_count} failure domains, got {', '.join(domain_hosts)}")
+    replica_counts = Counter(node.failure_domain for node in config.get_nodes(Role.STORAGE))
+    for domain in sorted(domain_hosts, key=replica_counts.__getitem__)[:replica_count]:
+        config = add_nodes(config, Role.STORAGE, domain_hosts[domain], [domain], is_port_free)
+    return replace_nodes(config, [replace(node, storage_group=group) for node in config.nodes[-replica_count:]])
+
+
 def remove_host(config: ClusterConfig, host_name: str) -> ClusterConfig:
     host, nodes = config.get_host(host_name), config.get_host_nodes(host_name)
     if names := [node.name for node in nodes if node.role not in (Role.WORKER, Role.RELAY)]:
@@ -163,7 +190,11 @@ def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterC
     node, host = config.get_node(node_name), config.get_host(host_name)
     if node.host == host_name:
         return config
-    replicas = [other.name for other in config.get_host_nodes(host_name) if other.role is node.role]
+    replicas = [
+        other.name
+        for other in config.get_host_nodes(host_name)
+        if (other.role, other.storage_group) == (node.role, node.storage_group)
+    ]
     if replicas and node.role in (Role.ETCD, Role.STORAGE):
         raise InputError(
             f"host {host_name} already runs {replicas[0]}, so its loss would cost two replicas: "
@@ -171,7 +202,8 @@ def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterC
         )
     ports = iter([node.port]) if node.role is Role.GATEWAY else iterate_unused_ports(config, host, accept_any_port)
     domain = next((other.failure_domain for other in config.get_host_nodes(host_name)), host_name)
-    return replace_nodes(config, [_create_node(node.name, node.role, host, domain, ports)])
+    moved = _create_node(node.name, node.role, host, domain, ports)
+    return replace_nodes(config, [replace(moved, storage_group=node.storage_group)])
 
 
 def replace_nodes(config: ClusterConfig, nodes: Sequence[NodeConfig]) -> ClusterConfig:

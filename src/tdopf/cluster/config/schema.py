@@ -3,6 +3,7 @@
 import ipaddress
 from collections import Counter
 from enum import StrEnum
+from functools import cached_property
 from typing import Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
@@ -14,6 +15,9 @@ T = TypeVar("T")
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=64)]
 Hostname = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._:-]+\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+# The storage group that every cluster has. It holds everything except the node voltages in added groups.
+PRIMARY_GROUP = 0
 
 
 class Role(StrEnum):
@@ -58,13 +62,14 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     peer_port: Port | None = None  # etcd members only.
     https: bool = False  # Makes a gateway use HTTPS on loopback too, as it always does elsewhere.
     draining: bool = False  # A draining worker is assigned no feeders.
+    storage_group: Annotated[int, msgspec.Meta(ge=0)] = PRIMARY_GROUP  # The nodes of one group hold the same blobs.
 
     @property
     def address(self) -> Address:
         return Address(self.hostname, self.port)
 
 
-class ClusterConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True):
     cluster_id: str
     revision: int  # Supervisors adopt the highest revision that any of them holds.
     hosts: tuple[HostConfig, ...]
@@ -73,6 +78,16 @@ class ClusterConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
 
     def get_nodes(self, role: Role) -> list[NodeConfig]:
         return [node for node in self.nodes if node.role is role]
+
+    @cached_property
+    def storage_groups(self) -> dict[int, list[NodeConfig]]:
+        groups: dict[int, list[NodeConfig]] = {PRIMARY_GROUP: []}
+        for node in self.get_nodes(Role.STORAGE):
+            groups.setdefault(node.storage_group, []).append(node)
+        return groups
+
+    def get_storage_addresses(self, group: int) -> list[Address]:
+        return [node.address for node in self.storage_groups.get(group, ())]
 
     def get_host_nodes(self, host_name: str) -> list[NodeConfig]:
         return [node for node in self.nodes if node.host == host_name]
@@ -128,6 +143,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
                 problems.append(f"node {node.name}: host {node.host!r} is not listed in hosts")
             if node.role is Role.ETCD and node.peer_port is None:
                 problems.append(f"node {node.name}: an etcd member requires peer_port")
+        for group, nodes in self.storage_groups.items():
+            if group != PRIMARY_GROUP and len(nodes) != (expected_count := len(self.storage_groups[PRIMARY_GROUP])):
+                problems.append(f"storage group {group} has {len(nodes)} nodes; expected {expected_count}")
         return problems
 
 

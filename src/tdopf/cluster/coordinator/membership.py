@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 from weakref import WeakSet
 
-from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.config.schema import PRIMARY_GROUP, Address, ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request, RpcError, UnavailableError
@@ -195,7 +195,7 @@ class Membership:
             self._demote_worker(worker, "cannot load its feeders", _ASSIGNMENT_DEMOTION_SECONDS, _MAX_FAULTY_FRACTION)
 
     def _update_storage_majority(self) -> None:
-        members = [self._members.get(node.name) for node in self.config.get_nodes(Role.STORAGE)]
+        members = [self._members.get(node.name) for node in self.config.storage_groups[PRIMARY_GROUP]]
         reachable_count = sum(not (member and member.has_missed_heartbeat) for member in members)
         if self.has_storage_majority != (reachable_count >= compute_majority(len(members))):
             self.has_storage_majority = not self.has_storage_majority

@@ -49,7 +49,7 @@ class ClusterContext:
 
     @cached_property
     def blobs(self) -> BlobClient:
-        return BlobClient(partial(self._get_addresses, Role.STORAGE), self.rpc)
+        return BlobClient(self.directory.get_config, self.rpc)
 
     async def get_node_statuses(
         self, nodes: Iterable[NodeConfig] | None = None, *, timeout: float = 2.0

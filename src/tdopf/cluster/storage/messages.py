@@ -79,6 +79,11 @@ class ReadReply(msgspec.Struct, frozen=True):
     data: memoryview
 
 
+class LocateReply(msgspec.Struct, frozen=True):
+    held_indices: list[int]  # In the request.
+    group_count: int  # A reader that knows fewer groups cannot conclude that a blob is lost.
+
+
 class NodeTime(msgspec.Struct, frozen=True):
     """A reading of one storage process's monotonic clock."""
 
@@ -99,6 +104,7 @@ WRITE_RESERVED_BLOB = Method("storage.write_reserved_blob", WriteRequest, NoneTy
 WRITE_PART = Method("storage.write_part", PartRequest, NoneType)
 COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
+LOCATE_BLOBS = Method("storage.locate_blobs", list[BlobRef], LocateReply)  # Sent only if there are several groups.
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
 CHECK_WRITABLE = Method("storage.check_writable", NoneType, NoneType)  # Refused while the disk is full.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from tdopf.cluster.config.schema import Address, Role
+from tdopf.cluster.config.schema import Address
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage import messages
 from tdopf.cluster.storage.compaction import run_compaction
@@ -38,13 +38,14 @@ class StorageNode:
         self._start_time = time.monotonic()
         self._pending_write_bytes = 0
 
-    def get_handlers(self) -> Handlers:
+    def get_handlers(self, count_groups: Callable[[], int]) -> Handlers:
         return {
             messages.WRITE_BLOB: self._write_blob,
             messages.WRITE_RESERVED_BLOB: partial(self._write_blob, uses_reserve=True),
             messages.WRITE_PART: self._write_part,
             messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
+            messages.LOCATE_BLOBS: lambda refs: messages.LocateReply(self._list_held_indices(refs), count_groups()),
             messages.REPAIR_BLOB: self._repairer.request_repair,
             PAUSE_BACKGROUND_WORK: self._repairer.gate.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
@@ -111,6 +112,9 @@ class StorageNode:
             return messages.ReadReply(None, memoryview(b""))
         return messages.ReadReply(hash_list, memoryview(data))
 
+    def _list_held_indices(self, refs: list[BlobRef]) -> list[int]:
+        return [index for index, ref in enumerate(refs) if self._store.has_blob(ref)]
+
     async def _retain_blobs(self, refs: list[BlobRef]) -> list[bool]:
         return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])
 
@@ -132,7 +136,8 @@ class StorageNode:
 
 async def run_storage(context: NodeContext) -> None:
     def get_peers() -> list[Address]:
-        return [node.address for node in context.config.get_nodes(Role.STORAGE) if node.name != context.node.name]
+        nodes = context.config.storage_groups[context.node.storage_group]
+        return [node.address for node in nodes if node.name != context.node.name]
 
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
@@ -141,8 +146,9 @@ async def run_storage(context: NodeContext) -> None:
     marks = MarkStore(context.data_directory / "marks-v1")
     repairer = Repairer(store, committer, marks, context.rpc, get_peers)
     node = StorageNode(store, committer, marks, repairer)
+    handlers = node.get_handlers(lambda: len(context.config.storage_groups))
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(context.serve(node.get_handlers(), get_details=node.get_details))
+        tasks.create_task(context.serve(handlers, get_details=node.get_details))
         tasks.create_task(committer.commit_batches())
         tasks.create_task(
             run_compaction(store, repairer.gate, node.is_sweep_finished, settings.repair_interval_seconds)

@@ -10,7 +10,6 @@ from itertools import chain
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.storage.capacity import GrowthEstimator
-from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
@@ -26,6 +25,7 @@ from tdopf.cluster.storage.messages import (
     StorageError,
     merge_marks,
 )
+from tdopf.cluster.storage.replica_group import ReplicaGroup
 from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import Method, Reply, Request
@@ -64,7 +64,7 @@ class Repairer:
         self._marks = marks
         self._rpc = rpc
         self._get_peers = get_peers
-        self._peer_blobs = BlobClient(get_peers, rpc)
+        self._peer_blobs = ReplicaGroup(get_peers, rpc)
         self._had_own_marks = marks.is_persisted
         self._is_requested = asyncio.Event()
         # The state of each bucket in which the peers' additional blobs were all garbage, so it is not listed again.

@@ -12,3 +12,7 @@ class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scrub_interval_seconds: Positive = 3600.0
     scrub_bytes_per_second: Positive = 8e6
     min_free_bytes: int = 256 << 20  # Left for etcd, the marks and the logs.
+    # Store all node voltages of a case in one group, so that losing every disk of a group damages only that group's
+    # cases instead of a part of each. Off because a case then has the bandwidth of one group; turn it on if the groups
+    # were added only for capacity. See journal/storage-groups.md.
+    use_one_group_per_case: bool = False

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
 from tdopf.cluster.config.schema import Address
@@ -33,9 +33,11 @@ class DigestSet:
 class BlobSweep:
     """Created by ``BlobClient.begin_sweep``. ``cutoffs`` has an entry for each replica that is still answering."""
 
-    def __init__(self, rpc: RpcClient, addresses: Sequence[Address], cutoffs: dict[Address, NodeTime]) -> None:
+    def __init__(
+        self, rpc: RpcClient, get_addresses: Callable[[], Sequence[Address]], cutoffs: dict[Address, NodeTime]
+    ) -> None:
         self._rpc = rpc
-        self._addresses = addresses
+        self._get_addresses = get_addresses
         self._cutoffs = cutoffs
 
     async def delete_unreferenced(self, live_digests: DigestSet) -> int:
@@ -50,14 +52,14 @@ class BlobSweep:
     async def find_missing_digests(self, live_digests: DigestSet) -> set[str]:
         """Return the digests that every replica is known to lack."""
         missing: set[str] = set()
-        if len(self._cutoffs) == len(self._addresses):
+        if self._cutoffs.keys() == set(self._get_addresses()):
             with suppress(RpcError):
                 for bucket in range(BUCKET_COUNT):
                     missing |= await self._find_missing_in_bucket(bucket, live_digests.decode_bucket(bucket))
         return missing
 
     async def _find_missing_in_bucket(self, bucket: int, digests: set[str]) -> set[str]:
-        for address in self._addresses:
+        for address in self._cutoffs:
             if digests:
                 refs = await self._rpc.call(address, LIST_BUCKET, bucket, timeout=_TIMEOUT_SECONDS)
                 digests.difference_update(ref.digest for ref in refs)

@@ -11,7 +11,7 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
-from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION
+from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION, GET_FORMAT_VERSION
 from tdopf.cluster.transport.method import RpcError
 from tdopf.model.errors import InputError
 
@@ -66,17 +66,35 @@ async def apply_edited_config(context: ClusterContext) -> list[str]:
 
 def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
     """Refuse a change after which a majority of replicas might lack an acknowledged write."""
-    for role in (Role.ETCD, Role.STORAGE):
-        before, after = ({(node.name, node.host) for node in config.get_nodes(role)} for config in (current, updated))
+    replica_sets = [(Role.ETCD, current.get_nodes(Role.ETCD), updated.get_nodes(Role.ETCD))]
+    for group, nodes in current.storage_groups.items():
+        replica_sets.append((Role.STORAGE, nodes, updated.storage_groups.get(group, [])))
+    for role, current_nodes, updated_nodes in replica_sets:
+        before, after = ({(node.name, node.host) for node in nodes} for nodes in (current_nodes, updated_nodes))
         if dict(before).keys() != dict(after).keys():
             raise InputError(f"the {role} nodes {sorted(dict(before))} can be moved, but not added, removed or renamed")
         if len(after - before) > 1:
             raise InputError(f"move one {role} node at a time, not {len(after - before)}")
 
 
+async def _require_upgraded_hosts(context: ClusterContext, config: ClusterConfig) -> None:
+    """A release that lacks ``GET_FORMAT_VERSION`` reads only the primary storage group."""
+    calls = [
+        context.rpc.call(host.address, GET_FORMAT_VERSION, None, timeout=_TIMEOUT_SECONDS) for host in config.hosts
+    ]
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    if names := [host.name for host, reply in zip(config.hosts, replies, strict=True) if not isinstance(reply, int)]:
+        raise InputError(
+            f"hosts {', '.join(names)} are unreachable, or run a tdopf release without storage groups: "
+            "start, upgrade or remove them before adding the first group"
+        )
+
+
 async def _distribute_config(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> list[str]:
     check_transition(current, updated)
     validate_settings(updated)
+    if len(current.storage_groups) == 1 < len(updated.storage_groups):
+        await _require_upgraded_hosts(context, current)
     updated = replace(updated, revision=current.revision + 1)
     context.directory.write_config(updated)
     addresses = {host.name: host.address for host in (*current.hosts, *updated.hosts)}

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, ClockKeeper
 from tdopf.cluster.runtime.context import ClusterContext
@@ -69,6 +70,7 @@ class Supervisor:
             messages.GET_PROCESSES: lambda _: list(self._states.values()),
             messages.STOP_NODE: lambda name: self._set_stopped_names(self._stopped_names | {name}),
             messages.START_NODE: lambda name: self._set_stopped_names(self._stopped_names - {name}),
+            messages.GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),

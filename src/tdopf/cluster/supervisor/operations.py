@@ -59,11 +59,20 @@ async def move_node(context: ClusterContext, node_name: str, host_name: str) -> 
     return await update_config(context, lambda config: layout.move_node(config, node_name, host_name))
 
 
+async def add_storage_group(context: ClusterContext, host_names: Sequence[str] = ()) -> None:
+    """Return once the new group's nodes serve."""
+    await update_config(
+        context, lambda config: layout.add_storage_group(config, host_names, _select_port_filter(config.hosts))
+    )
+    groups = context.config.storage_groups
+    await wait_until_ready(context, groups[max(groups)])
+
+
 async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Sequence[str] = ()) -> None:
     """Give each named host (by default, all) ``worker_count`` workers. Surplus ones are drained, then removed."""
     await pull_config(context)
     hosts = [context.config.get_host(name) for name in host_names] or context.config.hosts
-    port_filter = is_port_free if all(is_loopback(host.hostname) for host in hosts) else layout.accept_any_port
+    port_filter = _select_port_filter(hosts)
 
     def scale_workers(config: ClusterConfig) -> ClusterConfig:
         for host in hosts:
@@ -90,6 +99,10 @@ async def _wait_until_drained(context: ClusterContext, workers: list[NodeConfig]
         if not any(status and status.details.get("feeder_count") for status in statuses.values()):
             return
         await asyncio.sleep(_POLL_SECONDS)
+
+
+def _select_port_filter(hosts: Sequence[HostConfig]) -> layout.PortFilter:
+    return is_port_free if all(is_loopback(host.hostname) for host in hosts) else layout.accept_any_port
 
 
 def _get_supervisor(context: ClusterContext, node_name: str) -> Address:

@@ -45,6 +45,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     restart_count: int
     problem: str
     details: dict[str, Any]
+    storage_group: int | None  # None for the other roles.
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -154,4 +155,5 @@ def _build_report(node: NodeConfig, process: ProcessState | None, status: NodeSt
         restart_count=process.restart_count,
         problem="copying from the other replicas" if status and status.details.get("is_copying") else process.problem,
         details=status.details if status else {},
+        storage_group=node.storage_group if node.role is Role.STORAGE else None,
     )

@@ -32,6 +32,7 @@ from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK, Backg
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers
+from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.cluster.worker.liveness import HangDetector
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
@@ -196,4 +197,8 @@ async def run_worker(context: NodeContext) -> None:
     _lower_cpu_priority(context)
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     worker = Worker(context.rpc, context.blobs, _get_study_memory_bytes(context))
-    await context.serve(worker.get_handlers(), get_details=worker.get_details)
+    worker_index = [node.name for node in context.config.get_nodes(Role.WORKER)].index(context.node.name)
+    await run_until_first_completes(
+        context.serve(worker.get_handlers(), get_details=worker.get_details),
+        context.blobs.sharded.keep_connected(worker_index),
+    )

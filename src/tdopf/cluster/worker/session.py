@@ -233,7 +233,7 @@ class Session:
 
         async def upload_outputs(outputs: list[tuple[FeederResult, bytes, float]]) -> FinalizedFeeders:
             results, node_parts, cpu_seconds = zip(*outputs, strict=True)
-            blob = await self._blobs.put(b"".join(node_parts)) if task.stores_nodes else None
+            blob = await self._blobs.sharded.put(b"".join(node_parts), self.tag.case_id) if task.stores_nodes else None
             return FinalizedFeeders(blob, list(results), list(cpu_seconds))
 
         feeder_count, uploads = len(request.feeder_indices), []

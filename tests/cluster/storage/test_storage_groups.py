@@ -1,0 +1,152 @@
+import asyncio
+import os
+from collections import Counter
+from contextlib import asynccontextmanager
+
+import pytest
+from msgspec.structs import replace
+
+from tdopf.cluster.config import layout
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import BULK_CHANNEL, BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.sharding import rank_groups
+from tdopf.cluster.storage.sweep import DigestSet
+from tdopf.cluster.supervisor.config_exchange import check_transition
+from tdopf.cluster.supervisor.operations import add_storage_group
+from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.formats.codec import encode_value
+from tdopf.model.errors import InputError
+from testbed.cluster import start_cluster, wait_until_async
+from testbed.deployment import start_deployment
+from tests.cluster.conftest import FREQUENT_REPAIR
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("groups"), roles=[Role.STORAGE], settings=FREQUENT_REPAIR) as cluster:
+        for _ in range(2):
+            cluster.run(add_storage_group)
+        yield cluster
+
+
+@pytest.fixture
+def without_hedging(monkeypatch):
+    monkeypatch.setattr("tdopf.cluster.storage.sharding._HEDGE_SECONDS", 60.0)
+
+
+def list_holding_groups(cluster, ref):
+    """Return the group of each node that has a copy."""
+    nodes = cluster.config.get_nodes(Role.STORAGE)
+    return [node.storage_group for node in nodes if cluster.get_blob_copy(node.name, ref).exists()]
+
+
+@asynccontextmanager
+async def connect_writer(blobs, writer_index):
+    task = asyncio.create_task(blobs.sharded.keep_connected(writer_index))
+    await asyncio.sleep(0)
+    try:
+        yield blobs.sharded
+    finally:
+        await cancel_tasks([task])
+
+
+async def put_as_writer(context, writer_index, data, config=None):
+    async with connect_writer(BlobClient(lambda: config or context.config, context.rpc), writer_index) as blobs:
+        return await blobs.put(data, "case")
+
+
+def plan_hosts(host_count):
+    hosts = [layout.parse_host(f"h{index}=127.0.0.{index + 1}") for index in range(host_count)]
+    return layout.plan_deployment(hosts, 1, replica_count=3, gateway_port=7380)
+
+
+def test_writers_of_a_failed_group_spread_evenly_over_the_others():
+    rankings = [rank_groups([1, 2, 3, 4], index) for index in range(24)]
+    assert all(sorted(ranking) == [1, 2, 3, 4] for ranking in rankings)
+    assert list(Counter(tuple(ranking[:2]) for ranking in rankings).values()) == [2] * 12
+
+
+def test_groups_are_added_on_the_emptiest_hosts_and_keep_their_nodes():
+    initial = plan_hosts(6)
+    assert b"storage_group" not in encode_value(initial)  # The previous release decodes it.
+    config = layout.add_storage_group(initial)
+    assert [node.host for node in config.storage_groups[1]] == ["h3", "h4", "h5"]
+    check_transition(initial, config)
+    check_transition(config, layout.move_node(config, "storage-3", "h0"))
+    with pytest.raises(InputError, match="already runs storage-4"):
+        layout.move_node(config, "storage-3", "h4")
+    with pytest.raises(InputError, match="requires 3 different hosts"):
+        layout.add_storage_group(config, ["h1", "h1", "h2"])
+    swapped = [replace(config.get_node("storage-0"), storage_group=1), replace(config.nodes[-1], storage_group=0)]
+    assert layout.replace_nodes(config, swapped[:1]).find_problems() == ["storage group 1 has 4 nodes; expected 2"]
+    for updated in (initial, layout.replace_nodes(config, swapped)):
+        with pytest.raises(InputError, match="not added, removed or renamed"):
+            check_transition(config, updated)
+
+
+def test_first_group_requires_every_host_to_confirm_its_release(tmp_path):
+    with start_deployment(tmp_path, "abcd", roles=[Role.STORAGE]) as cluster:
+        cluster.get_host("c").stop()
+        with pytest.raises(InputError, match=r"hosts c.* are unreachable, or run a tdopf release without"):
+            cluster.run(lambda context: add_storage_group(context, ["a", "b", "d"]))
+        assert len(cluster.config.storage_groups) == 1
+
+
+async def test_writer_connects_to_its_own_group_before_any_write(context):
+    async with connect_writer(context.blobs, 1):
+        channels = await wait_until_async(lambda: context.rpc._current_channels)
+        assert set(channels) == {(address, BULK_CHANNEL) for address in context.config.get_storage_addresses(2)}
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_blobs_are_striped_read_repaired_and_collected_within_their_groups(cluster, context):
+    blobs = [os.urandom(1000) for _ in range(3)]
+    refs = [await context.blobs.put(blobs[0])] + [await put_as_writer(context, i, blobs[i + 1]) for i in range(2)]
+    cluster.stop_node("storage-4")
+    cluster.erase_disk("storage-4")
+    cluster.start_node("storage-4")
+    await wait_until_async(lambda: [list_holding_groups(cluster, ref) for ref in refs] == [[0] * 3, [1] * 3, [2] * 3])
+    assert await context.blobs.sharded.get_many(refs * 2) == blobs * 2
+    assert await context.blobs.sharded.get_range(refs[2], 5, 10) == blobs[2][5:15]
+
+    sweep, live_digests = await context.blobs.begin_sweep(0), DigestSet()
+    live_digests.add_blobs(refs[:2])
+    await sweep.delete_unreferenced(live_digests)
+    assert [list_holding_groups(cluster, ref) for ref in refs] == [[0] * 3, [1] * 3, []]
+    live_digests.add_blobs(refs)
+    assert await sweep.find_missing_digests(live_digests) == {refs[2].digest}
+    with pytest.raises(BlobNotFoundError):
+        await context.blobs.sharded.get(refs[2])
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_one_group_per_case_is_a_setting(cluster, context):
+    config = layout.merge_settings(context.config, {"storage": {"use_one_group_per_case": True}})
+    refs = [await put_as_writer(context, index, os.urandom(100), config) for index in range(2)]
+    assert len({group for ref in refs for group in list_holding_groups(cluster, ref)}) == 1
+
+
+@pytest.mark.parametrize("fault", ["stop_node", "pause_node"])
+async def test_write_moves_on_from_groups_without_a_majority(cluster, context, fault):
+    for name in ("storage-3", "storage-4", "storage-6", "storage-7"):
+        getattr(cluster, fault)(name)
+    data = os.urandom(100)
+    ref = await put_as_writer(context, 0, data)
+    assert list_holding_groups(cluster, ref).count(0) >= 2
+    assert await context.blobs.sharded.get(ref) == data
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_blob_in_an_unknown_or_unreachable_group_is_unavailable_but_not_lost(cluster, context):
+    ref = await put_as_writer(context, 1, os.urandom(100))
+    names = [node.name for node in context.config.storage_groups[2]]
+    stale_config = layout.remove_nodes(context.config, names)
+    with pytest.raises(StorageUnavailableError, match="lacks a newer storage group"):
+        await BlobClient(lambda: stale_config, context.rpc).sharded.get(ref)
+    for name in names:
+        cluster.stop_node(name)
+    with pytest.raises(StorageUnavailableError):
+        await context.blobs.sharded.get(ref)
