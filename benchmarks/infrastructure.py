@@ -100,6 +100,16 @@ def measure_result_transfer(cluster):
     print_durations("80 MB in 32 parts, majority fsynced", durations)
 
 
+def measure_refill(cluster):
+    cluster.stop_node("storage-0")
+    cluster.erase_disk("storage-0")
+    start, node = time.perf_counter(), cluster.config.get_node("storage-0")
+    cluster.start_node(node.name)
+    while not ((status := cluster.run(lambda each: each.get_node_statuses([node]))[node.name]) and status.is_ready):
+        time.sleep(0.1)
+    print_durations(f"refill of an empty node, {status.details['blob_count']} blobs", [time.perf_counter() - start])
+
+
 async def measure_longest_stall(operation, is_finished):
     longest, last_success = 0.0, time.perf_counter()
     while not is_finished.is_set():
@@ -156,6 +166,7 @@ def main(worker_count, failover):
         models = [os.urandom(200_000) for _ in range(2400)]
         durations = cluster.run(lambda context: time_operation(lambda _: context.blobs.put_many(models), 1))
         print_durations("2,400 blobs of 200 kB, majority fsynced", durations)
+        measure_refill(cluster)
         if failover:
             cluster.run(lambda context: measure_failover(cluster, context, pause=False))
             cluster.run(lambda context: measure_failover(cluster, context, pause=True))
