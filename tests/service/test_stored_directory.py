@@ -1,6 +1,7 @@
 """Compatibility with the data directories of other format versions."""
 
 import json
+import tarfile
 
 import msgspec
 import pytest
@@ -9,7 +10,7 @@ from tdopf.api.types import Case, GridPolicy
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.etcd.versions import EtcdVersion
-from testbed.cluster import wait_until
+from testbed.cluster import start_cluster, wait_until
 from testbed.service import format_interval, publish_forecast, run_tdopf, wait_for_result, write_grid
 from tests.support.stored_directory import ARCHIVE_DIRECTORY, GRID_NAME, read_contents, start_archived_cluster
 
@@ -57,6 +58,18 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         publish_forecast(client, GRID_NAME, 4, client.read_forecast(GRID_NAME, first_case.case_id))
         replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
         assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)
+
+
+def test_backup_of_version_2_restores_into_a_cluster_with_storage_groups(tmp_path):
+    with tarfile.open(ARCHIVE_DIRECTORY.parent / "backups" / "version-2.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with start_cluster(tmp_path) as cluster, Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
+        run_tdopf("cluster", "add-storage-group", "--data-dir", cluster.path)
+        run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        assert [case["status"] for case in read_contents(client)["cases"]] == ["published"] * 2
+        case = client.get_case(GRID_NAME, format_interval(1))
+        result = publish_forecast(client, GRID_NAME, 2, client.read_forecast(GRID_NAME, case.case_id))
+        assert result.summary.objective == pytest.approx(case.objective, rel=1e-4)
 
 
 @pytest.mark.parametrize("command", ["cluster up", "cluster status", "node"])

@@ -9,6 +9,7 @@ import hashlib
 import json
 import tarfile
 import tempfile
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -17,6 +18,7 @@ import msgspec
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION, ClusterDirectory
 from tdopf.cluster.config.provisioning import initialize_single_host
+from tdopf.cluster.supervisor.operations import add_storage_group
 from tdopf.cluster.supervisor.ports import reserve_gateway_port, sample_gateway_ports
 from testbed.cluster import RunningCluster, start_cluster
 from testbed.service import (
@@ -70,7 +72,7 @@ def start_archived_cluster(archive_path, output_directory):
             cluster.destroy()
 
 
-def _store_cases(client, grid_directory):
+def _store_cases(cluster, client, grid_directory):
     # A ramp limit makes each result store its initial state. This one never binds.
     write_grid(grid_directory, GRID_NAME, generator_ramps="ramps.csv")
     (grid_directory / "ramps.csv").write_text("element,ramp_mw\ngen.*,1000\n")
@@ -78,13 +80,15 @@ def _store_cases(client, grid_directory):
     client.update_policy(GRID_NAME, is_priority=False)
     publish_forecast(client, GRID_NAME, 0, encode_forecast(0.9))
     assert run_forecast(client, GRID_NAME, 1, INFEASIBLE_FORECAST).status == "failed"
+    cluster.run(add_storage_group)
+    time.sleep(2.0)  # Workers read the configuration once a second.
     publish_forecast(client, GRID_NAME, 2, encode_forecast(1.0))
     wait_for_result(client, client.submit_study(GRID_NAME, encode_forecast(0.8)))
 
 
 def _normalize_member(member):
-    """Drop the owner, the modification time, and the spare log segment that etcd preallocates."""
-    if member.name.endswith(".tmp"):
+    """Drop the owner, the modification time, and etcd's spare log segment and replaced directories."""
+    if member.name.endswith((".tmp", "/replaced")):
         return None
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
@@ -95,7 +99,7 @@ def write_archive(archive_path):
         directory, root = cluster.directory, cluster.path.parent
         expected_path = root / "expected.json"
         with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
-            _store_cases(client, root / "grid")
+            _store_cases(cluster, client, root / "grid")
             expected_path.write_text(json.dumps(read_contents(client), indent=2))
         cluster.stop()
         with tarfile.open(archive_path, "x:xz") as archive:

@@ -146,11 +146,12 @@ class SegmentLog:
 
     def drop_missing_segments(self) -> None:
         """Remove the blobs of externally deleted files from the index, so that repair copies them again."""
+        expected_numbers = set(self._segments)
+        missing_numbers = expected_numbers.difference(self._list_numbers(SEGMENT_SUFFIX))
+        if self._blob_file_directory.exists():
+            missing_numbers.discard(_BLOB_FILES)
         with self.write_lock:
-            numbers = set(self._list_numbers(SEGMENT_SUFFIX))
-            if self._blob_file_directory.exists():
-                numbers.add(_BLOB_FILES)
-            for number in self._segments.keys() - numbers:
+            for number in missing_numbers & self._segments.keys():
                 logger.error("a segment file is missing", extra={"segment_number": number})
                 for location in self._iterate_locations(number):
                     self.delete_blob(location.ref)
@@ -277,8 +278,11 @@ class SegmentLog:
                 yield location
 
     def _list_numbers(self, suffix: str) -> list[int]:
-        paths = self.directory.iterdir() if self.directory.exists() else ()
-        return sorted(int(path.stem) for path in paths if path.suffix == suffix and path.stem.isdecimal())
+        if not self.directory.exists():
+            return []
+        with os.scandir(self.directory) as entries:
+            stems = [entry.name.removesuffix(suffix) for entry in entries if entry.name.endswith(suffix)]
+        return sorted(int(stem) for stem in stems if stem.isdecimal())
 
     def _get_segment_path(self, number: int) -> Path:
         return self.directory / f"{number:010d}{SEGMENT_SUFFIX}"
