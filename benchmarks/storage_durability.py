@@ -15,6 +15,7 @@ from pathlib import Path
 import click
 
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.storage.replica_group import ReplicaGroup
 from tdopf.cluster.storage.sweep import DigestSet
@@ -22,34 +23,37 @@ from tdopf.cluster.supervisor.local_cluster import run_with_context
 from tdopf.cluster.transport.tasks import map_concurrently
 
 BLOB_SIZE_WEIGHTS = {100: 300, 5000: 300, 60_000: 380, 600_000: 18, 6_000_000: 2}
-WRITERS_PER_GROUP = 16
-GRACE_SECONDS = 20.0  # Exceeds the timeout of a write.
-SWEEP_PERIOD_SECONDS = 3.0
-DELETED_FRACTION = 0.15  # Of the saved blobs, in each sweep.
+WRITERS_PER_GROUP = 3
+READERS_PER_GROUP = 32
+SWEEP_PERIOD_SECONDS = 1.0
+DELETED_FRACTION = 0.3  # Of the saved blobs, in each sweep.
 
 
 class GroupLoad:
     def __init__(self, context, number):
         self.number = number
         self.group = ReplicaGroup(lambda: context.config.get_storage_addresses(number), context.rpc)
-        self.saved = set()
+        self.saved, self.pending = set(), set()
         self.counts = Counter(lost=0)
 
     async def write_blobs(self, deadline):
         while time.monotonic() < deadline:
             (size,) = random.choices(list(BLOB_SIZE_WEIGHTS), list(BLOB_SIZE_WEIGHTS.values()))
+            data = os.urandom(size)
+            self.pending.add(ref := compute_blob_ref(data))
             try:
-                ref = await self.group.put(os.urandom(size))
+                await self.group.put(data)
                 self.saved.add(ref)
                 self.counts.update(acknowledged=1, acknowledged_bytes=size)
             except StorageUnavailableError:
                 self.counts["failed"] += 1
                 await asyncio.sleep(0.2)
+            self.pending.remove(ref)
 
     async def release_blobs(self, fraction):
         """Read a sample of the saved blobs back, and leave them to the next sweep."""
         refs = random.sample(list(self.saved), int(fraction * len(self.saved)))
-        await map_concurrently(self._release_blob, refs, WRITERS_PER_GROUP)
+        await map_concurrently(self._release_blob, refs, READERS_PER_GROUP)
 
     async def _release_blob(self, ref):
         try:
@@ -66,9 +70,9 @@ async def sweep_periodically(context, loads, deadline):
     while time.monotonic() < deadline:
         await asyncio.sleep(SWEEP_PERIOD_SECONDS)
         await asyncio.gather(*(load.release_blobs(DELETED_FRACTION) for load in loads))
-        sweep, live_digests = await context.blobs.begin_sweep(GRACE_SECONDS), DigestSet()
+        sweep, live_digests = await context.blobs.begin_sweep(grace_seconds=0.0), DigestSet()
         for load in loads:
-            live_digests.add_blobs(load.saved)
+            live_digests.add_blobs(load.saved | load.pending)
         print(f"a sweep deleted {await sweep.delete_unreferenced(live_digests)} blobs", flush=True)
 
 

@@ -149,9 +149,10 @@ class BlobStore:
         return self._tombstones.list_digests(bucket)
 
     def _delete_unused_blobs(self, bucket: int, live_digests: Set[str], cutoff_time: float) -> Iterator[str]:
-        for ref in self.log.index.list_bucket(bucket):
-            if ref.digest not in live_digests:
-                with self.log.write_lock, self._use_lock:
+        unreferenced = [ref for ref in self.log.index.list_bucket(bucket) if ref.digest not in live_digests]
+        with self.log.write_lock:  # Taken once, because each acquisition may wait for a commit.
+            for ref in unreferenced:
+                with self._use_lock:
                     if self._use_times.get(ref.digest, self._default_use_time) < cutoff_time:
                         self.log.delete_blob(ref)
                         yield ref.digest
