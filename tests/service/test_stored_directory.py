@@ -30,8 +30,8 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         start_archived_cluster(archive_path, tmp_path) as cluster,
         Client(cluster.urls, cluster.tokens.admin, timeout=60) as client,
     ):
-        expected = json.loads((tmp_path / "expected.json").read_text())
-        assert [case["status"] for case in expected["cases"]] == ["published", "failed", "published", "published"]
+        expected = {"batches": {}} | json.loads((tmp_path / "expected.json").read_text())
+        assert [case["status"] for case in expected["cases"][:4]] == ["published", "failed", "published", "published"]
         expected["cases"] = [add_default_fields(case, Case) for case in expected["cases"]]
         expected["policy"] = add_default_fields(expected["policy"], GridPolicy)
         assert read_contents(client) == expected

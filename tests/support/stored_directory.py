@@ -45,6 +45,7 @@ def read_contents(client):
         "policy": client.get_grid(GRID_NAME).policy,
         "models": client.list_model_versions(GRID_NAME),
         "cases": cases,
+        "batches": {batch.batch_id: batch.finished_count for batch in client.list_batches(GRID_NAME)},
         "latest_digest": client.get_latest(GRID_NAME).digest,
         "file_digests": {name: hashlib.sha256(data).hexdigest() for name, data in files.items()},
     }
@@ -84,6 +85,7 @@ def _store_cases(cluster, client, grid_directory):
     time.sleep(2.0)  # Workers read the configuration once a second.
     publish_forecast(client, GRID_NAME, 2, encode_forecast(1.0))
     wait_for_result(client, client.submit_study(GRID_NAME, encode_forecast(0.8)))
+    client.wait_for_batch(client.submit_batch(GRID_NAME, [encode_forecast(0.85)]))
 
 
 def _normalize_member(member):
