@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.messages import BULK_CHANNEL, BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.messages import BULK_CHANNEL, CHECK_WRITABLE, BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.storage.sharding import rank_groups
 from tdopf.cluster.storage.sweep import DigestSet
 from tdopf.cluster.supervisor.config_exchange import check_transition
@@ -105,6 +105,8 @@ async def test_writer_connects_to_its_own_group_before_any_write(context):
 async def test_blobs_are_striped_read_repaired_and_collected_within_their_groups(cluster, context):
     blobs = [os.urandom(1000) for _ in range(3)]
     refs = [await context.blobs.put(blobs[0])] + [await put_as_writer(context, i, blobs[i + 1]) for i in range(2)]
+    for node in context.config.get_nodes(Role.STORAGE):  # A write that arrives after the cutoff is spared.
+        await context.rpc.call(node.address, CHECK_WRITABLE, None, timeout=60, channel=BULK_CHANNEL)
     cluster.stop_node("storage-4")
     cluster.erase_disk("storage-4")
     cluster.start_node("storage-4")
