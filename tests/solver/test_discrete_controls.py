@@ -14,12 +14,12 @@ from tdopf.local.verify import verify_result
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
-from tdopf.solver.protocol import Reply
+from tdopf.solver.protocol import Action, Reply
 from tdopf.solver.warmup import load_kernels
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.grids import write_grid_directory
 from testbed.secondary_costs import count_device_steps, set_secondary_cost_scale
-from tests.support.solving import select_feeder
+from tests.support.solving import RecordingPool, select_feeder
 
 # The feeder, the devices that may move, and the move limits of taps and capacitors.
 CASES = {
@@ -137,6 +137,15 @@ def test_moves_never_cost_more_than_holding_at_another_bus_voltage(tmp_path, see
     grid = read_tap_changer_grid(tmp_path, seed)
     held, optimized = (solve_grid(grid, create_forecast(grid, hold=np.full(2, x)), process_count=1) for x in (1.0, 0.0))
     assert compute_total_cost(optimized) <= (1 + 1e-7) * compute_total_cost(held)
+
+
+def test_moves_that_pay_at_every_bus_voltage_are_not_compared_with_holding(grid):
+    """A capacitor's saving does not depend on the bus voltage."""
+    grid = enable_discrete_controls(set_secondary_cost_scale(select_feeder(grid, "regulators"), 0), max_tap_moves=0)
+    pool = RecordingPool(grid)
+    pool.solve_grid()
+    assert pool.exchanges[-1][2][0, Reply.MOVED_DEVICE_COUNT] > 0
+    assert all(command.parameters[0] != Action.HOLD for command, *_ in pool.exchanges)
 
 
 def test_each_step_adds_its_operation_cost(grid):

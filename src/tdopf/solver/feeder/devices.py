@@ -27,9 +27,9 @@ class DeviceRange:
         self.step_counts: list[float] = step_counts.tolist()  # From the present setting, which may not be whole.
         self.present = int(step_counts.argmin())
 
-    def list_nearest_positions(self, value: float) -> list[int]:
-        """Return the two positions whose control values are nearest to ``value``, the nearer first."""
-        return sorted(range(len(self.values)), key=lambda position: abs(self.values[position] - value))[:2]
+    def find_nearest_position(self, value: float) -> int:
+        distances = [abs(each - value) for each in self.values]
+        return distances.index(min(distances))
 
 
 def count_relaxed_devices(subproblem: Subproblem) -> int:
@@ -38,35 +38,41 @@ def count_relaxed_devices(subproblem: Subproblem) -> int:
     return sum(controls[index]["lower"] < controls[index]["upper"] for index in indices)
 
 
+def compute_relaxed_move_cost(subproblem: Subproblem) -> float:
+    first = subproblem.first_ratio
+    controls, values = subproblem.problem.controls[first:], subproblem.iterate.control[first:]
+    costs = controls["constant_cost"] + (controls["linear_cost"] + controls["quadratic_cost"] * values) * values
+    return float(costs @ (controls["lower"] < controls["upper"]))
+
+
 def fix_device(subproblem: Subproblem, device: int, value: float) -> None:
     index = subproblem.first_ratio + device
     control = subproblem.problem.controls[index]
     control["lower"] = control["upper"] = subproblem.iterate.control[index] = value
 
 
-def hold_devices(subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions) -> None:
+def hold_devices(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> None:
     """Fix each device at the allowed whole setting nearest to its present one."""
-    for index, device in enumerate(devices):
-        device_range = DeviceRange(device, conditions)
-        fix_device(subproblem, index, device_range.values[device_range.present])
+    for device, device_range in enumerate(ranges):
+        fix_device(subproblem, device, device_range.values[device_range.present])
 
 
 class DeviceMoves(NamedTuple):
+    """The columns of ``Reply`` from MOVED_DEVICE_COUNT."""
+
     device_count: float = 0.0
-    operation_cost: float = 0.0  # Scaled.
+    operation_cost: float = 0.0
+    smallest_gain: float = 0.0
 
 
-def measure_device_moves(
-    subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions
-) -> DeviceMoves:
-    """Compare the fixed devices' positions with those of ``hold_devices``."""
-    device_count, step_count = 0, 0.0
-    for device, value in zip(devices, subproblem.iterate.control[subproblem.first_ratio :].tolist(), strict=True):
-        device_range = DeviceRange(device, conditions)
-        position = device_range.list_nearest_positions(value)[0]
+def count_device_moves(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> tuple[float, float]:
+    """Return how many fixed devices differ from the positions of ``hold_devices``, and by how many steps."""
+    device_count = step_count = 0.0
+    for device_range, value in zip(ranges, subproblem.iterate.control[subproblem.first_ratio :].tolist(), strict=True):
+        position = device_range.find_nearest_position(value)
         device_count += position != device_range.present
         step_count += device_range.step_counts[position] - device_range.step_counts[device_range.present]
-    return DeviceMoves(device_count, subproblem.price_scale * conditions.device_operation_cost * step_count)
+    return device_count, step_count
 
 
 def find_held_devices(devices: Sequence[Device], conditions: FeederConditions, policy: DevicePolicy) -> BoolArray:

@@ -1,15 +1,16 @@
-"""Whole positions that satisfy linearized limits, by a beam search.
+"""Whole positions that satisfy linearized limits.
 
 Where the feasible band is narrower than a step, the feasible positions are isolated, and single steps miss them.
-SciPy's mixed-integer solver would be exact, but it hangs in a process that was forked after its threads started.
 """
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.arrays import FloatArray, IntegerArray, compute_offsets
+from tdopf.solver.feeder.beam_search import minimize_maximum
 from tdopf.solver.options import SolverOptions
 
 StepBounds = tuple[IntegerArray, IntegerArray]  # Per device, the lowest step count and the highest; 0 is between.
+_STEP_PENALTY_PU = 1e-9  # Only breaks ties.
 
 
 def find_feasible_steps(
@@ -36,15 +37,9 @@ def find_feasible_steps(
 def _search_beam(
     slack: FloatArray, gain: FloatArray, bounds: StepBounds, sufficient_margin: float, width: int
 ) -> IntegerArray:
-    """Fix one device at a time, and keep the ``width`` choices with the largest upper bound on their margin."""
-    largest_change = np.maximum(gain * bounds[0], gain * bounds[1])
-    # Per choice and limit: its value if each device that is not yet fixed did what is best for that limit.
-    values, steps = (slack + largest_change.sum(axis=1))[None], np.zeros((1, 0), np.int64)
-    for device, (lowest, highest) in enumerate(zip(*bounds, strict=True)):
-        counts = np.arange(lowest, highest + 1)
-        changes = np.outer(counts, gain[:, device]) - largest_change[:, device]
-        values = (values[:, None] + changes).reshape(-1, len(slack))
-        steps = np.column_stack([np.repeat(steps, len(counts), axis=0), np.tile(counts, len(steps))])
-        kept = np.lexsort([abs(steps).sum(axis=1), -np.minimum(values.min(axis=1), sufficient_margin)])[:width]
-        values, steps = values[kept], steps[kept]
-    return steps[0]
+    counts = bounds[1] - bounds[0] + 1
+    steps = np.concatenate(list(map(np.arange, bounds[0], bounds[1] + 1)))[:, None]
+    # The sufficient margin is a further limit, which no device changes.
+    terms = _STEP_PENALTY_PU * abs(steps) - steps * np.vstack([gain, np.zeros(len(counts))]).T.repeat(counts, axis=0)
+    offsets = compute_offsets(counts).astype(np.int64)
+    return bounds[0] + minimize_maximum(-np.append(slack, sufficient_margin), terms, offsets, width)[0]

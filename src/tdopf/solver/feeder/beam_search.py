@@ -1,0 +1,47 @@
+"""Whole positions that minimize the largest of several separable functions, by a beam search.
+
+SciPy's mixed-integer solver would be exact, but it hangs in a process that was forked after its threads started.
+"""
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.solver.linalg.compilation import compile_kernel
+
+
+@compile_kernel
+def minimize_maximum(
+    constants: FloatArray, terms: FloatArray, offsets: IntegerArray, width: int
+) -> tuple[IntegerArray, float]:
+    """Choose one row of ``terms`` per device, to minimize the largest element of ``constants`` plus those rows.
+
+    Return the rows' indices, each counted from its device's entry in ``offsets``, and that element. Devices are fixed
+    in order, and after each the ``width`` choices with the smallest lower bound are kept.
+    """
+    device_count, function_count = len(offsets) - 1, len(constants)
+    # Per choice and function: its value if each device that is not yet fixed did what is best for that function.
+    values, smallest = np.empty((2, width, function_count)), np.full((device_count, function_count), np.inf)
+    for function in range(function_count):
+        values[0, 0, function] = constants[function]
+        for device in range(device_count):
+            for row in range(offsets[device], offsets[device + 1]):
+                smallest[device, function] = min(smallest[device, function], terms[row, function])
+            values[0, 0, function] += smallest[device, function]
+    kept, kept_count = np.empty((device_count, width), np.int64), 1
+    for device in range(device_count):
+        rows, old, new = terms[offsets[device] : offsets[device + 1]], values[device % 2], values[1 - device % 2]
+        bounds = np.full(kept_count * len(rows), -np.inf)
+        for choice in range(len(bounds)):
+            parent, row = divmod(choice, len(rows))
+            for function in range(function_count):
+                value = old[parent, function] + (rows[row, function] - smallest[device, function])
+                bounds[choice] = max(bounds[choice], value)
+        kept_count = min(len(bounds), width)
+        for rank, choice in enumerate(np.argsort(bounds, kind="mergesort")[:width]):
+            kept[device, rank], (parent, row) = choice, divmod(choice, len(rows))
+            for function in range(function_count):
+                new[rank, function] = old[parent, function] + (rows[row, function] - smallest[device, function])
+    positions, rank = np.empty(device_count, np.int64), 0
+    for device in range(device_count - 1, -1, -1):
+        rank, positions[device] = divmod(kept[device, rank], offsets[device + 1] - offsets[device])
+    return positions, values[device_count % 2, 0].max()
