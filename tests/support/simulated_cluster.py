@@ -316,6 +316,7 @@ class SimulatedLeader:
                     Finalize(100.0, keeps_warm_start=not pool.attempts[0].tag.is_study), np.ones(len(replies))
                 )
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
+            self.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
             monitor.cancel()
             pool.close()

@@ -59,7 +59,7 @@ async def test_silent_domain_is_hedged_before_a_long_round_would_be_late():
     cluster, leader, first = await start_warm_cluster()
     put = cluster.blobs.put
 
-    async def put_slowly(data):
+    async def put_slowly(data, placement_key):
         await asyncio.sleep(2)
         return await put(data)
 
@@ -112,7 +112,7 @@ async def test_workers_repeat_no_work_for_a_new_leader_unless_its_commands_diffe
 async def test_new_leader_with_another_warm_start_inherits_nothing():
     cluster, old_leader, _ = await start_warm_cluster()
     old_leader.generator = random.Random(1)
-    cluster.blobs.put = lambda data: asyncio.sleep(1000)
+    cluster.blobs.put = lambda data, placement_key: asyncio.sleep(1000)
     old_leader.tasks.start(old_leader.solve_case())
     await asyncio.sleep(1)
     del cluster.blobs.put

@@ -41,6 +41,14 @@ def test_joining_worker_receives_its_share_and_nothing_else_moves():
     assert compute_peak_to_mean_load(placement) < 1.05
 
 
+def test_load_follows_the_capacity_of_a_domain():
+    placement = plan_placement(COSTS, PLACEMENT, DOMAINS, {"d0": 0.5, "d1": 0.1})
+    load = Counter()
+    for key, replicas in placement.items():
+        load[DOMAINS[replicas.primary]] += COSTS[key]
+    assert load["d1"] == 0 and load["d0"] == pytest.approx(0.5 * load["d2"], rel=0.15)
+
+
 def test_noise_in_the_costs_moves_nothing():
     noise = np.random.default_rng(2).uniform(0.85, 1.15, len(COSTS))
     costs = {key: cost * factor for (key, cost), factor in zip(COSTS.items(), noise, strict=True)}

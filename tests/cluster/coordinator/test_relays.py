@@ -83,7 +83,30 @@ async def test_faulty_relay_is_bypassed_without_a_hedge_or_repeated_work(fault, 
     assert max(audit.seconds for audit in second.audits) < 0.5  # Virtual time.
 
 
+@pytest.mark.parametrize("slow_worker_count", [1, 4])
+@simulate
+async def test_machine_loses_its_primaries_only_while_most_of_its_workers_are_slow(slow_worker_count):
+    cluster, leader, previous = await start_relayed_cluster()
+    machine = cluster.names[::4]
+
+    async def delay_replies(_round_index):
+        for name in machine[:slow_worker_count]:
+            cluster.hold_replies(name, 0.04)
+
+    async def solve_cases(case_count, before_round):
+        nonlocal previous
+        for _ in range(case_count):
+            outcome = await leader.solve_case(4, before_round)
+            assert (outcome.origins == previous.states).all()
+            assert (await leader.wait_until_settled()).replicated_feeder_count == 48
+            previous = outcome
+        return sum(replicas.primary in machine for replicas in leader.placement.values())
+
+    assert await solve_cases(2, delay_replies) == (12 if slow_worker_count == 1 else 0)
+    assert await solve_cases(16, None) == 12
+
+
 def test_replies_with_different_tags_are_not_merged():
     tag = RoundTag(CaseTag("grid", 1, "case", 1, 1), 2, 1e-3, 1.0, "digest")
     with pytest.raises(ValueError, match="barrier"):
-        merge_replies([WorkReply(tag, np.ones((1, 1))), WorkReply(replace(tag, barrier=1e-2), np.ones((1, 1)))])
+        merge_replies([WorkReply(tag, np.ones((1, 1))), WorkReply(replace(tag, barrier=1e-2), np.ones((1, 1)))], 0.0)

@@ -25,6 +25,7 @@ class FakeMembership:
         self.reachable_workers = set(self.workers)
         self.silent_workers = frozenset()
         self.changed_at = 0.0
+        self.domain_capacities = {}
         self.change_events = set()
         self.loading_count = self.max_loading_count = 0
 

@@ -3,11 +3,12 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 from weakref import WeakSet
 
 from tdopf.cluster.config.schema import PRIMARY_GROUP, Address, ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.coordinator.replication.capacities import compute_slowdowns, update_capacities
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
 from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request, RpcError, UnavailableError
@@ -66,6 +67,7 @@ class Membership:
         self.workers: dict[str, NodeConfig] = {}  # Every configured worker, reachable or not.
         self.reachable_workers: set[str] = set()  # A worker or relay of another build counts as unreachable.
         self.reachable_relays: dict[str, str] = {}  # The relay of each failure domain.
+        self.domain_capacities: dict[str, float] = {}  # Of the failure domains that are slower than the others.
         self.changed_at = self._loop.time()
         self.change_events: WeakSet[asyncio.Event] = WeakSet()  # Each is set whenever changed_at is.
         # The failure domains that seem lost although their heartbeats have not timed out yet, and their workers.
@@ -182,6 +184,14 @@ class Membership:
         for name, count in self._slow_solve_counts.items():
             if count >= _SLOW_SOLVES_BEFORE_DEMOTION:
                 self._demote_worker(name, "slow", demotion_seconds, _MAX_SLOW_FRACTION)
+
+    def record_machine_seconds(self, rounds: Iterable[Mapping[str, float]]) -> None:
+        """Record one solve's reply times, by round and relay. They affect the next placement."""
+        if slowdowns := compute_slowdowns(rounds):
+            by_domain = {self._members[relay].node.failure_domain: value for relay, value in slowdowns.items()}
+            self.domain_capacities = update_capacities(self.domain_capacities, by_domain)
+            if self.domain_capacities:
+                logger.info("slow failure domains get fewer feeders", extra={"capacities": self.domain_capacities})
 
     def demote_faulty_workers(self, faulty_workers: set[str], demotion_seconds: float) -> None:
         """Demote the workers that raised an error that no other replica did."""

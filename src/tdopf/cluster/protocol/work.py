@@ -117,6 +117,7 @@ class WorkReply(Struct, frozen=True, array_like=True):
     rows: FloatArray
     descriptions: tuple[ViolatedLimits, ...] = ()
     finalized: tuple[FinalizedFeeders, ...] = ()  # Consecutive groups of the requested feeders.
+    machine_seconds: float = 0.0  # From a relay: the time until three quarters of its workers had replied.
 
 
 class RelayRequest(Struct, frozen=True, array_like=True):

@@ -38,7 +38,7 @@ def split_request(request: WorkRequest, feeder_counts: Sequence[int]) -> Iterato
         yield replace(request, feeder_indices=indices, rows=rows, history=history)
 
 
-def merge_replies(replies: Sequence[WorkReply]) -> WorkReply:
+def merge_replies(replies: Sequence[WorkReply], machine_seconds: float) -> WorkReply:
     """Concatenate ``replies``. The result has the workers' own tag, so they must all have the same one."""
     for reply in replies:
         if reason := find_discard_reason(replies[0].tag, reply.tag):
@@ -48,17 +48,23 @@ def merge_replies(replies: Sequence[WorkReply]) -> WorkReply:
         np.concatenate([reply.rows for reply in replies]),
         tuple(chain.from_iterable(reply.descriptions for reply in replies)),
         tuple(chain.from_iterable(reply.finalized for reply in replies)),
+        machine_seconds,
     )
 
 
 def create_handlers(rpc: RpcClient) -> Handlers:
     async def relay_work(relayed: RelayRequest) -> WorkReply:
+        loop = asyncio.get_running_loop()
+        started, reply_seconds = loop.time(), []
         requests = split_request(relayed.request, relayed.feeder_counts)
         calls = [
             rpc.call(address, EXECUTE_WORK, request, timeout=WORK_TIMEOUT_SECONDS)
             for address, request in zip(relayed.addresses, requests, strict=True)
         ]
-        return merge_replies(await asyncio.gather(*calls))
+        for call in calls:
+            call.add_done_callback(lambda _: reply_seconds.append(loop.time() - started))
+        replies = await asyncio.gather(*calls)
+        return merge_replies(replies, reply_seconds[3 * len(calls) // 4 - 1])
 
     def end_attempt(request: tuple[CaseTag, list[Address]]) -> None:
         tag, addresses = request

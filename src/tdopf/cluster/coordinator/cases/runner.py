@@ -137,6 +137,7 @@ class CaseRunner:
                     asyncio.to_thread(prepared.finalize_transmission, master),
                 )
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
+            self._services.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
             pool.close()
             if not self._worker_errors.confirmed_error:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tdopf.cluster.coordinator.replication.capacities import MIN_PRIMARY_CAPACITY
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 
 _NO_WORKER = -1
@@ -42,11 +43,15 @@ def update_costs(
 
 
 def plan_placement(
-    costs: Mapping[str, float], previous: Mapping[str, Replicas], failure_domains: Mapping[str, str]
+    costs: Mapping[str, float],
+    previous: Mapping[str, Replicas],
+    failure_domains: Mapping[str, str],
+    capacities: Mapping[str, float] | None = None,
 ) -> dict[str, Replicas]:
     """Place the feeders that key ``costs`` on the workers that key ``failure_domains``, starting from ``previous``.
 
     A standby is in another failure domain than its primary or, if there is only one domain, on another worker.
+    A worker's load as primary is proportional to its domain's entry in ``capacities``, which defaults to 1.
     """
     if not failure_domains or not costs:
         return dict.fromkeys(costs, Replicas(None, None))
@@ -63,7 +68,8 @@ def plan_placement(
     is_promoted = primary == _NO_WORKER
     primary[is_promoted] = standby[is_promoted]
     former_primary = primary.copy()
-    _place_primaries(cost, primary, len(workers))
+    capacity = np.array([(capacities or {}).get(failure_domains[name], 1.0) for name in workers.values()])
+    _place_primaries(cost, primary, np.where(capacity < MIN_PRIMARY_CAPACITY * capacity.max(), 0.0, capacity))
 
     # A feeder that moved keeps its former primary as standby if the former standby is no longer usable.
     for replacement in (former_primary, _NO_WORKER):
@@ -88,13 +94,16 @@ def _sort_unplaced_feeders(cost: FloatArray, worker: IntegerArray) -> list[int]:
     return order[worker[order] == _NO_WORKER].tolist()
 
 
-def _place_primaries(cost: FloatArray, primary: IntegerArray, worker_count: int) -> None:
-    load = _sum_load(cost, primary, worker_count)
+def _place_primaries(cost: FloatArray, primary: IntegerArray, capacity: FloatArray) -> None:
+    worker_count = len(capacity)
+    primary[capacity[primary] == 0] = _NO_WORKER
+    base_load = (1 - capacity) * cost.sum() / capacity.sum()  # Stands for the capacity that a worker lacks.
+    load = base_load + _sum_load(cost, primary, worker_count)
     for feeder in _sort_unplaced_feeders(cost, primary):
         primary[feeder] = load.argmin()
         load[primary[feeder]] += cost[feeder]
     if np.ptp(load) > _PRIMARY_IMBALANCE_TRIGGER * load.mean():
-        _balance_load(cost, primary, np.ones((len(cost), worker_count), np.bool_), _PRIMARY_IMBALANCE_TARGET)
+        _balance_load(cost, primary, np.ones((len(cost), worker_count), np.bool_), _PRIMARY_IMBALANCE_TARGET, base_load)
 
 
 def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArray, domain: IntegerArray) -> None:
@@ -116,9 +125,15 @@ def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArr
     _balance_load(cost, standby, is_allowed, _STANDBY_IMBALANCE_TARGET)
 
 
-def _balance_load(cost: FloatArray, worker: IntegerArray, is_allowed: BoolArray, imbalance_target: float) -> None:
+def _balance_load(
+    cost: FloatArray,
+    worker: IntegerArray,
+    is_allowed: BoolArray,
+    imbalance_target: float,
+    base_load: FloatArray | float = 0.0,
+) -> None:
     """Move feeders from the most to the least loaded workers. ``is_allowed`` is indexed by feeder and worker."""
-    load = _sum_load(cost, worker, is_allowed.shape[1])
+    load = base_load + _sum_load(cost, worker, is_allowed.shape[1])
     tolerance = imbalance_target * load.mean()
     while True:
         target = int(load.argmin())

@@ -54,10 +54,12 @@ class ReplicaDirectory:
         for key in self.inventories.pop(worker, ()):
             del self._holders[key][worker]
 
-    def update_placement(self, costs: Mapping[str, float], failure_domains: Mapping[str, str]) -> None:
+    def update_placement(
+        self, costs: Mapping[str, float], failure_domains: Mapping[str, str], capacities: Mapping[str, float]
+    ) -> None:
         previous = {key: self.placement.get(key) or self._infer_replicas(key) for key in costs}
         self._costs = costs
-        self.placement = plan_placement(costs, previous, failure_domains)
+        self.placement = plan_placement(costs, previous, failure_domains, capacities)
 
     def infer_placement(self) -> None:
         """Adopt the placement that the inventories show, without balancing it."""

@@ -199,7 +199,7 @@ class Replicator:
         if not is_held and placement_inputs != self._placement_inputs:
             self._placement_inputs = placement_inputs
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
-            self.directory.update_placement(costs, failure_domains)
+            self.directory.update_placement(costs, failure_domains, self._membership.domain_capacities)
         plan_inputs = self._get_plan_inputs()
         if plan_inputs != self._plan_inputs and (not self._is_paused or self._is_loading_grid()):
             self._plan_inputs = plan_inputs

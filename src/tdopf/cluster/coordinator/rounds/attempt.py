@@ -62,7 +62,9 @@ _SETUPS_PER_BATCH = 512
 # A standby would have to replay the solve and then repeat the computation, so up to this much of it is not hedged.
 _MAX_ROUND_CPU_SECONDS = 2.0
 # A late worker counts as stalled if it answers no query within this fraction of RoundRules.timeout_seconds.
-_STALL_TIMEOUT_FRACTION = 0.5
+_STALL_TIMEOUT_FRACTION = 0.4
+# Repeating a relay's request adds to the load of its machine, which is more often slow than faulty.
+_RELAYED_SLACK_SECONDS = 0.04
 # The first round queues behind the setups on a relay's connection. A direct request would overtake them and fail.
 _RELAYED_SETUP_SECONDS = 0.1
 
@@ -114,6 +116,8 @@ class Attempt:
     ) -> None:
         self.tag = tag
         self.audits: list[RoundAudit] = []
+        # For each Exchange, WorkReply.machine_seconds by relay.
+        self.machine_seconds: dict[int, dict[str, float]] = defaultdict(dict)
         self._membership = membership
         self._directory = directory
         self._settings = settings
@@ -160,8 +164,9 @@ class Attempt:
         excluded = batches.keys() - self._get_usable_workers()
         self._log.outdated_workers |= excluded
         destinations = self._plan_destinations(batches, mirrored)
-        if destinations.groups and self._round is None:
-            rules = replace(rules, slack_seconds=rules.slack_seconds + _RELAYED_SETUP_SECONDS)
+        if destinations.groups:
+            added_seconds = _RELAYED_SLACK_SECONDS if self._round else _RELAYED_SETUP_SECONDS
+            rules = replace(rules, slack_seconds=rules.slack_seconds + added_seconds)
         logic = Round(tag, destinations, len(rows), self._list_replicas, rules, started, _MAX_ROUND_CPU_SECONDS)
         reply_rows = np.empty((len(rows), len(Reply) if isinstance(task, Exchange) else 0))
         active = _ActiveRound(logic, rules, started, task, rows, audit, self._loop.create_future(), reply_rows)
@@ -328,6 +333,8 @@ class Attempt:
         if error and not send.group:
             self._log.record_failure(send.node, send.feeder_indices)
             self._errors.record_error(send.node, error, self._membership.workers.keys())
+        if send.group and not error and call.result().rows.size:
+            self.machine_seconds[call.result().tag.round_number][send.node] = call.result().machine_seconds
         if active.finished.done():
             return
         if self._errors.confirmed_error:

@@ -1,0 +1,42 @@
+"""The share of the feeders that each machine gets, from its speed in recent solves. See journal/fan-out.md.
+
+A round waits for its slowest machine. CPU time does not reveal one whose virtual cores wait for their host.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from statistics import mean, median
+
+_NOISE_SECONDS = 0.002  # Added to both sides of a ratio of reply times.
+_MAX_ROUND_SLOWDOWN = 4.0  # Keeps one pause from outweighing a solve's other rounds.
+_TOLERATED_SLOWDOWN = 1.3
+_RECOVERY_SLOWDOWN = 1.1
+_RECOVERY_FACTOR = 1.2  # Per solve.
+_MIN_CAPACITY = 0.05
+# Below this capacity, the delay is evidently not that of the machine's load, so it holds only standbys.
+MIN_PRIMARY_CAPACITY = 0.25
+_MAX_REDUCED_FRACTION = 1 / 3
+
+
+def compute_slowdowns(rounds: Iterable[Mapping[str, float]]) -> dict[str, float]:
+    """Return each machine's mean ratio to the median reply time. Each of ``rounds`` has the seconds by machine."""
+    ratios: dict[str, list[float]] = defaultdict(list)
+    for reply_seconds in rounds:
+        typical_seconds = median(reply_seconds.values()) + _NOISE_SECONDS
+        for domain, seconds in reply_seconds.items():
+            ratios[domain].append(min((seconds + _NOISE_SECONDS) / typical_seconds, _MAX_ROUND_SLOWDOWN))
+    return {domain: mean(values) for domain, values in ratios.items()}
+
+
+def update_capacities(capacities: Mapping[str, float], slowdowns: Mapping[str, float]) -> dict[str, float]:
+    """Return the ``capacities`` after a solve. A failure domain without an entry has the full capacity of 1."""
+    updated = {}
+    for domain in sorted(capacities.keys() | slowdowns.keys()):
+        capacity, slowdown = capacities.get(domain, 1.0), slowdowns.get(domain, 1.0)
+        if slowdown > _TOLERATED_SLOWDOWN:
+            capacity = max(capacity / slowdown, _MIN_CAPACITY)
+        elif slowdown <= _RECOVERY_SLOWDOWN:
+            capacity *= max(_RECOVERY_FACTOR, 1 / slowdown)
+        updated[domain] = capacity
+    lowest = sorted(updated, key=updated.__getitem__)[: int(_MAX_REDUCED_FRACTION * len(updated))]
+    return {domain: updated[domain] for domain in lowest if updated[domain] < 1}
