@@ -7,6 +7,7 @@ forecasts alternate between two tables, first alone and then beside a second bat
 """
 
 import argparse
+import multiprocessing
 import sys
 import time
 import uuid
@@ -18,6 +19,7 @@ from benchmarks.cluster_job import GridJob, Sample
 from benchmarks.measurement import print_report, summarize_values
 from benchmarks.remote_job import is_replicated
 from tdopf.api.errors import ConflictError
+from tdopf.client import Client
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from testbed.cluster import wait_until
 
@@ -70,15 +72,21 @@ def measure_forecasts(job: GridJob, count: int, gap_seconds: float) -> list[Samp
     return samples
 
 
+def upload_until_cancelled(grid: str, tables: list[bytes], batch_id: str) -> None:
+    with Client() as client, suppress(ConflictError):
+        client.submit_batch(grid, tables, batch_id=batch_id)
+
+
 def measure_loaded_forecasts(job: GridJob, tables: list[bytes], count: int, gap_seconds: float) -> list[Sample]:
+    """The upload has a process of its own, so that it does not hold the GIL of the forecasts' client."""
     batch_id = uuid.uuid4().hex
-    with ThreadPoolExecutor(1) as executor:
-        upload = executor.submit(job.client.submit_batch, job.name, tables, batch_id=batch_id)
-        samples = measure_forecasts(job, count, gap_seconds)
-        if job.client.cancel_batch(job.name, batch_id).status != "cancelled":
-            sys.exit("the batch ended before the last forecast: raise --studies")
-        with suppress(ConflictError):
-            upload.result()
+    upload = multiprocessing.get_context("fork").Process(target=upload_until_cancelled, args=(job.name, tables, batch_id))
+    upload.start()
+    samples = measure_forecasts(job, count, gap_seconds)
+    status = job.client.cancel_batch(job.name, batch_id).status
+    upload.join()
+    if status != "cancelled":
+        sys.exit("the batch ended before the last forecast: raise --studies")
     return samples
 
 

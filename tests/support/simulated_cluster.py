@@ -17,6 +17,7 @@ import numpy as np
 
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import ModelVersion
+from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
 from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.coordinator.membership import Membership
@@ -179,7 +180,7 @@ class SimulatedCluster:
         self.rpc, self.blobs = self, MemoryBlobs()
         self.names = [f"worker-{index}" for index in range(worker_count)]
         nodes = [
-            NodeConfig(name, Role.WORKER, "host", f"domain-{index % domain_count}", name, 1)
+            NodeConfig(name, Role.WORKER, f"host-{index % domain_count}", f"domain-{index % domain_count}", name, 1)
             for index, name in enumerate(self.names)
         ]
         self.relay_names = [f"relay-{index}" for index in range(domain_count) if has_relays]
@@ -392,11 +393,11 @@ def run_at_round(round_index, *actions):
 class SimulatedStudy(SimulatedLeader):
     """Plays a study coordinator under the claim ``epoch``, beside ``leader``."""
 
-    def __init__(self, leader, case_id, epoch):
+    def __init__(self, leader, case_id, epoch, host="host-0"):
         self.leader, self.case_id, self.epoch = leader, case_id, epoch
         self.cluster, self.generator, self.tasks = leader.cluster, leader.generator, leader.tasks
         self.membership = Membership(self.cluster)
-        self.router = StudyRouter(self.membership)
+        self.router = StudyRouter(self.membership, host)
         self.replicator = SimpleNamespace(hold_placement=nullcontext)
         self.attempt_numbers = itertools.count(1)
         self.tasks.start(self.membership.monitor_nodes())
@@ -407,4 +408,7 @@ class SimulatedStudy(SimulatedLeader):
     async def _route_attempt(self):
         grid = SimpleNamespace(name="grid", id=0, model=0, latest=SimpleNamespace(solve_id=self.leader.published_id))
         tag = CaseTag("grid", 1, self.case_id, self.epoch, next(self.attempt_numbers), is_study=True)
-        return tag, await self.router.read_directory(grid, may_reuse=False)
+        directory = await self.router.read_directory(grid, may_reuse=False)
+        if StudyName("grid", self.case_id).batch_id:
+            directory = await self.router.route_batch_study(grid, directory, self.cluster.model, 500)
+        return tag, directory

@@ -5,8 +5,11 @@ from functools import partial
 
 import pytest
 
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import FencedError
+from tdopf.cluster.worker.scheduler import Priority, Scheduler
+from tdopf.cluster.worker.study_replicas import RETENTION_SECONDS
 from tdopf.cluster.worker.study_sessions import EXPIRY_SECONDS
 from tests.support.simulated_cluster import SimulatedStudy, replace_numerics, run_at_round, simulate, start_warm_cluster
 
@@ -64,3 +67,48 @@ async def test_later_claim_fences_the_earlier_one_and_an_abandoned_session_expir
         cluster.workers["worker-0"].worker._studies.enter_session(CaseTag("grid", 1, "study-1", 10, 1, is_study=True))
     await asyncio.sleep(EXPIRY_SECONDS)
     assert not any(list_reserved_bytes(cluster))
+
+
+@simulate
+async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publications_and_expire():
+    cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=128)
+    placement = dict(leader.placement)
+
+    async def solve_study(index, host, before_round=None):
+        return await SimulatedStudy(leader, f"study-b.{index}", 10 + index, host).solve_case(4, before_round)
+
+    def list_hosts(outcome):
+        return {cluster.config.get_node(worker).host for worker in outcome.attempts[0].home_batches}
+
+    def count_copies():
+        return sum(len(node.worker._grids["grid"].study_replicas._models) for node in cluster.workers.values())
+
+    outcomes = await asyncio.gather(solve_study(0, "host-0"), solve_study(1, "host-1"), solve_study(2, "host-3"))
+    assert list(map(list_hosts, outcomes)) == [{"host-0", "host-1"}] * 2 + [{"host-2", "host-3"}]
+    assert all((outcome.origins == first.states).all() for outcome in outcomes)
+    assert 128 < count_copies() <= 256
+    second = await leader.solve_case()
+    await leader.wait_until_settled()
+    assert (second.origins == first.states).all() and leader.placement == placement
+
+    disturbed = await solve_study(3, "host-0", run_at_round(2, partial(cluster.kill_worker, "worker-0")))
+    assert len(disturbed.attempts) == 1 and (disturbed.origins == second.states).all()
+    assert list_hosts(await solve_study(4, "host-0")) == {"host-0", "host-1"}
+    await asyncio.sleep(RETENTION_SECONDS)
+    assert count_copies() == 0
+
+
+@pytest.mark.parametrize(("round_count", "expected_seconds"), [(10, 1.2), (200, MAX_PAUSE_SECONDS)])
+@simulate
+async def test_only_a_batch_stays_paused_between_a_forecasts_rounds(round_count, expected_seconds):
+    scheduler, loop = Scheduler(), asyncio.get_running_loop()
+    batch, background, study = (
+        scheduler.map_items(priority, lambda _: loop.time(), [None])
+        for priority in (Priority.BATCH, Priority.BACKGROUND, Priority.STUDY)
+    )
+    for _ in range(round_count):
+        requested_at = loop.time()
+        assert await scheduler.map_items(Priority.FORECAST, lambda _: loop.time(), [None]) == [requested_at]
+        await asyncio.sleep(0.1)
+    assert await study < await background < [0.01]
+    assert await batch == [pytest.approx(expected_seconds, abs=0.01)]

@@ -14,6 +14,7 @@ from tdopf.model.case_status import CaseKind
 # of a client whose upload pauses.
 MAX_PAUSE_SECONDS = 6.0
 _UPLOAD_TIMEOUT_SECONDS = 2.0  # Ends the pause for an upload that does not become a case.
+_READ_SECONDS = 0.2  # After a forecast has ended, the time in which its waiting clients read the result.
 # A leader's solves share its GIL, so more of them at once only delay each other, and the lease renewal. Cases that
 # pause have slots of their own, so that they never hold the one that a priority forecast needs.
 _PRIORITY_SLOT_COUNT = 8
@@ -67,6 +68,12 @@ class PriorityControl:
         while self.is_forecast_active and self._loop.time() < timeout_at:
             wake_at = timeout_at if self.has_pending_forecast else min(timeout_at, self._upload_expected_until)
             await wait_for_event(self._is_changed, wake_at - self._loop.time())
+
+    async def pause_batch(self) -> None:
+        """Like ``wait_for_forecasts``, and then let the readers go before a batch's many requests resume at once."""
+        if self.is_forecast_active:
+            await self.wait_for_forecasts()
+            await asyncio.sleep(_READ_SECONDS)
 
     async def pause_case(self, case: CaseRecord) -> None:
         """Wait for the priority forecasts, unless ``case`` is one of them by now, or past half of its deadline."""

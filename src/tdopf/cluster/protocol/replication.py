@@ -54,4 +54,6 @@ READ_INVENTORY = Method(qualify_with_build("worker.read_inventory"), tuple[str, 
 # The total time for which the worker has had a computation running or queued.
 GET_BUSY_SECONDS = Method(qualify_with_build("worker.get_busy_seconds"), NoneType, float)
 ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
+# Adds copies for a batch, which expire. The request's epoch and sequence number are ignored.
+BORROW_FEEDERS = Method(qualify_with_build("worker.borrow_feeders"), Assignment, Inventory)
 FETCH_WARM_STARTS = Method(qualify_with_build("worker.fetch_warm_starts"), WarmStartRequest, dict[str, WarmStart])

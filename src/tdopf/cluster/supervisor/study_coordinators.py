@@ -16,12 +16,12 @@ from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.cpu import count_cores
 
 # A study's serial phases leave the workers idle, so several studies must be in progress for each one's share of cores.
-_WORKERS_PER_COORDINATOR = 4
+_WORKERS_PER_COORDINATOR = 3
 _MIN_COORDINATORS_PER_HOST = 2
 
 
 class StudySettings(Struct, frozen=True, forbid_unknown_fields=True):
-    coordinators_per_host: Annotated[int, Meta(ge=1)] | None = None  # By default, one for every four workers.
+    coordinators_per_host: Annotated[int, Meta(ge=1)] | None = None  # By default, one for every three workers.
 
 
 def plan_coordinator_count(config: ClusterConfig, host_name: str, core_count: int, study_count: int) -> int:
@@ -29,7 +29,8 @@ def plan_coordinator_count(config: ClusterConfig, host_name: str, core_count: in
     hosts = [node.host for node in config.get_nodes(Role.WORKER) or config.get_nodes(Role.COORDINATOR)]
     if host_name not in hosts:
         return 0
-    default_count = max(min(hosts.count(host_name), core_count) // _WORKERS_PER_COORDINATOR, _MIN_COORDINATORS_PER_HOST)
+    worker_count = min(hosts.count(host_name), core_count)
+    default_count = max(math.ceil(worker_count / _WORKERS_PER_COORDINATOR), _MIN_COORDINATORS_PER_HOST)
     max_count = config.get_settings("studies", StudySettings).coordinators_per_host or default_count
     return min(math.ceil(study_count / len(set(hosts))), max_count)
 

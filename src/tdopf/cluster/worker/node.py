@@ -10,10 +10,12 @@ from contextlib import suppress
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
+    BORROW_FEEDERS,
     FETCH_WARM_STARTS,
     GET_BUSY_SECONDS,
     GET_INVENTORY,
@@ -38,6 +40,7 @@ from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.cluster.worker.screening import ScreeningHandler
 from tdopf.cluster.worker.session import Session
+from tdopf.cluster.worker.study_replicas import StudyReplicaStore
 from tdopf.cluster.worker.study_sessions import StudySessions
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD, count_cores
 from tdopf.results.pipeline import load_result_kernels
@@ -61,8 +64,9 @@ class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class _GridState:
-    def __init__(self, replicas: ReplicaStore) -> None:
+    def __init__(self, replicas: ReplicaStore, study_replicas: StudyReplicaStore) -> None:
         self.replicas = replicas
+        self.study_replicas = study_replicas
         self.epoch = 0  # The highest epoch that any request has carried.
         self.session: Session | None = None  # The newest attempt's session, kept after it has ended.
         self.assignment_order = (0, 0)  # The epoch and sequence number of the newest assignment.
@@ -86,6 +90,7 @@ class Worker:
             READ_INVENTORY: lambda request: self._read_inventory(*request),
             GET_BUSY_SECONDS: lambda _: self._scheduler.get_busy_seconds(),
             ASSIGN_FEEDERS: self._assign_feeders,
+            BORROW_FEEDERS: self._borrow_feeders,
             FETCH_WARM_STARTS: self._export_warm_starts,
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
@@ -103,7 +108,9 @@ class Worker:
 
     def _get_grid(self, grid_name: str) -> _GridState:
         if grid_name not in self._grids:
-            self._grids[grid_name] = _GridState(ReplicaStore(self._rpc, self._blobs, self._scheduler, self._gate))
+            services = (self._rpc, self._blobs, self._scheduler, self._gate)
+            replicas = ReplicaStore(*services)
+            self._grids[grid_name] = _GridState(replicas, StudyReplicaStore(replicas, *services))
         return self._grids[grid_name]
 
     def _enter_epoch(self, grid_name: str, epoch: int) -> _GridState:
@@ -125,8 +132,14 @@ class Worker:
         replicas.warm_starts.adopt_warm_starts(published_id)
         return replicas.get_inventory()
 
+    async def _borrow_feeders(self, request: Assignment) -> Inventory:
+        grid = self._get_grid(request.version.grid)
+        return await grid.study_replicas.borrow_feeders(
+            replace(request, version=replace(request.version, epoch=grid.epoch))
+        )
+
     def _create_study_session(self, tag: CaseTag) -> Session:
-        replicas = self._get_grid(tag.grid).replicas
+        replicas = self._get_grid(tag.grid).study_replicas
         return Session(tag, replicas, self._scheduler, self._blobs, self._studies.reserve_memory)
 
     def _end_session(self, tag: CaseTag) -> None:

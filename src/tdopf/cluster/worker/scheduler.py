@@ -15,12 +15,15 @@ from enum import IntEnum
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from tdopf.cluster.worker.liveness import RunningItem
 
 Result = TypeVar("Result")
 
 # The pause after a job, in which its caller can reply, or add its next job before a less urgent one begins.
 _REPLY_SECONDS = 0.0002
+# Batches stay paused between a forecast's rounds, because a request waits for the running item, and for the GIL.
+_BATCH_PAUSE_SECONDS = 0.3
 
 
 class Priority(IntEnum):
@@ -30,6 +33,8 @@ class Priority(IntEnum):
     STUDY = 2
     STUDY_HEDGE = 3
     BACKGROUND = 4
+    BATCH = 5  # It can last for hours, so it must not delay re-replication or screening.
+    BATCH_HEDGE = 6
 
 
 class _Job(NamedTuple):
@@ -38,6 +43,7 @@ class _Job(NamedTuple):
     pending_results: Iterator[Any]
     results: list[Any]
     future: asyncio.Future[list[Any]]
+    created_at: float
 
 
 class Scheduler:
@@ -50,6 +56,8 @@ class Scheduler:
         # The running item's number, its thread's CPU clock, and that clock's value when the item began.
         self._item_start: tuple[int, int, float] | None = None
         self._busy_seconds = self._busy_since = 0.0  # The ended periods with a job, and the present one's start.
+        self._batches_paused_until = 0.0
+        self._pause_timer: asyncio.TimerHandle | None = None  # Set while it is what has scheduled _start_job.
 
     def get_busy_seconds(self) -> float:
         return self._busy_seconds + (asyncio.get_running_loop().time() - self._busy_since if self._jobs else 0.0)
@@ -68,13 +76,23 @@ class Scheduler:
         if not self._jobs:
             self._busy_since = loop.time()
             loop.call_soon(self._start_job)
-        job = _Job(priority, next(self._sequence_numbers), map(function, *iterables), [], loop.create_future())
+        elif self._pause_timer and priority < Priority.BATCH:
+            self._pause_timer.cancel()
+            self._pause_timer = None
+            loop.call_soon(self._start_job)
+        job = _Job(
+            priority, next(self._sequence_numbers), map(function, *iterables), [], loop.create_future(), loop.time()
+        )
         bisect.insort(self._jobs, job)
         return job.future
 
     def _start_job(self) -> None:
-        job = self._jobs[0]
-        run = asyncio.get_running_loop().run_in_executor(self._executor, self._run_items, job)
+        loop, job, self._pause_timer = asyncio.get_running_loop(), self._jobs[0], None
+        resume_at = min(self._batches_paused_until, job.created_at + MAX_PAUSE_SECONDS)
+        if job.priority >= Priority.BATCH and resume_at > loop.time() + _REPLY_SECONDS:
+            self._pause_timer = loop.call_at(resume_at, self._start_job)
+            return
+        run = loop.run_in_executor(self._executor, self._run_items, job)
         run.add_done_callback(partial(self._finish_run, job))
 
     def _run_items(self, job: _Job) -> bool:
@@ -102,9 +120,11 @@ class Scheduler:
                 return
         self._jobs.remove(job)
         loop = asyncio.get_running_loop()
+        if job.priority is Priority.FORECAST:
+            self._batches_paused_until = loop.time() + _BATCH_PAUSE_SECONDS
         if not self._jobs:
             self._busy_seconds += loop.time() - self._busy_since
-        elif job.priority is Priority.STUDY:  # Studies need throughput, and a timer takes at least a millisecond.
+        elif job.priority is Priority.BATCH:  # A batch needs throughput, and a timer takes at least a millisecond.
             loop.call_soon(self._start_job)
         else:
             loop.call_later(_REPLY_SECONDS, self._start_job)

@@ -11,6 +11,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec import structs
 
+from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     DescribeViolations,
@@ -76,6 +77,8 @@ class Session:
     ) -> None:
         self.tag = tag
         self._reserve_memory = reserve_memory
+        is_batch = tag.is_study and StudyName(tag.grid, tag.case_id).batch_id
+        self._other_priority = Priority.BATCH if is_batch else Priority.STUDY  # Unless a request has priority.
         self._replicas = replicas
         self._scheduler = scheduler
         self._blobs = blobs
@@ -102,7 +105,7 @@ class Session:
         return self._own_reply[1]
 
     async def _execute_request(self, request: WorkRequest) -> WorkReply:
-        priority = Priority((Priority.FORECAST if request.is_priority else Priority.STUDY) + request.is_hedge)
+        priority = Priority((Priority.FORECAST if request.is_priority else self._other_priority) + request.is_hedge)
         self._newest_round = max(self._newest_round, request.tag.round_number)
         if request.is_hedge:
             self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)

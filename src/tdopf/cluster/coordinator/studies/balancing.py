@@ -3,7 +3,7 @@
 Every study needs every worker, so with fixed routes the slowest worker would bound the throughput of all.
 """
 
-import random
+import zlib
 from collections.abc import Mapping
 from statistics import fmean
 
@@ -16,8 +16,7 @@ _DECAY = 0.98  # Returns the feeders to their primaries once the workers are equ
 class LoadBalancer:
     """An integral controller. Every study coordinator observes the same utilizations, so they need no agreement."""
 
-    def __init__(self, generator: random.Random) -> None:
-        self._generator = generator
+    def __init__(self) -> None:
         self._excesses: dict[str, float] = {}  # By worker: its accumulated utilization above the mean.
 
     def record_utilizations(self, utilizations: Mapping[str, float]) -> None:
@@ -27,10 +26,13 @@ class LoadBalancer:
             for worker, utilization in utilizations.items()
         }
 
-    def order_replicas(self, replicas: Replicas) -> Replicas:
-        """Swap ``replicas`` with a probability of the difference between their excesses."""
+    def order_replicas(self, key: str, replicas: Replicas) -> Replicas:
+        """Swap the ``replicas`` of a share of the feeders, which equals the difference between their excesses.
+
+        Selection by ``key`` makes all coordinators move the same feeders, so few have to be copied.
+        """
         primary, standby = replicas
         if primary not in self._excesses or standby not in self._excesses:
             return replicas
-        is_swapped = self._generator.random() < self._excesses[primary] - self._excesses[standby]
+        is_swapped = zlib.crc32(key.encode()) / 2**32 < self._excesses[primary] - self._excesses[standby]
         return Replicas(standby, primary) if is_swapped else replicas

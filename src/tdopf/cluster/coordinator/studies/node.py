@@ -1,6 +1,7 @@
 """A study coordinator's entry point. A supervisor starts it while studies are queued, and it exits when it is idle."""
 
 import asyncio
+import gc
 import logging
 import os
 import random
@@ -22,6 +23,7 @@ from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.tasks import run_until_first_completes
+from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 
 logger = logging.getLogger(__name__)
 
@@ -35,10 +37,10 @@ _MAX_START_COUNT = 10  # Ends a study that stops each process that solves it.
 
 
 class StudyCoordinator:
-    def __init__(self, services: Services, owner_name: str) -> None:
+    def __init__(self, services: Services, host_name: str) -> None:
         self._services, self._catalog, self._etcd = services, services.catalog, services.etcd
-        self._owner_name = owner_name
-        self._router = StudyRouter(services.membership)
+        self._owner_name = f"{host_name}/{services.node_name}"
+        self._router = StudyRouter(services.membership, host_name)
         self._get_inputs = lru_cache(2)(lambda _grid: CaseInputs(services.catalog, services.blobs, services.parsers))
         self._queue: Snapshot = {}
         self._queue_changed = asyncio.Event()
@@ -157,8 +159,9 @@ class StudyCoordinator:
 
 async def run_study_coordinator(context: ClusterContext, name: str) -> None:
     os.nice(_NICENESS)
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     services = Services(context, name)
-    coordinator = StudyCoordinator(services, f"{context.directory.read_host_name()}/{name}")
+    coordinator = StudyCoordinator(services, context.directory.read_host_name())
     try:
         await run_until_first_completes(
             coordinator.solve_until_idle(),

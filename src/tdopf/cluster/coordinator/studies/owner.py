@@ -44,7 +44,9 @@ class StudyOwner:
             return tag, ReplicaDirectory()
         grid = await self.services.catalog.get_grid(self.grid.id)
         directory = await self.router.read_directory(grid, may_reuse=self.attempt_count == 1)
-        return tag, await self.router.balance_directory(directory) if self.batch else directory
+        if self.batch:
+            directory = await self.router.route_batch_study(grid, directory, model, self.batch.study_count)
+        return tag, directory
 
     def hold_placement(self) -> AbstractContextManager[None]:
         return nullcontext()

@@ -1,34 +1,46 @@
-"""Finds the workers that hold a grid's feeders. A study follows their inventories, and never changes them."""
+"""Chooses the workers of a study. It follows their inventories, and never changes the placement."""
 
 import asyncio
-import random
-from collections.abc import Hashable
-from copy import copy
+from collections import defaultdict
+from collections.abc import Hashable, Mapping
 
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
 from tdopf.cluster.coordinator.membership import Membership
+from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.studies.balancing import LoadBalancer
-from tdopf.cluster.protocol.replication import GET_BUSY_SECONDS, READ_INVENTORY
+from tdopf.cluster.coordinator.studies.groups import select_group
+from tdopf.cluster.inputs.loader import LoadedModel
+from tdopf.cluster.protocol.replication import (
+    BORROW_FEEDERS,
+    GET_BUSY_SECONDS,
+    READ_INVENTORY,
+    Assignment,
+    GridVersion,
+    Replica,
+)
 from tdopf.cluster.transport.method import Method, Reply, Request
 from tdopf.results.warm_starts import COLD_START
 
 _QUERY_TIMEOUT_SECONDS = 3.0
+_BORROW_TIMEOUT_SECONDS = 60.0
 # Feeders move mostly after a publication or a change of the workers, each of which also ends the reuse.
 _MAX_REUSE_SECONDS = 30.0
 _POLL_SECONDS = 0.02
 
 
 class StudyRouter:
-    def __init__(self, membership: Membership) -> None:
+    def __init__(self, membership: Membership, host_name: str) -> None:
+        self._host_name = host_name
         self._membership = membership
         self._loop = asyncio.get_running_loop()
         self._directory = ReplicaDirectory()
         self._inputs: Hashable = None  # The state of the cluster that _directory was read in.
         self._inputs_changed_at = self._expires_at = 0.0
-        self._balancer = LoadBalancer(random.Random())
+        self._balancer = LoadBalancer()
+        self._group_placement: tuple[Hashable, dict[str, Replicas]] = (None, {})  # With what it was planned from.
         self._busy_seconds: dict[str, float] = {}
         self._busy_seconds_read_at = 0.0
 
@@ -46,8 +58,11 @@ class StudyRouter:
         inputs, now = (grid.id, grid.model, published_id, membership.changed_at), self._loop.time()
         if may_reuse and inputs == self._inputs and now < self._expires_at:
             return self._directory
-        directory = ReplicaDirectory()
-        for worker, inventory in (await self._query_workers(READ_INVENTORY, (grid.name, published_id))).items():
+        directory, requests = (
+            ReplicaDirectory(),
+            dict.fromkeys(sorted(membership.reachable_workers), (grid.name, published_id)),
+        )
+        for worker, inventory in (await self._call_workers(READ_INVENTORY, requests)).items():
             directory.record_inventory(worker, inventory)
         directory.infer_placement()
         if inputs != self._inputs:
@@ -55,11 +70,52 @@ class StudyRouter:
         self._directory, self._expires_at = directory, now + min(now - self._inputs_changed_at, _MAX_REUSE_SECONDS)
         return directory
 
-    async def balance_directory(self, directory: ReplicaDirectory) -> ReplicaDirectory:
-        """Return a copy whose primaries reflect how busy each worker has been since the previous call."""
+    async def route_batch_study(
+        self, grid: GridRecord, holders: ReplicaDirectory, model: LoadedModel, study_count: int
+    ) -> ReplicaDirectory:
+        """Return a directory whose primaries are in this host's group, balanced by how busy its workers are.
+
+        A feeder that its worker fails to borrow stays with the ``holders``, which are also the standbys of the copies.
+        """
+        membership = self._membership
+        placement = self._plan_group_placement(model, study_count) or holders.placement
+        await self._measure_utilizations({worker for replicas in placement.values() for worker in replicas if worker})
+        if not membership.reachable_workers:
+            return holders
+        version = GridVersion(grid.name, 0, grid.latest.solve_id if grid.latest else COLD_START)
+        requests: dict[str, Assignment] = defaultdict(lambda: Assignment(version, 0, {}, {}))
+        directory = ReplicaDirectory()
+        routes = holders.choose_routes(model.blobs, membership.reachable_workers)
+        for (key, blob), route in zip(model.blobs.items(), routes, strict=True):
+            worker = self._balancer.order_replicas(key, placement[key]).primary if key in placement else None
+            directory.placement[key] = Replicas(worker or route.worker, route.worker)
+            if worker and worker != route.worker:
+                requests[worker].replicas[key] = Replica(blob, True, route.warm_id)
+                requests[worker].warm_sources[key] = membership.get_address(route.worker)
+        copies = await self._call_workers(BORROW_FEEDERS, requests, _BORROW_TIMEOUT_SECONDS)
+        for worker in holders.inventories | copies:
+            directory.record_inventory(worker, holders.inventories.get(worker, {}) | copies.get(worker, {}))
+        return directory
+
+    def _plan_group_placement(self, model: LoadedModel, study_count: int) -> dict[str, Replicas] | None:
+        """Return None if the cluster is not divided. Every coordinator of a group computes the same placement."""
+        reachable = self._membership.reachable_workers
+        workers = [worker for worker in self._membership.workers.values() if not worker.draining]
+        group = select_group(workers, self._host_name, model.version.node_count, study_count)
+        domains = {worker.name: worker.failure_domain for worker in group if worker.name in reachable}
+        if len(group) == len(workers) or len(domains) < len(group) / 2:
+            return None
+        if self._group_placement[0] != (inputs := (model.version, tuple(domains))):
+            # Starting from the whole group's placement, a lost worker moves few feeders other than its own.
+            whole = plan_placement(model.node_counts, {}, {worker.name: worker.failure_domain for worker in group})
+            self._group_placement = (inputs, plan_placement(model.node_counts, whole, domains))
+        return self._group_placement[1]
+
+    async def _measure_utilizations(self, workers: set[str]) -> None:
+        """Tell the balancer how busy ``workers`` have been since the previous call."""
         previous, elapsed_seconds = self._busy_seconds, self._loop.time() - self._busy_seconds_read_at
         self._busy_seconds_read_at += elapsed_seconds
-        self._busy_seconds = await self._query_workers(GET_BUSY_SECONDS, None)
+        self._busy_seconds = await self._call_workers(GET_BUSY_SECONDS, dict.fromkeys(sorted(workers)))
         self._balancer.record_utilizations(
             {
                 worker: min(max((seconds - previous[worker]) / elapsed_seconds, 0.0), 1.0)
@@ -67,13 +123,11 @@ class StudyRouter:
                 if worker in previous
             }
         )
-        balanced = copy(directory)
-        balanced.placement = {key: self._balancer.order_replicas(each) for key, each in directory.placement.items()}
-        return balanced
 
-    async def _query_workers(self, method: Method[Request, Reply], request: Request) -> dict[str, Reply]:
-        """Return the reply of each worker that answers."""
-        workers = sorted(self._membership.reachable_workers)
-        calls = [self._membership.call_node(worker, method, request, _QUERY_TIMEOUT_SECONDS) for worker in workers]
-        replies = zip(workers, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+    async def _call_workers(
+        self, method: Method[Request, Reply], requests: Mapping[str, Request], timeout: float = _QUERY_TIMEOUT_SECONDS
+    ) -> dict[str, Reply]:
+        """Return the reply of each worker that answers its request."""
+        calls = [self._membership.call_node(worker, method, request, timeout) for worker, request in requests.items()]
+        replies = zip(requests, await asyncio.gather(*calls, return_exceptions=True), strict=True)
         return {worker: reply for worker, reply in replies if not isinstance(reply, BaseException)}

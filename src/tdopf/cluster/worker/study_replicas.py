@@ -1,0 +1,68 @@
+"""The feeders that studies can use: the worker's own, and copies that it has borrowed for a batch."""
+
+import asyncio
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from tdopf.cluster.protocol.replication import Assignment, Inventory
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.transport.background_gate import BackgroundGate
+from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.worker.replicas import ReplicaStore
+from tdopf.cluster.worker.scheduler import Priority, Scheduler
+from tdopf.model.arrays import FloatArray
+from tdopf.results.lifecycle import CompiledFeeder
+
+# From the last study's start. It exceeds the time for which a study shares its workers with the others of its group.
+RETENTION_SECONDS = 180.0
+
+
+class StudyReplicaStore(ReplicaStore):
+    """The leader never sees the copies, so they affect neither the placement nor a forecast."""
+
+    def __init__(
+        self, owned: ReplicaStore, rpc: RpcClient, blobs: BlobClient, scheduler: Scheduler, gate: BackgroundGate
+    ) -> None:
+        super().__init__(rpc, blobs, scheduler, gate)
+        self._owned = owned
+        self._lock = asyncio.Lock()  # Concurrent studies request the same feeders.
+        self._expiry: asyncio.TimerHandle | None = None
+
+    async def borrow_feeders(self, request: Assignment) -> Inventory:
+        """Fetch what is missing of ``request.replicas``, and return those that are then complete."""
+        async with self._lock:
+            if self._expiry:
+                self._expiry.cancel()
+            replicas = request.replicas
+            self.assigned = self.assigned | replicas
+            sources = {
+                key: source
+                for key, source in request.warm_sources.items()
+                if not self.has_warm_start(key, replicas[key].warm_id)
+            }
+            try:
+                await asyncio.gather(
+                    self._fetch_warm_starts(replace(request, warm_sources=sources)),
+                    self._preload_models([replica.model for replica in replicas.values() if replica.model]),
+                )
+            finally:
+                self._expiry = asyncio.get_running_loop().call_later(RETENTION_SECONDS, self._drop_copies)
+            return {key: replica for key, replica in replicas.items() if self.has_warm_start(key, replica.warm_id)}
+
+    async def load_models(self, refs: Sequence[BlobRef], priority: Priority) -> list[CompiledFeeder]:
+        self._models |= {ref: self._owned._models[ref] for ref in refs if ref in self._owned._models}
+        return await super().load_models(refs, priority)
+
+    def has_warm_start(self, key: str, warm_id: int) -> bool:
+        return self._owned.has_warm_start(key, warm_id) or super().has_warm_start(key, warm_id)
+
+    def get_warm_start(self, key: str, warm_id: int) -> FloatArray | None:
+        if self._owned.has_warm_start(key, warm_id):
+            return self._owned.get_warm_start(key, warm_id)
+        return super().get_warm_start(key, warm_id)
+
+    def _drop_copies(self) -> None:
+        self.assigned, self.warm_starts.adopted = {}, {}
+        self.drop_unassigned_models()
