@@ -80,7 +80,9 @@ def upload_until_cancelled(grid: str, tables: list[bytes], batch_id: str) -> Non
 def measure_loaded_forecasts(job: GridJob, tables: list[bytes], count: int, gap_seconds: float) -> list[Sample]:
     """The upload has a process of its own, so that it does not hold the GIL of the forecasts' client."""
     batch_id = uuid.uuid4().hex
-    upload = multiprocessing.get_context("fork").Process(target=upload_until_cancelled, args=(job.name, tables, batch_id))
+    upload = multiprocessing.get_context("fork").Process(
+        target=upload_until_cancelled, args=(job.name, tables, batch_id)
+    )
     upload.start()
     samples = measure_forecasts(job, count, gap_seconds)
     status = job.client.cancel_batch(job.name, batch_id).status

@@ -22,6 +22,7 @@ from tdopf.cluster.etcd.client import Snapshot
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 _LEASE_SECONDS = 5
 _IDLE_SECONDS = 60.0
 _RETRY_SECONDS = 1.0
+_MAX_RETRY_SECONDS = 7.0
 _WATCH_DELAY_SECONDS = 0.01
 _NICENESS = 5  # Below a leader's priority, and above that of the workers, which wait for this process's rounds.
 _MAX_START_COUNT = 10  # Ends a study that stops each process that solves it.
@@ -78,20 +80,20 @@ class StudyCoordinator:
                 await self._etcd.revoke_lease(lease, timeout=1.0)
 
     async def _solve_studies(self, lease: int) -> None:
+        delay_seconds = 0.0
         while claim := await self._claim_next_study(lease):
             self._has_claimed.set()
-            progress = None
+            progress, delay_seconds = None, min(2 * delay_seconds + _RETRY_SECONDS, _MAX_RETRY_SECONDS)
             try:
-                progress = await self._finish_study(claim)
+                progress, delay_seconds = await self._finish_study(claim), 0.0
             except (CaseEndedError, ClaimLostError):
-                pass
+                delay_seconds = 0.0
             except NotFoundError:
                 await self._catalog.studies.delete_orphaned_entry(claim.study)
-                await asyncio.sleep(_RETRY_SECONDS)
             except INTERRUPTIONS as error:
                 logger.warning("returning a study to the queue", extra=claim.study._asdict() | {"error": repr(error)})
-                await asyncio.sleep(_RETRY_SECONDS)
             await release_claim(self._etcd, claim, progress)
+            await asyncio.sleep(delay_seconds)  # The fault may be this host's, so others get to claim the study first.
         self._is_idle = True
 
     async def _claim_next_study(self, lease: int) -> Claim | None:
@@ -130,6 +132,9 @@ class StudyCoordinator:
             reason = f"the solve was interrupted {case.start_count} times"
             await owner.end_case(lambda case: transitions.mark_failed(case, reason, CLUSTER_CLOCK.get_time()))
             return None
+        # An outage does not count as a start.
+        if not self._services.membership.has_storage_majority:
+            raise StorageUnavailableError("no majority of the storage nodes answers")
         if case.model.feeder_count:
             await self._router.wait_for_workers()
         runner = CaseRunner(self._services, owner, inputs, grid, case)
