@@ -32,6 +32,7 @@ ReportProgress = Callable[[int, int | None], None]
 
 # A long poll is split into requests of this duration, so that a gateway that stops responding is soon replaced.
 _POLL_SECONDS = 2.0
+_CASE_POLL_SECONDS = 0.4  # Few clients wait for a case, and a lost gateway adds up to this much to their latency.
 
 
 class Client:
@@ -227,7 +228,9 @@ class Client:
     def get_case(self, grid: str, case_id: CaseId, *, wait: float = 0.0) -> types.Case:
         """Return a case, after waiting up to ``wait`` seconds for a final status."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
-        return self._gateways.request_json("GET", path, types.Case, query={"wait": wait}, wait_seconds=wait)
+        return self._gateways.request_json(
+            "GET", path, types.Case, query={"wait": wait}, wait_seconds=wait, is_urgent=True
+        )
 
     def wait_for_case(self, case: types.Case) -> types.Case:
         """Return ``case`` once its status is final. An outage is waited out for as long as the case's deadline."""
@@ -235,7 +238,7 @@ class Client:
         warnings = case.warnings
         while not case.status.is_final:
             try:
-                case = self.get_case(case.grid, case.case_id, wait=_POLL_SECONDS)
+                case = self.get_case(case.grid, case.case_id, wait=_CASE_POLL_SECONDS)
             except UnavailableError:
                 if time.monotonic() > expiry:
                     raise
@@ -271,7 +274,9 @@ class Client:
         return self._gateways.get_bytes(path)
 
     def get_latest(self, grid: str) -> types.LatestSummary:
-        return self._gateways.request_json("GET", format_path("grids", grid, "latest"), types.LatestSummary)
+        return self._gateways.request_json(
+            "GET", format_path("grids", grid, "latest"), types.LatestSummary, is_urgent=True
+        )
 
     def wait_for_latest(
         self, grid: str, previous: types.LatestSummary | None = None, *, timeout: float = float("inf")
@@ -286,7 +291,13 @@ class Client:
             wait = min(max(expiry - time.monotonic(), 0.0), _POLL_SECONDS)
             try:
                 if body := self._gateways.send_request(
-                    "GET", path, httpx.Response.read, query={"wait": wait}, headers=headers, wait_seconds=wait
+                    "GET",
+                    path,
+                    httpx.Response.read,
+                    query={"wait": wait},
+                    headers=headers,
+                    wait_seconds=wait,
+                    is_urgent=True,
                 ):
                     return msgspec.json.decode(body, type=types.LatestSummary)
             except NotFoundError:

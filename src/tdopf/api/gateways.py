@@ -18,6 +18,8 @@ from tdopf.api.types import ErrorReply
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
+# A lost host sends no reset. While another gateway is untried, a connection or a small reply may take only this long.
+_FAILOVER_TIMEOUT_SECONDS = 0.5
 # The delay before each pass over all the gateways.
 _RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
 
@@ -74,13 +76,14 @@ class GatewayPool:
         headers: Mapping[str, str] | None = None,
         body: bytes | BinaryIO = b"",
         wait_seconds: float = 0.0,
+        is_urgent: bool = False,
     ) -> T:
         """Return ``read_response`` of the first successful response. A response that breaks off is requested again.
 
         ``wait_seconds`` is how long the gateway is expected to hold the request; it is added to the timeout.
+        A read that ``is_urgent`` is cheap to repeat, and leaves the first gateway as soon as that is late.
         """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
-        timeout = httpx.Timeout(self._timeout + wait_seconds, connect=min(self._timeout, _CONNECT_TIMEOUT_SECONDS))
         failures: dict[str, str] = {}
         status_code = None
         first_index = self._preferred_index
@@ -89,6 +92,8 @@ class GatewayPool:
             for offset in range(len(self._urls)):
                 index = (first_index + offset) % len(self._urls)
                 url = self._urls[index]
+                has_untried_gateway = len(failures) < len(self._urls) - 1
+                timeout = self._choose_timeout(wait_seconds, has_untried_gateway, is_urgent and not failures)
                 if not isinstance(body, bytes):
                     body.seek(0)
                 try:
@@ -105,6 +110,13 @@ class GatewayPool:
                     failures[url] = str(error) or type(error).__name__
         details = "; ".join(f"{url}: {failure}" for url, failure in failures.items())
         raise UnavailableError(f"no gateway completed the request ({details})", status_code)
+
+    def _choose_timeout(self, wait_seconds: float, has_untried_gateway: bool, is_urgent: bool) -> httpx.Timeout:
+        connect_seconds = min(
+            self._timeout, _FAILOVER_TIMEOUT_SECONDS if has_untried_gateway else _CONNECT_TIMEOUT_SECONDS
+        )
+        reply_seconds = connect_seconds if has_untried_gateway and is_urgent else self._timeout
+        return httpx.Timeout(reply_seconds + wait_seconds, connect=connect_seconds)
 
 
 def _is_direct(url: httpx.URL) -> bool:
