@@ -15,6 +15,8 @@ from blake3 import blake3
 
 from tdopf.api.types import ErrorReply, GridImport, ImportProgress
 from tdopf.cluster.catalog.manifests import ModelManifest
+from tdopf.cluster.catalog.monitoring import get_health
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.service import import_process
 from tdopf.service.errors import HttpError
 from tdopf.service.import_process import StoredModel
@@ -25,6 +27,9 @@ from tdopf.service.views import describe_grid
 # Progress is repeated at this interval, so that a client can tell a slow import from a gateway that has stopped.
 _HEARTBEAT_SECONDS = 1.0
 _RETAIN_TIMEOUT_SECONDS = 2.0
+# A small grid is loaded before its first forecast can arrive.
+_MIN_AWAITED_FEEDER_COUNT, _MAX_LOADING_HEARTBEAT_COUNT = 100, 60
+_LOADING_POLL_SECONDS = 0.1
 _MAX_EVENT_BYTES = 256 << 20
 
 
@@ -45,7 +50,7 @@ async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterato
 
 
 async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGenerator[ImportProgress | GridImport]:
-    """Yield progress, then the outcome. Closing the generator earlier stops the import and changes nothing."""
+    """Yield progress, then the outcome. Closing the generator stops an unfinished import, which changes nothing."""
     yield ImportProgress(0, None)
     bundle_digest = await asyncio.to_thread(lambda: blake3().update_mmap(bundle_path).digest())
     if manifest := await _find_imported_manifest(gateway, grid, bundle_digest):
@@ -73,7 +78,24 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
     if isinstance(event, ErrorReply):
         raise HttpError(event.status_code, event.error, event.problems)
     gateway.last_imports[grid] = (bundle_digest, event.manifest)
-    yield await _register_model(gateway, event)
+    outcome, feeder_count = await _register_model(gateway, event), len(event.manifest.feeders)
+    for _ in range(_MAX_LOADING_HEARTBEAT_COUNT if feeder_count >= _MIN_AWAITED_FEEDER_COUNT else 0):
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_HEARTBEAT_SECONDS):
+                await _wait_until_loaded(gateway, grid, outcome.grid.model.number)
+            break
+        yield ImportProgress(feeder_count, feeder_count)
+    yield outcome
+
+
+async def _wait_until_loaded(gateway: Gateway, grid: str, model_number: int) -> None:
+    """Return once the workers can solve a forecast of that model version, or if etcd cannot tell."""
+    with suppress(EtcdError):
+        while True:
+            health = await get_health(gateway.context.etcd, grid)
+            if health and ((health.loaded_model_number or 0) >= model_number or not health.worker_count):
+                return
+            await asyncio.sleep(_LOADING_POLL_SECONDS)
 
 
 async def _find_imported_manifest(gateway: Gateway, grid: str, bundle_digest: bytes) -> ModelManifest | None:
