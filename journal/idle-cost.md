@@ -1,0 +1,30 @@
+# Idle CPU, the first forecast and a lost gateway
+
+One machine with 32 workers and the generated full-scale grid, at a load average of about 40. Each figure is one sample; idle CPU is
+20 s, scaled to five minutes.
+
+## Idle CPU
+
+| Core-seconds | etcd | Coordinators | Supervisor | Gateways | Storage | Workers | Total |
+|---|---|---|---|---|---|---|---|
+| Before (516dbc7) | 12.0 | 5.6 | 2.6 | 1.7 | 1.3 | 1.3 | 24.3 |
+| After | 7.6 | 4.9 | 1.4 | 1.1 | 0.6 | 1.2 | 16.9 |
+
+- The supervisor asked each etcd member for its status twice a second. It now checks the log's `stat` at that rate, and asks after a
+  change, so its evidence that a disk is current is as recent as before.
+- Every gateway and coordinator read all grids, tombstones and marks every 2 s. Those change only with a grid record, so the reads stop
+  10 s after the last change, apart from one every 30 s.
+
+The two were not measured apart. What remains is Raft's heartbeats, lease renewals and the workers' heartbeats. Longer intervals for
+those saved 9 core-seconds in a prototype, and were rejected because each delays a failover.
+
+## The first forecast after `grid add`
+
+It waited for the workers to load 2,400 models: 12.2 s through the command line. `grid add` now returns once they have, and the forecast
+took 4.8 s. The work is moved, not removed: `grid add` took 49 s instead of 45.
+
+## A client whose gateway's host is lost
+
+A lost host sends no reset, so the client waited for its timeout of 10 s. TCP keepalives need at least 2 s, and `TCP_USER_TIMEOUT` would
+also end an upload that a gateway is deliberately slowing. Instead a wait for a case is split into polls of 0.4 s, and the first gateway gets 0.5 s more
+to answer. Every later attempt has the whole timeout, so under overload a request is repeated at most once for this reason.
