@@ -122,6 +122,7 @@ def replace_numerics(monkeypatch):
 
     monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=get_time, process_time=get_time))
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
+    monkeypatch.setattr(replicas, "encode_feeder", lambda feeder: feeder.name.encode())
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
     monkeypatch.setattr(lifecycle, "Formulation", lambda *_: None)
     monkeypatch.setattr(lifecycle.CompiledFeeder, "estimate_case_bytes", lambda _: 1)

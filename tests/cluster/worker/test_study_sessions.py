@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -83,7 +84,8 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
     def count_copies():
         return sum(len(node.worker._grids["grid"].study_replicas._models) for node in cluster.workers.values())
 
-    outcomes = await asyncio.gather(solve_study(0, "host-0"), solve_study(1, "host-1"), solve_study(2, "host-3"))
+    with patch.object(cluster.blobs, "get_many", side_effect=AssertionError("read from a storage node")):
+        outcomes = await asyncio.gather(solve_study(0, "host-0"), solve_study(1, "host-1"), solve_study(2, "host-3"))
     assert list(map(list_hosts, outcomes)) == [{"host-0", "host-1"}] * 2 + [{"host-2", "host-3"}]
     assert all((outcome.origins == first.states).all() for outcome in outcomes)
     assert 128 < count_copies() <= 256

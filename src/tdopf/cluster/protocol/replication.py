@@ -56,4 +56,6 @@ GET_BUSY_SECONDS = Method(qualify_with_build("worker.get_busy_seconds"), NoneTyp
 ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
 # Adds copies for a batch, which expire. The request's epoch and sequence number are ignored.
 BORROW_FEEDERS = Method(qualify_with_build("worker.borrow_feeders"), Assignment, Inventory)
+# The request is a grid and models. The reply has each one encoded, or None if the worker has not loaded it.
+FETCH_MODELS = Method(qualify_with_build("worker.fetch_models"), tuple[str, list[BlobRef]], list[bytes | None])
 FETCH_WARM_STARTS = Method(qualify_with_build("worker.fetch_warm_starts"), WarmStartRequest, dict[str, WarmStart])

@@ -16,6 +16,7 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
     BORROW_FEEDERS,
+    FETCH_MODELS,
     FETCH_WARM_STARTS,
     GET_BUSY_SECONDS,
     GET_INVENTORY,
@@ -91,6 +92,7 @@ class Worker:
             GET_BUSY_SECONDS: lambda _: self._scheduler.get_busy_seconds(),
             ASSIGN_FEEDERS: self._assign_feeders,
             BORROW_FEEDERS: self._borrow_feeders,
+            FETCH_MODELS: lambda request: self._get_grid(request[0]).replicas.export_models(request[1]),
             FETCH_WARM_STARTS: self._export_warm_starts,
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
             EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),

@@ -21,7 +21,7 @@ from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
-from tdopf.formats.grid.model_blobs import decode_feeder
+from tdopf.formats.grid.model_blobs import decode_feeder, encode_feeder
 from tdopf.model.arrays import FloatArray
 from tdopf.results.lifecycle import CompiledFeeder
 from tdopf.results.warm_starts import COLD_START, WarmStart, WarmStartStore
@@ -97,6 +97,9 @@ class ReplicaStore:
 
     def export_warm_starts(self, keys: list[str]) -> dict[str, WarmStart]:
         return {key: self.warm_starts.adopted[key] for key in keys if key in self.warm_starts.adopted}
+
+    def export_models(self, refs: list[BlobRef]) -> list[bytes | None]:
+        return [encode_feeder(self._models[ref].feeder) if ref in self._models else None for ref in refs]
 
     def _build_model(self, ref: BlobRef, data: bytes) -> CompiledFeeder:
         """This runs on the scheduler's thread, which must not change ``_models``."""

@@ -2,14 +2,18 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from tdopf.cluster.protocol.replication import Assignment, Inventory
+from tdopf.cluster.protocol.replication import FETCH_MODELS, Assignment, Inventory
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import BULK_CHANNEL
 from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.model.arrays import FloatArray
@@ -17,6 +21,8 @@ from tdopf.results.lifecycle import CompiledFeeder
 
 # From the last study's start. It exceeds the time for which a study shares its workers with the others of its group.
 RETENTION_SECONDS = 180.0
+_CONCURRENT_COPIES = 4
+_COPY_TIMEOUT_SECONDS = 5.0
 
 
 class StudyReplicaStore(ReplicaStore):
@@ -44,8 +50,7 @@ class StudyReplicaStore(ReplicaStore):
             }
             try:
                 await asyncio.gather(
-                    self._fetch_warm_starts(replace(request, warm_sources=sources)),
-                    self._preload_models([replica.model for replica in replicas.values() if replica.model]),
+                    self._fetch_warm_starts(replace(request, warm_sources=sources)), self._copy_models(request)
                 )
             finally:
                 self._expiry = asyncio.get_running_loop().call_later(RETENTION_SECONDS, self._drop_copies)
@@ -62,6 +67,27 @@ class StudyReplicaStore(ReplicaStore):
         if self._owned.has_warm_start(key, warm_id):
             return self._owned.get_warm_start(key, warm_id)
         return super().get_warm_start(key, warm_id)
+
+    async def _copy_models(self, request: Assignment) -> None:
+        """Read each model from its holder if possible, since all groups at once would saturate the storage nodes."""
+
+        async def copy_model(key: str) -> None:
+            ref = request.replicas[key].model
+            if ref is None or ref in self._models:
+                return
+            if ref not in self._owned._models:
+                source, models = request.warm_sources[key], (request.version.grid, [ref])
+                with suppress(RpcError):
+                    (data,) = await self._rpc.call(
+                        source, FETCH_MODELS, models, timeout=_COPY_TIMEOUT_SECONDS, channel=BULK_CHANNEL
+                    )
+                    if data:
+                        (self._models[ref],) = await self._scheduler.map_items(
+                            Priority.BACKGROUND, self._build_model, [ref], [data]
+                        )
+            await self.load_models([ref], Priority.BACKGROUND)
+
+        await map_concurrently(copy_model, request.replicas, _CONCURRENT_COPIES)
 
     def _drop_copies(self) -> None:
         self.assigned, self.warm_starts.adopted = {}, {}
