@@ -3,6 +3,7 @@ import errno
 import os
 import random
 import shutil
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +14,7 @@ from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
 from tdopf.cluster.storage.segment_format import BLOCK_BYTES, compute_record_size, encode_header, scan_records
 from testbed.stored_blobs import StoredCopy, flip_bit
+from tests.support.simulated_disk import SimulatedDisk
 
 
 def write_version_1_blob(node_directory, data):
@@ -98,6 +100,18 @@ def test_failed_fsync_acknowledges_nothing_and_closes_the_segment(tmp_path, monk
     for each in (store, BlobStore(tmp_path)):
         assert all(map(each.is_intact, saved))
         assert not any(each.has_blob(write.ref) for write in failed)
+
+
+def test_restart_ignores_a_record_that_only_the_page_cache_holds(tmp_path, monkeypatch):
+    store, (unwritten,) = BlobStore(tmp_path), create_writes(1)
+    (saved,) = write_blobs(store, create_writes(1))
+    monkeypatch.setattr(os, "truncate", raise_io_error)
+    with closing(SimulatedDisk(tmp_path, random.Random(0), monkeypatch, lambda: None)) as disk:
+        disk.fsync_failure_probability = 1.0
+        assert all(store.write_blobs([unwritten]))
+        assert StoredCopy(tmp_path, unwritten.ref).exists()
+        disk.fsync_failure_probability = 0.0
+        assert list(map(BlobStore(tmp_path).is_intact, (saved, unwritten.ref))) == [True, False]
 
 
 def test_intact_blob_is_stored_once_and_a_corrupt_one_is_replaced(tmp_path):
