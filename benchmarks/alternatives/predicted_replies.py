@@ -17,9 +17,10 @@ from benchmarks.measurement import print_report
 from tdopf.model.arrays import FloatArray
 from tdopf.results import lifecycle
 from tdopf.solver.feeder.kernels.layout import CHANGE, DUAL_STEP, INEQUALITIES_PER_CONTROL, SLACK_STEP, unpack_arrays
+from tdopf.solver.feeder.kernels.newton import compute_step, predict_response
 from tdopf.solver.feeder.kernels.steps import find_largest_magnitude
+from tdopf.solver.feeder.reply import write_reply
 from tdopf.solver.feeder.solver import FeederSolver
-from tdopf.solver.feeder.subproblem import predict_response
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.linalg.packing import PackedArrays
@@ -65,8 +66,8 @@ class PredictingFeederSolver(FeederSolver):
             row[_MARGINAL_STEP] = self._previous_skipped_step + parameters.length * row[_MARGINAL_STEP]
             row[Request.STEP_V], parameters = row[Request.BOUNDARY_V], parameters._replace(length=1.0)
         if parameters.action == Action.STEP and self._is_predictable(command.barrier, parameters, row):
-            self._skipped_step, self._checkpoint = row[_MARGINAL_STEP], np.empty(0)
-            return self._predict_reply()
+            self._skipped_step, self._checkpoint = row[_MARGINAL_STEP], self._state
+            return self._predict_reply(command.penalty)
         return super().execute_command(
             FeederCommand(command.operation, command.barrier, command.penalty, parameters), row
         )
@@ -75,21 +76,26 @@ class PredictingFeederSolver(FeederSolver):
         """Compute the step, and return whether its second-order error is below what ``barrier`` itself perturbs."""
         if parameters.length < 1 or barrier < _SMALLEST_PREDICTING_BARRIER:
             return False
-        subproblem, marginal_step = self._subproblem, complex(*row[_MARGINAL_STEP])
-        length, decrease = subproblem.compute_step(barrier, row[Request.STEP_V], marginal_step, parameters.overshoot)
-        products, change = measure_step(subproblem.pack_arrays())
+        subproblem, marginal_step = self._load_state(), complex(*row[_MARGINAL_STEP])
+        length, decrease = compute_step(
+            subproblem.arrays, barrier, row[Request.STEP_V], marginal_step, parameters.overshoot
+        )
+        products, change = measure_step(subproblem.arrays)
         errors = (
             products / subproblem.size_mva,
             (change / _UNIT_CHANGE_PER_ROOT_BARRIER) ** 2,
-            self._reply[Reply.PRIMAL_RESIDUAL],
+            subproblem.scalars["primal_residual"],
         )
         return length == 1 and max(errors) <= barrier and decrease <= _UNIT_DECREASE
 
-    def _predict_reply(self) -> FloatArray:
+    def _predict_reply(self, penalty: float) -> FloatArray:
         """Return the iterate's reply, moved to the end of the computed step."""
-        subproblem, reply = self._subproblem, np.array(self._reply)
-        _, voltage_step, p_step, q_step = subproblem.weights
-        reply[Reply.GRADIENT_V], p, q = (predict_response(row, *subproblem.weights) for row in subproblem.response)
+        subproblem, reply = self._subproblem, np.empty(len(Reply))
+        write_reply(subproblem.arrays, penalty, reply)
+        names = ("barrier_step", "voltage_step", "marginal_p_step", "marginal_q_step")
+        barrier_step, voltage_step, p_step, q_step = (subproblem.scalars[name] for name in names)
+        steps = (barrier_step, voltage_step, complex(p_step, q_step))
+        reply[Reply.GRADIENT_V], p, q = (predict_response(row, *steps) for row in subproblem.work.response)
         reply[[Reply.ANCHOR_V, Reply.GRADIENT_P, Reply.GRADIENT_Q]] += voltage_step, -p_step, -q_step
         reply[[Reply.ANCHOR_P, Reply.ANCHOR_Q, Reply.DRAW_P, Reply.DRAW_Q]] = p, q, p, q
         reply[Reply.PRIMAL_RESIDUAL : Reply.VIOLATION + 1] = 0.0

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import numpy as np
-
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds import round as rounds
@@ -11,6 +9,7 @@ from tdopf.cluster.protocol.work import EXECUTE_WORK, Exchange
 from tdopf.cluster.storage import client as storage_client
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Operation
+from tdopf.solver.protocol import Reply
 
 
 def plant_bugs(switch_directory):
@@ -52,11 +51,13 @@ def _plant_old_linearization(switch):
     execute_command = FeederSolver.execute_command
 
     def execute_command_with_bug(self, command, row):
-        is_new_barrier = command.operation == Operation.ADVANCE and command.barrier != self._subproblem.barrier
-        if not (is_new_barrier and switch.exists()) or getattr(self, "has_skipped", False):
-            return execute_command(self, command, row)
-        self.has_skipped, self._checkpoint = True, np.empty(0)
-        return np.array(self._reply)
+        is_advance = command.operation == Operation.ADVANCE
+        is_new_barrier = is_advance and command.barrier != self.reply[Reply.LINEARIZED_BARRIER]
+        if is_new_barrier and switch.exists() and not getattr(self, "has_skipped", False):
+            self.has_skipped, self._checkpoint = True, self._state
+        else:
+            self.reply = execute_command(self, command, row)
+        return self.reply.copy()
 
     FeederSolver.execute_command = execute_command_with_bug
 

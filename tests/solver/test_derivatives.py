@@ -6,9 +6,10 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tdopf.solver.feeder.devices import DeviceMoves
+from tdopf.solver.feeder.kernels.linearization import linearize_iterate, linearize_system
+from tdopf.solver.feeder.kernels.newton import compute_step, take_step
 from tdopf.solver.feeder.model.formulation import Formulation
-from tdopf.solver.feeder.reply import build_reply
+from tdopf.solver.feeder.reply import write_reply
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Reply
@@ -30,15 +31,17 @@ def compute_exact_reply(formulation, conditions, parameters):
     marginal = complex(marginal_p, marginal_q)
     subproblem = Subproblem(formulation, formulation.build_problem(conditions, 1.0), 1.0)
     subproblem.start_cold(voltage, marginal, barrier)
+    arrays, scalars, reply = subproblem.arrays, subproblem.scalars, np.full(len(Reply), np.nan)
     for _ in range(100):
-        subproblem.linearize()
-        length, _ = subproblem.compute_step(barrier, voltage, marginal - subproblem.marginal, overshoot=0.0)
-        subproblem.take_step(barrier, length)
+        linearize_iterate(arrays)
+        length, _ = compute_step(arrays, barrier, voltage, 0j, 0.0)
+        take_step(arrays, barrier, length)
     # The proximal term and the damping shorten steps, and are no part of the exact Hessian.
-    subproblem.regularization = 0.0
-    subproblem.restore_linearization()
-    assert max(subproblem.residuals.primal, subproblem.residuals.dual) < 1e-7
-    return np.array(build_reply(subproblem, PENALTY, DeviceMoves()))
+    linearize_system(arrays, 0.0, False)
+    assert max(scalars["primal_residual"], scalars["dual_residual"]) < 1e-7
+    write_reply(arrays, PENALTY, reply)
+    assert np.isfinite(reply).all()
+    return reply
 
 
 @pytest.fixture(

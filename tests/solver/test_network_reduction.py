@@ -11,6 +11,8 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import solve_grid
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.solver.feeder.kernels.layout import CHANGE
+from tdopf.solver.feeder.kernels.linearization import linearize_iterate
+from tdopf.solver.feeder.kernels.newton import compute_step, take_step
 from tdopf.solver.feeder.model import network
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.model.reduction import reduce_tree
@@ -95,9 +97,9 @@ def test_predicted_change_of_every_limit_matches_a_short_step(grid, name):
     subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0), 1.0)
     subproblem.start_cold(1.0, 30 + 0j, 1.0)
     subproblem.monitor_all_limits()
-    subproblem.linearize()
+    linearize_iterate(subproblem.arrays)
     values = subproblem.evaluate_limits().copy()
-    subproblem.compute_step(0.5, 1.01, 2 + 1j)
-    subproblem.take_step(0.5, length)
+    compute_step(subproblem.arrays, 0.5, 1.01, 2 + 1j, 1.0)
+    take_step(subproblem.arrays, 0.5, length)
     expected = (subproblem.evaluate_limits() - values) / length
     np.testing.assert_allclose(subproblem.work.steps[CHANGE, : len(values)], expected, rtol=1e-3, atol=1e-5)

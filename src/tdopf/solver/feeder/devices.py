@@ -1,7 +1,6 @@
 """A subproblem's regulators and capacitors: their allowed whole positions, and fixing them there."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 
@@ -32,15 +31,9 @@ class DeviceRange:
         return distances.index(min(distances))
 
 
-def count_relaxed_devices(subproblem: Subproblem) -> int:
-    controls = subproblem.problem.controls
-    indices = range(subproblem.first_ratio, len(controls))
-    return sum(controls[index]["lower"] < controls[index]["upper"] for index in indices)
-
-
 def compute_relaxed_move_cost(subproblem: Subproblem) -> float:
     first = subproblem.first_ratio
-    controls, values = subproblem.problem.controls[first:], subproblem.iterate.control[first:]
+    controls, values = subproblem.problem.controls[first:], subproblem.control[first:]
     costs = controls["constant_cost"] + (controls["linear_cost"] + controls["quadratic_cost"] * values) * values
     return float(costs @ (controls["lower"] < controls["upper"]))
 
@@ -48,7 +41,7 @@ def compute_relaxed_move_cost(subproblem: Subproblem) -> float:
 def fix_device(subproblem: Subproblem, device: int, value: float) -> None:
     index = subproblem.first_ratio + device
     control = subproblem.problem.controls[index]
-    control["lower"] = control["upper"] = subproblem.iterate.control[index] = value
+    control["lower"] = control["upper"] = subproblem.control[index] = value
 
 
 def hold_devices(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> None:
@@ -57,18 +50,10 @@ def hold_devices(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> None:
         fix_device(subproblem, device, device_range.values[device_range.present])
 
 
-class DeviceMoves(NamedTuple):
-    """The columns of ``Reply`` from MOVED_DEVICE_COUNT."""
-
-    device_count: float = 0.0
-    operation_cost: float = 0.0
-    smallest_gain: float = 0.0
-
-
 def count_device_moves(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> tuple[float, float]:
     """Return how many fixed devices differ from the positions of ``hold_devices``, and by how many steps."""
     device_count = step_count = 0.0
-    for device_range, value in zip(ranges, subproblem.iterate.control[subproblem.first_ratio :].tolist(), strict=True):
+    for device_range, value in zip(ranges, subproblem.control[subproblem.first_ratio :].tolist(), strict=True):
         position = device_range.find_nearest_position(value)
         device_count += position != device_range.present
         step_count += device_range.step_counts[position] - device_range.step_counts[device_range.present]
@@ -86,7 +71,7 @@ def find_held_devices(devices: Sequence[Device], conditions: FeederConditions, p
 def get_device_settings(subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions) -> FloatArray:
     """Return the settings of all devices, once the optimized ones are fixed."""
     settings = conditions.device_setting.copy()
-    for device, value in zip(devices, subproblem.iterate.control[subproblem.first_ratio :], strict=True):
+    for device, value in zip(devices, subproblem.control[subproblem.first_ratio :], strict=True):
         settings[device.device_index] = device.settings[
             np.abs(convert_to_control(device, device.settings) - value).argmin()
         ]

@@ -3,7 +3,10 @@
 import numpy as np
 
 from tdopf.solver.feeder.kernels.layout import BY_MARGINAL_P, unpack_arrays
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
+from tdopf.solver.linalg.compilation import (
+    compile_inline,
+    compile_subroutine,
+)
 from tdopf.solver.linalg.packing import PackedArrays
 
 
@@ -27,7 +30,7 @@ def _estimate_ranges(arrays: PackedArrays, axis: int, margin: float) -> tuple[fl
     return total**2 / inverse_down, total**2 / inverse_up
 
 
-@compile_in_place
+@compile_subroutine
 def estimate_power_ranges(arrays: PackedArrays, margin: float) -> tuple[tuple[float, float], tuple[float, float]]:
     """Return the fall and rise of P, then of Q. ``margin`` times its range is added to each DER's distance."""
     return _estimate_ranges(arrays, 0, margin), _estimate_ranges(arrays, 1, margin)

@@ -12,7 +12,14 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.core.typing.templates import AttributeTemplate
-from numba.extending import infer_getattr, intrinsic, lower_getattr_generic, models, register_model
+from numba.extending import (
+    infer_getattr,
+    intrinsic,
+    lower_getattr_generic,
+    lower_setattr_generic,
+    models,
+    register_model,
+)
 from numpy.typing import NDArray
 
 PackedArrays = NDArray[np.int64]
@@ -26,7 +33,7 @@ def _get_field_types(tuple_class: type) -> dict[str, Any]:
 
 
 class _ReferenceType(types.Type):
-    """A pointer to a packed named tuple, which has the same attributes."""
+    """A pointer to a packed named tuple, which has the same attributes. Kernels can also assign them."""
 
     def __init__(self, tuple_class: type) -> None:
         self.fields = _get_field_types(tuple_class)
@@ -45,10 +52,19 @@ class _ReferenceAttributes(AttributeTemplate):
         return reference.fields.get(name)
 
 
-@lower_getattr_generic(_ReferenceType)
-def _emit_field(context: Any, builder: Any, reference: _ReferenceType, pointer: Any, name: str) -> Any:
+def _emit_field_pointer(context: Any, builder: Any, reference: _ReferenceType, pointer: Any, name: str) -> Any:
     target = builder.bitcast(pointer, context.get_value_type(reference.target).as_pointer())
-    return builder.load(cgutils.gep_inbounds(builder, target, 0, list(reference.fields).index(name)))
+    return cgutils.gep_inbounds(builder, target, 0, list(reference.fields).index(name))
+
+
+@lower_getattr_generic(_ReferenceType)
+def _emit_load(context: Any, builder: Any, reference: _ReferenceType, pointer: Any, name: str) -> Any:
+    return builder.load(_emit_field_pointer(context, builder, reference, pointer, name))
+
+
+@lower_setattr_generic(_ReferenceType)
+def _emit_store(context: Any, builder: Any, signature: Any, arguments: Any, name: str) -> None:
+    builder.store(arguments[1], _emit_field_pointer(context, builder, signature.args[0], arguments[0], name))
 
 
 def count_packed_words(tuple_classes: Sequence[type]) -> int:

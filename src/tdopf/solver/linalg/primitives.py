@@ -92,12 +92,15 @@ def clear_vectors(_: Any, array: Any, start: Any, count: Any) -> Any:
 
 
 @intrinsic
-def copy_array(_: Any, target: Any, source: Any) -> Any:
-    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
-        first, second = (context.make_array(source)(context, builder, argument) for argument in arguments)
-        cgutils.raw_memcpy(builder, first.data, second.data, second.nitems, second.itemsize)
+def copy_bytes(_: Any, target: Any, source: Any, byte_count: Any) -> Any:
+    """Copy between the starts of two contiguous arrays of any types."""
 
-    return types.none(source, source), generate
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> None:
+        first = context.make_array(target)(context, builder, arguments[0])
+        second = context.make_array(source)(context, builder, arguments[1])
+        cgutils.raw_memcpy(builder, first.data, second.data, arguments[2], 1)
+
+    return types.none(target, source, types.intp), generate
 
 
 @intrinsic

@@ -65,7 +65,7 @@ def _compute_band_cost(group: Record) -> float:
     return min(band, 1.0) / 2 + 0.375 * math.log2(min(max(band, 1.0), last)) + max(band / last - 1, 0.0) / 2
 
 
-@compile_in_place
+@compile_subroutine
 def sum_band_costs(groups: RecordArray) -> float:
     total = 0.0
     for group in groups:
@@ -84,7 +84,7 @@ def _apply_band(arrays: PackedArrays, group: Record) -> None:
         pricing[SOFTNESS, index], pricing[REACH, index] = softness * unit * unit, reach * unit
 
 
-@compile_in_place
+@compile_subroutine
 def write_pricing(arrays: PackedArrays, groups: RecordArray, limit_table: NDArray[np.float32]) -> None:
     """Fill a zeroed ``Iterate.pricing``, and the groups' ranges. ``limit_table`` is [(UNIT, EMERGENCY_GAP), limit]."""
     network, problem, iterate, _, _ = unpack_arrays(arrays)
@@ -157,7 +157,7 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     return max(band, _compute_ideal_band(group, min(norm, band * price) if band else norm))
 
 
-@compile_in_place
+@compile_subroutine
 def revise_bands(arrays: PackedArrays, groups: RecordArray, barrier: float, revision: int) -> bool:
     """Move each group toward its cheapest band. Return whether an emergency limit needs monitoring."""
     _, problem, iterate, linearization, _ = unpack_arrays(arrays)

@@ -1,8 +1,12 @@
-"""The computation and application of a Newton step, each as one compiled call."""
+"""The computation and application of a Newton step."""
 
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.kernels.context import (
+    get_marginal,
+    get_scalars,
+)
 from tdopf.solver.feeder.kernels.inequalities import (
     combine_control_changes,
     combine_limit_changes,
@@ -16,6 +20,7 @@ from tdopf.solver.feeder.kernels.layout import (
     INEQUALITIES_PER_CONTROL,
     MULTIPLIER,
     SLACK_STEP,
+    Record,
     RecordArray,
     unpack_arrays,
 )
@@ -25,6 +30,7 @@ from tdopf.solver.feeder.kernels.soft_pairs import center_soft_pairs, step_cross
 from tdopf.solver.feeder.kernels.steps import (
     Weights,
     add_scaled,
+    combine_columns,
     find_largest_magnitude,
     set_boundary,
     write_combination,
@@ -32,24 +38,52 @@ from tdopf.solver.feeder.kernels.steps import (
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
 from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
 from tdopf.solver.linalg.packing import PackedArrays
-from tdopf.solver.linalg.primitives import copy_array, select_larger
-
-Damping = tuple[float, float]  # See inequalities.py.
+from tdopf.solver.linalg.primitives import copy_bytes, select_larger
 
 
 @compile_in_place
-def evaluate_limits(arrays: PackedArrays) -> None:
+def evaluate_limits(arrays: PackedArrays) -> int:
+    """Write ``Linearization.values``, and return their count."""
     evaluate_inequalities(arrays)
+    return len(unpack_arrays(arrays)[3].values)
+
+
+@compile_in_place
+def set_voltage(arrays: PackedArrays, voltage: float) -> None:
+    """Also make the iterate satisfy the branch equations, which the KKT system eliminates."""
+    get_scalars(arrays).voltage = voltage
+    set_boundary(arrays, voltage, get_marginal(get_scalars(arrays)))
+
+
+@compile_inline
+def _get_weights(scalars: Record) -> Weights:
+    return 1.0, scalars.barrier_step, scalars.voltage_step, scalars.marginal_p_step, scalars.marginal_q_step
+
+
+@compile_inline
+def predict_response(row: FloatArray, barrier: float, voltage: float, marginal: complex) -> float:
+    """Return a row of ``get_response`` after the Newton step with these changes of its parameters."""
+    return row[-1] + combine_columns(row, 0, (1.0, barrier, voltage, marginal.real, marginal.imag))
+
+
+@compile_inline
+def predict_step_response(row: FloatArray, scalars: Record) -> float:
+    """Return a row of ``get_response`` after the step just computed."""
+    return row[-1] + combine_columns(row, 0, _get_weights(scalars))
 
 
 @compile_in_place
 def compute_step(
-    arrays: PackedArrays, weights: Weights, barrier: float, softness: float, damping: Damping, overshoot: float
+    arrays: PackedArrays, barrier: float, voltage: float, marginal_step: complex, overshoot: float
 ) -> tuple[float, float]:
-    """Combine the sensitivity columns into a step of the inequalities; return what ``recover_inequalities`` does."""
-    combine_control_changes(arrays, weights)
-    combine_limit_changes(arrays, weights)
-    return recover_inequalities(arrays, barrier, softness, damping, overshoot)
+    """Compute the Newton step to a new barrier and boundary; return what ``recover_inequalities`` does."""
+    scalars = get_scalars(arrays)
+    scalars.barrier_step, scalars.voltage_step = barrier - scalars.barrier, voltage - scalars.voltage
+    scalars.marginal_p_step, scalars.marginal_q_step = marginal_step.real, marginal_step.imag
+    combine_control_changes(arrays, _get_weights(scalars))
+    combine_limit_changes(arrays, _get_weights(scalars))
+    damping = (scalars.damping_per_dual, scalars.damping_offset)
+    return recover_inequalities(arrays, barrier, scalars.softness, damping, overshoot)
 
 
 @compile_inline
@@ -65,14 +99,10 @@ def _clip_controls(controls: RecordArray, values: FloatArray) -> None:
 
 
 @compile_in_place
-def take_step(
-    arrays: PackedArrays, weights: Weights, barrier: float, length: float, voltage: float, marginal: complex
-) -> float:
-    """Take the fraction ``length`` of the step just computed, which ends at the boundary values given.
-
-    Return the largest change of a monitored voltage in pu.
-    """
+def take_step(arrays: PackedArrays, barrier: float, length: float) -> None:
+    """Take the fraction ``length`` of the step just computed."""
     network, problem, iterate, linearization, work = unpack_arrays(arrays)
+    scalars, options, weights = get_scalars(arrays), problem.options[0], _get_weights(get_scalars(arrays))
     start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to set_boundary.
     step = work.slot_step
     write_combination(step[start:], linearization.currents[start:], weights)
@@ -82,19 +112,23 @@ def take_step(
     _clip_controls(problem.controls, iterate.control)
     # A step that deactivates a limit predicts a large negative dual, and balance multipliers to match. Those only
     # weight the next Hessian, so they may lag.
-    radius = problem.options[0].multiplier_radius + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
+    radius = options.multiplier_radius + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
     largest = max(find_largest_magnitude(step), radius)
     add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), step)
     if barrier:
         step_crossing_pairs(arrays, length, barrier)
         step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
-    copy_array(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT])
-    set_boundary(arrays, voltage, marginal)
+    copy_bytes(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT], iterate.load_edges[PRESENT].nbytes)
+    scalars.marginal_p += length * scalars.marginal_p_step
+    scalars.marginal_q += length * scalars.marginal_q_step
+    set_voltage(arrays, scalars.voltage + length * scalars.voltage_step)
     count, first = (
         count_monitored(arrays, 2 * len(network.voltage_scale)),
         INEQUALITIES_PER_CONTROL * len(problem.controls),
     )
-    return length * find_largest_magnitude(work.steps[CHANGE, first : first + count])
+    largest_rise = length * find_largest_magnitude(work.steps[CHANGE, first : first + count])
+    scalars.edge_width = min(max(largest_rise, options.edge_width_range_pu[0]), options.edge_width_range_pu[1])
+    scalars.lifts_jumps, scalars.barrier = barrier <= options.jump_selection_barrier < scalars.barrier, barrier
 
 
 @compile_inline
@@ -110,13 +144,15 @@ def _project_controls(arrays: PackedArrays) -> None:
 
 
 @compile_in_place
-def recenter_iterate(arrays: PackedArrays, barrier: float, voltage: float, marginal: complex) -> None:
+def recenter_iterate(arrays: PackedArrays, barrier: float) -> None:
     """Adapt the controls to their bounds, and move the slacks and duals to the central path at ``barrier``."""
     _, problem, iterate, linearization, _ = unpack_arrays(arrays)
+    scalars = get_scalars(arrays)
+    scalars.barrier, scalars.regularization, scalars.regularization_floor = barrier, 0.0, 0.0
     _project_controls(arrays)
     for port in range(iterate.load_edges.shape[1]):
         iterate.load_edges[PREVIOUS, port, SIDE_STEP] = iterate.load_edges[PRESENT, port, SIDE_STEP] = 0.0
-    set_boundary(arrays, voltage, marginal)
+    set_voltage(arrays, scalars.voltage)
     evaluate_inequalities(arrays)
     slack, dual, values = iterate.slack, iterate.dual, linearization.values
     for index in range(len(slack)):

@@ -2,36 +2,56 @@
 
 import math
 import threading
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.solver.feeder.kernels.context import PADDING_ROW_COUNT, SCALARS, Context
+from tdopf.solver.feeder.kernels.edge_records import EDGE_RECORD_LENGTH
 from tdopf.solver.feeder.kernels.layout import (
     COLUMN_COUNT,
     DUAL_STEP,
+    EMERGENCY_GAP,
     INEQUALITIES_PER_CONTROL,
     TERM_COUNT,
+    Iterate,
+    Linearization,
     Network,
     Workspace,
     compute_block_length,
     compute_limit_block_length,
     compute_stride,
 )
+from tdopf.solver.feeder.kernels.loads import create_edge_states
 from tdopf.solver.feeder.model.schedule import compute_factor_lengths
 from tdopf.solver.linalg.dynamic_blocks import compute_arena_length
 from tdopf.solver.linalg.static_blocks import VECTOR_LENGTH
 
 _MINIMUM_BUFFER_LENGTH = 1 << 21  # Pages that no feeder touches cost nothing.
 _CACHE_LINE_LENGTH = 8
+_DTYPES: dict[str, Any] = {  # Of the arrays that are not float64.
+    **dict.fromkeys(("limit_offsets", "index_buffer"), np.int32),
+    **dict.fromkeys(("currents", "multipliers", "pricing_buffer", "column_buffer"), np.float32),
+    "is_monitored": np.bool_,
+    "previous_keys": np.int64,
+    "scalars": SCALARS,
+}
 _thread_state = threading.local()
+
+
+class Scratch(NamedTuple):
+    """The arrays whose length follows the inequalities have their full capacity here."""
+
+    iterate: Iterate
+    linearization: Linearization
+    work: Workspace
+    context: tuple[Any, ...]  # The leading fields of ``Context``.
 
 
 class WorkspaceLayout(NamedTuple):
     views: dict[str, tuple[tuple[int, ...], int]]  # Each array's shape and byte offset in the buffer.
     length: int
-    limit_count: int
-    cached_views: list[FloatArray]  # Into the buffer that was last used with this layout.
+    cached_scratch: list[Scratch]  # In the buffer that was last used with this layout.
 
 
 def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceLayout:
@@ -41,7 +61,15 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
     inequality_count = INEQUALITIES_PER_CONTROL * control_count + limit_count
     stride, all_sizes = compute_stride(largest_size), range(largest_size + 1)
     block_ends = network.clusters["block"] + np.array([compute_block_length(size) for size in all_sizes])[sizes]
+    capacity = _round_to_cache_lines(inequality_count + limit_count)  # With emergency limits.
     shapes = {
+        "scalars": (1,),
+        "point": (3, slot_count),
+        "control": (control_count,),
+        "load_edges": create_edge_states(len(network.load_ports)).shape,
+        "controls": (control_count, VECTOR_LENGTH),
+        "currents": (slot_count + PADDING_ROW_COUNT, COLUMN_COUNT),
+        "multipliers": (slot_count + PADDING_ROW_COUNT, COLUMN_COUNT),
         "blocks": (int(block_ends.max()),),
         "rows": (6, max(stride, VECTOR_LENGTH)),
         "response": (3, COLUMN_COUNT + 1),
@@ -53,31 +81,42 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
         "factors": (int(compute_factor_lengths(network.clusters).sum()) + VECTOR_LENGTH,),
         "terms": (inequality_count, TERM_COUNT),
         "gradients": (limit_count, 3),
-        "steps": (DUAL_STEP + 1, _round_to_cache_lines(inequality_count + limit_count)),  # With emergency limits.
+        "steps": (DUAL_STEP + 1, capacity),
         "limit_blocks": (int(np.bincount(sizes) @ [compute_limit_block_length(size) for size in all_sizes]),),
         "arena": (compute_arena_length(largest_size, stride),),
         "limit_offsets": (len(sizes),),
+        "is_monitored": (limit_count,),
+        "inequality_buffer": (3, capacity),
+        "index_buffer": (2, limit_count),
+        "pricing_buffer": ((EMERGENCY_GAP + 1) * capacity,),
+        "column_buffer": (limit_count + PADDING_ROW_COUNT, COLUMN_COUNT),
+        "previous_keys": (capacity,),
+        "previous_pairs": (capacity, 2),
+        "edge_records": (len(network.load_ports) * EDGE_RECORD_LENGTH,),
     }
     views, length = {}, 0
     for name, shape in shapes.items():
         views[name] = shape, length * np.float64().itemsize
-        length += _round_to_cache_lines(math.prod(shape))
-    return WorkspaceLayout(views, length, limit_count, [])
+        length += _round_to_cache_lines(math.ceil(math.prod(shape) * np.dtype(_DTYPES.get(name)).itemsize / 8))
+    return WorkspaceLayout(views, length, [])
 
 
-def create_workspace(layout: WorkspaceLayout) -> Workspace:
+def get_scratch(layout: WorkspaceLayout) -> Scratch:
     """Return views of the thread's buffer, whose contents last only until another feeder is evaluated."""
     if len(getattr(_thread_state, "buffer", ())) < layout.length:
         memory = np.zeros(max(layout.length, _MINIMUM_BUFFER_LENGTH) + _CACHE_LINE_LENGTH)
         _thread_state.buffer = memory[-memory.ctypes.data // memory.itemsize % _CACHE_LINE_LENGTH :]
-    buffer, views = _thread_state.buffer, layout.cached_views
-    if not views or views[0].base is not buffer.base:
-        arrays = {
-            name: np.ndarray(shape, np.int32 if name == "limit_offsets" else np.float64, buffer, offset)
-            for name, (shape, offset) in layout.views.items()
+    buffer, cache = _thread_state.buffer, layout.cached_scratch
+    if not cache or cache[0].work.blocks.base is not buffer.base:
+        views: dict[str, Any] = {
+            name: np.ndarray(shape, _DTYPES.get(name), buffer, offset) for name, (shape, offset) in layout.views.items()
         }
-        views[:] = (arrays[name] for name in Workspace._fields if name in arrays)
-    return Workspace._make([*views, np.zeros(layout.limit_count, np.bool_)])
+        views["slack"], views["dual"], views["values"] = views["inequality_buffer"]
+        views["monitored"], views["emergency_rows"] = views["index_buffer"]
+        views["pricing"], views["limits"] = views["pricing_buffer"][None], views["column_buffer"]
+        parts: list[Any] = [each._make(map(views.get, each._fields)) for each in (Iterate, Linearization, Workspace)]
+        cache[:] = [Scratch._make([*parts, tuple(views[name] for name in Context._fields if name in views)])]
+    return cache[0]
 
 
 def _round_to_cache_lines(length: int) -> int:
