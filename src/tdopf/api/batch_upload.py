@@ -8,7 +8,7 @@ from tdopf.api.errors import UnavailableError
 from tdopf.api.gateways import GatewayPool
 from tdopf.api.types import Case, detect_table_media_type
 
-_UPLOADS_PER_GATEWAY = 3
+_CONCURRENT_UPLOADS = 4  # Those that are in flight when a forecast arrives delay its upload.
 _RETRY_SECONDS = 1.0
 
 
@@ -34,7 +34,7 @@ def upload_studies(
                     raise
             time.sleep(_RETRY_SECONDS)
 
-    with ThreadPoolExecutor(_UPLOADS_PER_GATEWAY * len(pools)) as executor:
+    with ThreadPoolExecutor(_CONCURRENT_UPLOADS) as executor:
         try:
             for uploaded_count, _ in enumerate(executor.map(upload_study, range(len(tables))), 1):
                 if report_progress:

@@ -72,6 +72,7 @@ async def submit_batch_study(
     await gateway.catalog.studies.check_capacity(grid, is_batch=True)
     await gateway.priority.pause_batch()
     async with receive_table(gateway, request, is_priority=False) as table:
+        await gateway.priority.pause_batch()
         forecast = await gateway.table_writer.write_table(table)
     return describe_case(await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast))
 
