@@ -35,6 +35,11 @@ def test_minimum_matches_enumeration(seed):
     assert find_minimum(trials) == (expected, pytest.approx(compute_bound(expected)))
 
 
+def test_tried_positions_are_not_proposed_again():
+    present = create_trial(1.0, [0, 0, 0], [0, -0.2, 0])._replace(positions=(2, 0, 1))
+    assert find_minimum([present]) == ((2, 1, 1), pytest.approx(1.0 - 0.2 + OPERATION_COST))
+
+
 def test_plane_above_a_known_cost_is_lowered():
     trials = [create_trial(1.0, [0, 0, 0], [0, 0, 0]), create_trial(50.0, [2, 1, 1], [0, 0, 0], is_feasible=False)]
     assert find_minimum(trials) == ((2, 0, 1), 1.0)

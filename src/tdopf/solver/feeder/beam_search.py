@@ -12,11 +12,11 @@ from tdopf.solver.linalg.compilation import compile_kernel
 @compile_kernel
 def minimize_maximum(
     constants: FloatArray, terms: FloatArray, offsets: IntegerArray, width: int
-) -> tuple[IntegerArray, float]:
+) -> tuple[IntegerArray, FloatArray]:
     """Choose one row of ``terms`` per device, to minimize the largest element of ``constants`` plus those rows.
 
-    Return the rows' indices, each counted from its device's entry in ``offsets``, and that element. Devices are fixed
-    in order, and after each the ``width`` choices with the smallest lower bound are kept.
+    Devices are fixed in order, and after each the ``width`` choices with the smallest lower bound are kept. Return the
+    last choices, best first, and their largest elements. A choice counts each row from its device's ``offsets`` entry.
     """
     device_count, function_count = len(offsets) - 1, len(constants)
     # Per choice and function: its value if each device that is not yet fixed did what is best for that function.
@@ -41,7 +41,9 @@ def minimize_maximum(
             kept[device, rank], (parent, row) = choice, divmod(choice, len(rows))
             for function in range(function_count):
                 new[rank, function] = old[parent, function] + (rows[row, function] - smallest[device, function])
-    positions, rank = np.empty(device_count, np.int64), 0
-    for device in range(device_count - 1, -1, -1):
-        rank, positions[device] = divmod(kept[device, rank], offsets[device + 1] - offsets[device])
-    return positions, values[device_count % 2, 0].max()
+    choices, maxima = np.empty((kept_count, device_count), np.int64), np.empty(kept_count)
+    for index in range(kept_count):
+        maxima[index], rank = values[device_count % 2, index].max(), index
+        for device in range(device_count - 1, -1, -1):
+            rank, choices[index, device] = divmod(kept[device, rank], offsets[device + 1] - offsets[device])
+    return choices, maxima

@@ -24,7 +24,7 @@ class TangentModel:
         self._step_sizes = np.array([each.values[1] - each.values[0] for each in ranges])
 
     def find_minimum(self, trials: Sequence[Trial], beam_width: int) -> tuple[Positions, float, Trial]:
-        """Return the positions with the lowest bound, that bound, and the nearest of the feasible ``trials``."""
+        """Return the untried positions with the lowest bound, that bound, and the nearest feasible trial."""
         trials = [trial for trial in trials if math.isfinite(trial.merit)]
         feasible = [index for index, trial in enumerate(trials) if trial.is_feasible]
         costs = np.array([trial.cost for trial in trials])
@@ -33,6 +33,9 @@ class TangentModel:
         # Where the cost is not convex, a plane can lie above a known cost. It is lowered to that cost.
         constants -= (constants + points[feasible] @ gradients.T - costs[feasible, None]).max(axis=0, initial=0.0)
         terms = self._values[:, None] * gradients.T[self._devices] + self._costs[:, None]
-        positions, bound = minimize_maximum(constants, np.ascontiguousarray(terms), self._offsets, beam_width)
+        choices, bounds = minimize_maximum(constants, np.ascontiguousarray(terms), self._offsets, beam_width)
+        tried = {trial.positions for trial in trials}
+        index = next((index for index, each in enumerate(choices) if tuple(each[self._ranks].tolist()) not in tried), 0)
+        positions, bound = choices[index], float(bounds[index])
         steps = (points[feasible] - self._values[self._offsets[:-1] + positions][self._ranks]) / self._step_sizes
         return tuple(positions[self._ranks].tolist()), bound, trials[feasible[(steps**2).sum(axis=1).argmin()]]
