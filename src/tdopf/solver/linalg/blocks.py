@@ -29,6 +29,7 @@ from tdopf.solver.linalg.dynamic_blocks import (
     transpose_dynamic,
 )
 from tdopf.solver.linalg.static_blocks import (
+    ONE,
     TWO,
     VECTOR,
     Block,
@@ -162,6 +163,15 @@ def add_right_side(block: Block, addend: Block) -> Any:
     """Add ``addend``, which is one row, to the first right-hand side of an augmented block."""
     add = add_static_right_side if is_static(block) else add_dynamic_right_side
     return lambda block, addend: add(block, addend)
+
+
+@compile_inline
+def add_row_pair(array: Any, entry: tuple[int, int], lanes: Size, factor: complex, first: Block, second: Block) -> None:
+    """Add ``factor * (first + 1j * second)`` to a real and an imaginary row; ``entry`` is an offset and a stride."""
+    offset, stride = entry
+    real, imaginary = load_static(array, offset, 0, ONE, lanes), load_static(array, offset + stride, 0, ONE, lanes)
+    store_static(array, offset, 0, real + factor.real * first - factor.imag * second)
+    store_static(array, offset + stride, 0, imaginary + factor.imag * first + factor.real * second)
 
 
 @compile_inline

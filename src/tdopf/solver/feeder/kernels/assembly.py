@@ -24,6 +24,7 @@ from tdopf.solver.feeder.kernels.layout import (
     unpack_arrays,
 )
 from tdopf.solver.feeder.kernels.limits import get_quantity, get_row_coefficient, store_limit_columns
+from tdopf.solver.linalg.blocks import add_row_pair
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
@@ -37,10 +38,12 @@ from tdopf.solver.linalg.primitives import (
     set_complex,
 )
 from tdopf.solver.linalg.static_blocks import (
+    FOUR,
     ONE,
     TWO,
     VECTOR,
     VECTOR_LENGTH,
+    Size,
     load_static,
     make_static_diagonal,
     resize_static,
@@ -49,48 +52,41 @@ from tdopf.solver.linalg.static_blocks import (
 
 
 @compile_inline
-def _add_row_limit(arrays: PackedArrays, cluster: Record, offset: int, block: int, index: int) -> None:
-    """Add the monitored limit ``index``, whose row's coefficients start at ``offset``, to the limit block ``block``."""
-    _, problem, _, _, work = unpack_arrays(arrays)
+def _add_row_limit(arrays: PackedArrays, row: Record, block: int, index: int, lanes: Size) -> None:
+    """Add the monitored limit ``index`` to the limit block ``block``, whose stride is a multiple of ``lanes``."""
+    network, problem, _, _, work = unpack_arrays(arrays)
     terms, blocks, rows, length = work.terms, work.limit_blocks, work.rows, work.rows.shape[1]
-    count, size = cluster.conductor_count, 2 * cluster.conductor_count
+    cluster, offset = network.clusters[mark_nonnegative(row.cluster)], row.offset + 0
+    count, size, own = cluster.conductor_count + 0, 2 * cluster.conductor_count, 2 * cluster.carried_count
     stride, area = compute_stride(size), size * compute_stride(size)
     gradient, scale = get_complex(work.gradients, 3 * index), work.gradients.flat[3 * index + 2]
     at_terms = TERM_COUNT * (INEQUALITIES_PER_CONTROL * len(problem.controls) + index)
-    multiplier, radial = terms.flat[at_terms + RESIDUAL], terms.flat[at_terms + CURVATURE]
-    clear_vectors(rows, 0, rows.size)
-    # For the voltages and then the currents, three rows hold the derivatives of the phasor's real and imaginary part,
-    # and of the limit.
+    multiplier, radial = terms.flat[at_terms + RESIDUAL], scale_complex(terms.flat[at_terms + CURVATURE], gradient)
+    by_real = scale_complex(radial.real, gradient) + complex(scale * multiplier, 0.0)
+    by_imaginary = scale_complex(radial.imag, gradient) + complex(0.0, scale * multiplier)
+    # For the voltages and then the currents, two rows hold the second derivatives by them and by the phasor's real
+    # and imaginary part. The first two rows are augmented.
+    clear_vectors(rows, 0, 4 * length)
+    set_complex(rows, size, scale_complex(gradient.real, get_complex(terms, at_terms + NEWTON)))
+    set_complex(rows, length + size, scale_complex(gradient.imag, get_complex(terms, at_terms + NEWTON)))
     for side in range(2):
         for conductor in range(count):
             keep_loop_rolled()
-            value = get_row_coefficient(arrays, offset, side * count + conductor)
-            entry, by_limit = 3 * side * length + 2 * conductor, multiply_complex(gradient, value.conjugate())
-            set_complex(rows, entry, value.conjugate())
-            set_complex(rows, entry + length, complex(value.imag, value.real))
-            set_complex(rows, entry + 2 * length, by_limit)
+            value = get_row_coefficient(arrays, offset, side * count + conductor).conjugate()
+            set_complex(rows, 2 * (side * length + conductor), multiply_complex(value, by_real))
+            set_complex(rows, 2 * (side * length + conductor) + length, multiply_complex(value, by_imaginary))
             at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
-            add_complex(blocks, at_residual, scale_complex(multiplier, by_limit))
+            add_complex(blocks, at_residual, multiply_complex(value, scale_complex(multiplier, gradient)))
     for side in range(2):
-        for column in range(side * 2 * cluster.carried_count, size, VECTOR_LENGTH):
-            entry = 3 * side * length + column
-            real = scale * multiplier * load_static(rows, entry, 0, ONE, VECTOR)
-            imaginary = scale * multiplier * load_static(rows, entry + length, 0, ONE, VECTOR)
-            outer = radial * load_static(rows, entry + 2 * length, 0, ONE, VECTOR)
-            for row in range(2 * size):
+        for column in range(side * own, size + 2 - 2 * side, len(lanes)):
+            first = load_static(rows, 2 * side * length + column, 0, ONE, lanes)
+            second = load_static(rows, (2 * side + 1) * length + column, 0, ONE, lanes)
+            for entry in range(size):
                 keep_loop_rolled()
-                at_row = row if row < size else 3 * length + row - size
-                if not (rows.flat[at_row] or rows.flat[at_row + length]):  # As for most carried copies.
-                    continue
-                target = block + (LIMIT_C if side else LIMIT_P) * area + row * stride + column
-                total = load_static(blocks, target, 0, ONE, VECTOR) + rows.flat[at_row + 2 * length] * outer
-                total = total + rows.flat[at_row] * real + rows.flat[at_row + length] * imaginary
-                store_static(blocks, target, 0, total)
-    right_sides = get_complex(terms, at_terms + NEWTON)
-    for row in range(2 * size):
-        keep_loop_rolled()
-        factor = rows.flat[2 * length + (row if row < size else 3 * length + row - size)]
-        add_complex(blocks, block + LIMIT_P * area + row * stride + size, scale_complex(factor, right_sides))
+                value = get_row_coefficient(arrays, offset, entry).conjugate()
+                if value:  # It is zero for most carried copies.
+                    target = block + (LIMIT_C if side else LIMIT_P) * area + 2 * entry * stride + column
+                    add_row_pair(blocks, (target, stride), lanes, value, first, second)
 
 
 @compile_subroutine
@@ -110,7 +106,10 @@ def assemble_row_limits(arrays: PackedArrays) -> None:
             length = compute_limit_block_length(2 * network.clusters[owner].conductor_count)
             clear_vectors(work.limit_blocks, end, length)
             offsets[owner], end = end, end + length
-        _add_row_limit(arrays, network.clusters[owner], row.offset + 0, offsets[owner], index)
+        if network.clusters[owner].conductor_count == 1:
+            _add_row_limit(arrays, row, offsets[owner], index, FOUR)
+        else:
+            _add_row_limit(arrays, row, offsets[owner], index, VECTOR)
 
 
 @compile_subroutine

@@ -30,6 +30,7 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
     unpack_arrays,
 )
+from tdopf.solver.linalg.blocks import add_row_pair
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
@@ -173,18 +174,6 @@ def transfer_to_parent(arrays: PackedArrays, cluster: Record, size: int, parent:
         _transfer_entries(arrays, cluster, size, parent, index, indices)
 
 
-@compile_inline
-def _add_lanes(array: FloatArray, offset: int, lanes: Size, addend: Block) -> None:
-    store_static(array, offset, 0, load_static(array, offset, 0, ONE, lanes) + addend)
-
-
-@compile_inline
-def _add_row_pair(array: FloatArray, offset: int, lanes: Size, factor: complex, first: Block, second: Block) -> None:
-    """Add ``factor * (first + 1j * second)`` to the real row at ``offset`` and the imaginary row after it."""
-    _add_lanes(array, offset, lanes, factor.real * first - factor.imag * second)
-    _add_lanes(array, offset + len(lanes), lanes, factor.imag * first + factor.real * second)
-
-
 @compile_subroutine
 def transfer_vectors_to_parent(arrays: PackedArrays, cluster: Record, size: Size, parent: Record, lanes: Size) -> None:
     """Do what ``transfer_to_parent`` does, for a static ``size`` and a parent whose rows are one vector of ``lanes``.
@@ -202,8 +191,8 @@ def transfer_vectors_to_parent(arrays: PackedArrays, cluster: Record, size: Size
         transfer = network.transfers[index]
         factor, own, upstream = get_coefficient(transfer, ratio_change), transfer.own + 0, transfer.upstream + 0
         first, second = make_unit_row(lanes, upstream), make_unit_row(lanes, upstream + 1)
-        _add_row_pair(arena, own * width, lanes, factor, first, second)
-        _add_row_pair(arena, length + own * width, lanes, factor.conjugate(), first, second)
+        add_row_pair(arena, (own * width, width), lanes, factor, first, second)
+        add_row_pair(arena, (length + own * width, width), lanes, factor.conjugate(), first, second)
         for matrix, left in ((BLOCK_P, factor.conjugate()), (BLOCK_A, factor)):
             residual = get_complex(blocks, SCRATCH_BLOCK + (BLOCK_RESIDUALS * count + matrix) * stride + own)
             at_residual = parent_block + (BLOCK_RESIDUALS * parent_size + matrix) * width + upstream
@@ -221,9 +210,9 @@ def transfer_vectors_to_parent(arrays: PackedArrays, cluster: Record, size: Size
             keep_loop_rolled()
             transfer = network.transfers[index]
             factor, at_product = get_coefficient(transfer, ratio_change), 2 * length + transfer.own * width
-            _add_row_pair(
+            add_row_pair(
                 blocks,
-                parent_block + (matrix * parent_size + transfer.upstream) * width,
+                (parent_block + (matrix * parent_size + transfer.upstream) * width, width),
                 lanes,
                 factor.conjugate() if matrix == BLOCK_P else factor,
                 load_static(arena, at_product, 0, ONE, lanes),
