@@ -103,3 +103,21 @@ def test_predicted_change_of_every_limit_matches_a_short_step(grid, name):
     take_step(subproblem.arrays, 0.5, length)
     expected = (subproblem.evaluate_limits() - values) / length
     np.testing.assert_allclose(subproblem.work.steps[CHANGE, : len(values)], expected, rtol=1e-3, atol=1e-5)
+
+
+@pytest.mark.parametrize("name", FEEDER_FIXTURES)
+def test_screening_finds_every_violated_limit(grid, name):
+    (feeder,), rng = select_feeder(grid, name).feeders, np.random.default_rng(0)
+    formulation, violated_count = Formulation(feeder), 0
+    for _ in range(30):
+        low, high = np.sort(rng.uniform(0.93, 1.07, 2))
+        scale = 10 ** rng.uniform(-5, 0)
+        conditions = replace(feeder.conditions, voltage_min_pu=low, voltage_max_pu=high, ampacity_scale=scale)
+        subproblem = Subproblem(formulation, formulation.build_problem(conditions, 1.0), 1.0)
+        subproblem.start_cold(1.0, 30 + 0j, 1.0)
+        monitored = subproblem.iterate.monitored.copy()
+        subproblem.monitor_all_limits()
+        violated = np.flatnonzero(subproblem.evaluate_limits()[subproblem.hard_count :] < 0)
+        assert np.isin(violated, monitored).all()
+        violated_count += len(violated)
+    assert violated_count

@@ -172,7 +172,7 @@ def eliminate_clusters(
         voltage = load_block(point, VOLTAGE * slot_count + slot, 0, ONE, size)
         current = load_block(point, CURRENT * slot_count + slot, 0, ONE, size)
         multiplier = load_block(point, MULTIPLIER * slot_count + slot, 0, ONE, size)
-        if has_border is None:
+        if count > 2 and cluster.has_gain:
             at_gain = at_shunt + count * count // 4
             gain = load_block(matrices, at_gain, count // 2, conductors, conductors)
             inflow, by_current = current @ load_adjoint(matrices, at_gain, conductors), upstream - multiplier @ gain

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, IndexArray, compute_offsets, expand_counts
+from tdopf.model.arrays import BoolArray, ComplexArray, IndexArray, compute_offsets, expand_counts
 from tdopf.solver.feeder.kernels.layout import (
     CLUSTER,
     CURRENT_GAIN,
@@ -43,9 +43,9 @@ class ClusterTree(NamedTuple):
         return conductor
 
 
-def compute_matrix_lengths(clusters: RecordArray) -> IndexArray:
+def compute_matrix_lengths(clusters: RecordArray, has_gain: BoolArray) -> IndexArray:
     count = clusters["conductor_count"]
-    return np.where(clusters["carried_count"], 2 * TILE_CONDUCTOR_COUNT * count, (CURRENT_GAIN + 1) * count**2)
+    return (CURRENT_GAIN + has_gain) * count * (count - clusters["carried_count"])
 
 
 def is_stage_reversed(stage: RatioStage, node_bus: IndexArray) -> bool:
@@ -96,7 +96,7 @@ def _create_clusters(node_bus: IndexArray, parent: IndexArray, carried: dict[int
     clusters = np.zeros(len(parent), CLUSTER)
     clusters["parent"], clusters["carried_count"], clusters["device"] = parent, carried_count, -1
     clusters["conductor_count"] = np.where(has_border, carried_count + tile, member_count)
-    offsets, keys = compute_offsets(compute_matrix_lengths(clusters)), copy_bus * node_count + copy_node
+    offsets, keys = compute_offsets(compute_matrix_lengths(clusters, ~has_border)), copy_bus * node_count + copy_node
     clusters["matrix"], matrices, by_key = offsets[:-1], np.zeros(offsets[-1], np.complex128), np.argsort(keys)
     node_conductor, copy_conductor = conductor[:node_count], conductor[node_count:][by_key]
     return ClusterTree(clusters, None, matrices, node_bus, node_conductor, keys[by_key], copy_conductor)

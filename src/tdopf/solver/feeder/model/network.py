@@ -97,7 +97,8 @@ class _Layout:
         clusters["parent"], clusters["has_control"] = bus_cluster[clusters["parent"]], self.control_mva > 0
         clusters["slot"] = compute_offsets(2 * clusters["conductor_count"])[:-1]
         self.node_slot = clusters["slot"][self.node_cluster] + 2 * tree.node_conductor
-        self.matrices, offsets = _gather_ranges(tree.matrices, clusters["matrix"], compute_matrix_lengths(clusters))
+        lengths = compute_matrix_lengths(clusters, clusters["has_gain"])
+        self.matrices, offsets = _gather_ranges(tree.matrices, clusters["matrix"], lengths)
         clusters["matrix"], starts = offsets[:-1], clusters["transfer_start"]
         self.transfers, offsets = _gather_ranges(tree.transfers, starts, clusters["transfer_end"] - starts)
         clusters["transfer_start"], clusters["transfer_end"] = offsets[:-1], offsets[1:]
