@@ -11,7 +11,6 @@ from numba import njit
 
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, compute_offsets
 from tdopf.model.circuit import INTERVAL_HOURS, DerKind, Ders
-from tdopf.model.der_rules import NO_CURVE
 
 MAX_STORAGE_DC_PU = 2.0  # Per unit of kVA. A storage unit's efficiency curve is evaluated only up to here.
 _THRESHOLD_MARGIN = 1 + 1e-6  # Keeps a setpoint on its lower bound above the threshold, despite rounding.
@@ -84,7 +83,7 @@ def _compute_bounds(
         nominal_kw, stored_kwh, rating_kva, p_cap_kw, cut_in_kw = columns[:5, der]
         q_min_kvar, q_max_kvar, q_start_kw, q_full_kw = columns[5:9, der]
         index = curve_index[der]
-        start, end = (0, 0) if index == NO_CURVE else (curve_offset[index], curve_offset[index + 1])
+        start, end = (0, 0) if index < 0 else (curve_offset[index], curve_offset[index + 1])
         xs, ys = points[0, start:end], points[1, start:end]
 
         is_on = nominal_kw >= cut_in_kw

@@ -117,3 +117,10 @@ async def test_publication_records_the_initial_state_if_the_start_was_not_commit
     await owner.end_case(lambda case: replace(case, status=CaseStatus.PUBLISHED), 2, REF)
     published = update_grid.await_args.args[1](replace(GRID, pending=(case,))).grid.latest.case
     assert (published.case_id, published.initial_state, published.start_count) == ("5", ref, 1)
+
+
+async def test_parser_is_warmed_up_once_with_an_empty_and_once_with_a_real_table(leader):
+    await leader.blobs.put(TABLE)
+    for latest in (None, None, GRID.latest, Publication(create_case(5), 2, REF)):
+        await leader.inputs.warm_up_parser(replace(GRID, latest=latest))
+    assert [call.args[0].table for call in leader.parse.await_args_list] == [b"feeder,element\n", TABLE]
