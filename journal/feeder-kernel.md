@@ -178,7 +178,7 @@ What gained nothing, within a noise of about 2%:
 
 ## Remaining options
 
-The shares are from a sampling profile of the 400-feeder grid.
+The shares are from a sampling profile of the 400-feeder grid, before the [network reduction](network-reduction.md).
 
 1. The elimination takes 33%. One cluster per lane would suit the one- and two-conductor laterals (16% with their
    substitution), whose trees are wide, but needs a second layout for every term.

@@ -40,8 +40,12 @@ The tiles gained little while the factors did not fit in the cache, which was a 
 
 **The target of ten times a radial feeder is missed.** The tile products take 43% of the time and the transfers to the parent 21%. The
 12,400 pairs of tiles need about 2.5 million vector multiply-adds, or an estimated 0.35 ms at two per cycle: four times a radial
-feeder by themselves. Writing tiles straight into the parent's block, and eliminating the top 21 buses as one dense
-supernode, are the next steps; neither was built.
+feeder by themselves.
+
+Writing the copies' tiles straight into the parent's block, computing half of the symmetric D, and prefetching (275a124) gained 19%
+in the median and 10% in the least time, with both versions on one core. The transfers fell to 4%. The [reduction](network-reduction.md) made
+radial feeders faster still, so the ratio did not improve. It skips clusters with a border: the 175 passive leaves here hold only 8% of the tile
+pairs, and the 110 passive separators 68%. Eliminating those as dense supernodes is the next step; it was not built.
 
 ## Checks
 
