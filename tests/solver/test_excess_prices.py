@@ -71,7 +71,8 @@ def test_rating_that_is_barely_met_or_missed_needs_no_recovery(tmp_path):
         for _ in range(18):
             scale = (met + missed) / 2
             forecast = parse_forecast(f"feeder,element,scale\nf0,load.house,{scale}\n".encode(), solver.index)
-            for solver.warm_start in (solver.warm_start, None):
+            for warm_start in (solver.warm_start, None):
+                solver.warm_start = warm_start
                 summary = json.loads(solver.solve_forecast(forecast)["summary.json"])
                 assert summary["master_iterations"] <= 40
             met, missed = (met, scale) if summary["degraded"] else (scale, missed)
@@ -87,13 +88,14 @@ def test_degraded_feeders_do_not_push_a_neighbour_beyond_its_limits(tmp_path):
 
 
 @pytest.mark.parametrize(("prices", "is_degraded"), [({}, False), ({"overload_price_per_mvah": 100}, True)])
-def test_der_removes_an_overload_if_it_is_cheaper(tmp_path, prices, is_degraded):
+def test_der_prevents_an_overload_if_it_costs_less_than_the_price(tmp_path, prices, is_degraded):
     grid = create_grid(tmp_path, ["New Generator.diesel bus1=town kv=12.47 kw=2000 pf=1"], **prices)
-    table = "feeder,element,rating_scale,cost_per_mwh\nf0,generator.diesel,,200\n"
+    table = "feeder,element,rating_scale,cost_per_mwh\nf0,generator.diesel,,400\n"
     with LocalSolver(grid, process_count=1) as solver:
         assert not read_rows(solver.solve_forecast(parse_forecast(table.encode(), solver.index)))
         derated = parse_forecast(f"{table}f0,line.main,0.25,\n".encode(), solver.index)
-        for solver.warm_start in (solver.warm_start, None):
+        for warm_start in (solver.warm_start, None):
+            solver.warm_start = warm_start
             assert bool(read_rows(solver.solve_forecast(derated))) == is_degraded
 
 

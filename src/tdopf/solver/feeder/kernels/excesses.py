@@ -41,16 +41,15 @@ GROUP = np.dtype(
     ],
     align=True,
 )
-_SMALLEST_BAND = 1e-4  # A smaller band's excess is within the primal tolerance.
+_SMALLEST_BAND = 1e-7  # A smaller band's excess is within the primal tolerance, in any limit's unit.
 
 
 class Revision(IntEnum):
     """Which changes ``revise_bands`` makes."""
 
-    COLD_START = 0  # Also raise the band of a gross excess, which the duals do not show yet.
-    WARM_START = 1  # The same, for a smaller excess.
-    RAISE = 2  # Raise a band whose duals are too large.
-    ADAPT = 3  # Also lower a band whose excess has shrunk. Once per round, so that a feeder cannot cycle by itself.
+    START = 0  # Raise the band of a gross excess, which the duals do not show yet.
+    RAISE = 1  # Raise a band whose duals are too large.
+    ADAPT = 2  # Also lower a band whose excess has shrunk. Once per round, so that a feeder cannot cycle by itself.
 
 
 @compile_inline
@@ -141,20 +140,18 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     tolerance = 2 * (options.band_hysteresis if barrier < options.band_hysteresis_barrier else 1.0)
     price = _compute_relative_price(arrays, group)
     ratio = _compute_ideal_band(group, band * price) / band if band else price
-    is_start = revision < Revision.RAISE
     is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / tolerance
-    if not (is_start or ratio > tolerance or is_lowered):
+    if not (revision == Revision.START or ratio > tolerance or is_lowered):
         return band
     evaluate_inequalities(arrays)
     norm = _compute_excess_norm(arrays, group)
-    if is_start:
-        threshold = options.cold_gross_excess if revision == Revision.COLD_START else options.gross_excess
-        return max(band, _compute_ideal_band(group, norm)) if norm > threshold else band
+    if revision == Revision.START:
+        return max(band, _compute_ideal_band(group, norm)) if norm > options.gross_excess else band
     if is_lowered:
         ideal = _compute_ideal_band(group, max(norm, band * price))
         return min(band, max(ideal, band / options.largest_band_decrease)) if ideal > band / 1e3 else band / 1e3
     norm = max(norm, min(options.first_excess_per_root_barrier * math.sqrt(barrier), 1.0))
-    return max(band, _compute_ideal_band(group, min(norm, band * price) if band else norm))
+    return max(band, _compute_ideal_band(group, norm if price > tolerance else min(norm, band * price)))
 
 
 @compile_subroutine
