@@ -111,6 +111,16 @@ def test_back_fed_load_behind_an_open_conductor_is_infeasible(tmp_path):
         solve_grid(read_grid(tmp_path, commands), None, process_count=1)
 
 
+def test_back_fed_wye_load_is_limited_per_unit_of_the_base_to_ground(tmp_path):
+    commands = (
+        f"{BANK} buses=[a c]{LINE}New Capacitor.k bus1=d conn=delta kv=4.16 kvar=300\n"
+        "New Load.d bus1=d kv=4.16 kw=3 model=2\nOpen Line.cd 1 2"
+    )
+    # The capacitor holds the open conductor midway between the other two phases, at 0.5 pu.
+    with pytest.raises(InfeasibleError, match=r"node d\.2 is at 0\.5[0-5]"):
+        solve_grid(read_grid(tmp_path, commands), None, process_count=1)
+
+
 def test_winding_across_the_wrong_voltage_is_not_taken_for_a_grounded_corner(tmp_path):
     commands = "New Transformer.t phases=1 buses=[a.1.2 d.1] kvs=[7.2 0.12] kvas=[50 50]"
     np.testing.assert_array_equal(read_grid(tmp_path, commands).feeders[0].circuit.voltage_limits.nominal_pu, 1)

@@ -83,8 +83,9 @@ class PhaseGeometry:
         port[joins_phases] = np.sort(port[joins_phases])
         distinct = np.sort(np.unique(port @ np.array([len(self._is_phase), 1]), return_index=True)[1])
         port, joins_phases = port[distinct], joins_phases[distinct]
+        # A port without a phase is back-fed, so it has no nominal phasor.
         nominal_pu = np.where(
-            self._is_floating[port].any(axis=1),
+            self._is_floating[port].any(axis=1) | ~self._is_phase[port].any(axis=1),
             np.where(joins_phases, self._line_pu[port[:, 0]], 1.0),
             np.abs(self._nominal_phasor[port] @ [1, -1]),
         )
