@@ -253,6 +253,19 @@ def test_rounding_error_of_the_engine_on_a_very_stiff_line_is_accepted(tmp_path)
     assert 1e-6 < compute_voltage_error(import_in_process(write_model(tmp_path, commands))) < 1e-3
 
 
+def test_unconnected_conductor_beside_an_open_switch_is_accepted(tmp_path):
+    # The line's third conductor gets node 3 by default, and only capacitance holds its voltage.
+    commands = (
+        "New Line.tap phases=1 bus1=a.2 bus2=b.2\n"
+        "New Line.span phases=3 bus1=b.2 bus2=c.2 c1=17 c0=3.7 length=0.07\n"
+        "New Line.tie bus1=a bus2=b switch=yes\nOpen Line.tie 1\n"
+        "New Load.c phases=1 bus1=c.2 kv=7.2 kw=10"
+    )
+    circuit = import_in_process(write_model(tmp_path, commands)).circuit
+    limited_names = set(circuit.nodes.name[circuit.voltage_limits.port[:, 0]].tolist())
+    assert limited_names & {b"b.2", b"b.3", b"c.2", b"c.3"} == {b"b.2", b"c.2"}
+
+
 def test_power_flow_check_detects_a_misread_load():
     imported = import_fixture("radial")
     conditions = replace(imported.conditions, load_kw=imported.conditions.load_kw * [1, 1, 1.01, 1])

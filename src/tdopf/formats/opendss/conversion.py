@@ -11,7 +11,7 @@ from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.floating_neutrals import check_ports
-from tdopf.formats.opendss.grounding import compute_floating_mode, list_ground_ports
+from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, read_loads, split_energised
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
@@ -114,7 +114,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
     source_pu = float(source.get_floats("pu")[0])
     solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
-    if problem := find_power_flow_problem(circuit, conditions, solution, source_pu, status.has_converged):
+    unconnected = _list_unconnected_nodes(node_data.floating_mode_kv, circuit)
+    if problem := find_power_flow_problem(circuit, conditions, solution, source_pu, status.has_converged, unconnected):
         raise InputError(problem, *warnings)
     return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, warnings)
 
@@ -161,6 +162,16 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     coil_voltage_pu = topology.compute_coil_voltages(primitives, section)[:, is_energised] / nodes.base_kv
     geometry = PhaseGeometry(nodes.bus_index, section[is_energised], no_load_pu, mode_kv, coil_voltage_pu)
     return _NodeData(NodeMap(nodes, index), no_load_pu, geometry, mode_kv, compute_mode)
+
+
+def _list_unconnected_nodes(floating_mode_kv: FloatArray, circuit: Circuit) -> list[int]:
+    """Return the floating nodes without a load, DER or voltage limit.
+
+    Their voltage depends on the stray capacitance of any open switch beside them, which the circuit omits.
+    """
+    nodes = np.arange(len(circuit.nodes.name))
+    is_used = np.isin(nodes, np.vstack([circuit.voltage_limits.port, circuit.loads.port, circuit.ders.port]))
+    return list(nodes[find_floating_ports(floating_mode_kv, list_ground_ports(nodes)) & ~is_used])
 
 
 def _find_open_ports(elements: Loads | Ders, voltage_pu: ComplexArray, min_voltage_pu: float) -> list[str]:

@@ -1,5 +1,6 @@
 """The engine's solutions of a model, and the comparison of the converted circuit with them."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -127,12 +128,18 @@ def _estimate_engine_rounding(lines: Lines) -> float:
 
 
 def find_power_flow_problem(
-    circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, source_pu: float, has_converged: bool
+    circuit: Circuit,
+    conditions: FeederConditions,
+    solution: FeederSolution,
+    source_pu: float,
+    has_converged: bool,
+    ignored_nodes: Sequence[int] = (),
 ) -> str | None:
-    """Return a problem unless the engine's ``solution`` is the power flow of ``circuit``."""
+    """Return a problem unless the engine's ``solution`` solves ``circuit``, except at ``ignored_nodes``."""
     if not np.isfinite(solution.voltage_pu).all():
         return DIVERGENCE_PROBLEM
     flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_pu)
+    flow.voltage_error_pu[list(ignored_nodes)] = 0
     node = flow.voltage_error_pu.argmax()
     tolerance = _MAX_VOLTAGE_DIFFERENCE_PU + _estimate_engine_rounding(circuit.lines)
     if flow.voltage_error_pu[node] <= tolerance:
