@@ -5,7 +5,8 @@ import io
 import numpy as np
 import pandas as pd
 
-_TAP_STEP = 0.00625  # Every regulator of the public models has 32 steps from 0.9 to 1.1.
+# Tap steps are counted in units of the usual step. Some regulators of EPRI's J1 and M1 have half or twice that step.
+_TAP_STEP = 0.00625
 
 
 class DeviceCounter:
@@ -24,11 +25,11 @@ class DeviceCounter:
         previous_position, self._position = self._position, position
         if previous_position is None:
             return {}
-        previous_move, self._move = self._move, np.round(position - previous_position).astype(int)
+        previous_move, self._move = self._move, np.round((position - previous_position) * (1 + is_tap)) / (1 + is_tap)
         if not np.allclose(self._move, position - previous_position, atol=1e-3):
-            raise ValueError(f"a device moved by a fraction of a step; expected tap steps of {_TAP_STEP}")
+            raise ValueError(f"a device moved by a fraction of a step; expected multiples of {_TAP_STEP / 2} for a tap")
         return {
-            "tap steps": int(abs(self._move[is_tap]).sum()),
+            "tap steps": int(np.ceil(abs(self._move[is_tap])).sum()),
             "tap reversals": int((self._move * previous_move < 0)[is_tap].sum()),
             "capacitor steps": int(abs(self._move[~is_tap]).sum()),
         }
