@@ -5,8 +5,9 @@ import asyncio
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds import round as rounds
-from tdopf.cluster.protocol.work import EXECUTE_WORK, Exchange
-from tdopf.cluster.storage import client as storage_client
+from tdopf.cluster.protocol.work import EXECUTE_WORK, Exchange, WorkRequest
+from tdopf.cluster.storage import replica_group
+from tdopf.formats.codec import decode_value
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Operation
 from tdopf.solver.protocol import Reply
@@ -24,11 +25,9 @@ def _plant_stale_reply(switch):
     call_node, find_discard_reason = Membership.call_node, rounds.find_discard_reason
     first_replies, unchecked_tags = {}, []
 
-    async def replace_reply(name, request, call):
+    async def replace_reply(name, task, call):
         reply = await call
-        first = first_replies.setdefault(
-            (name, reply.tag.case, request.task.command.operation, reply.rows.shape), reply
-        )
+        first = first_replies.setdefault((name, reply.tag.case, task.command.operation, reply.rows.shape), reply)
         if first.tag == reply.tag or not switch.exists():
             return reply
         switch.unlink()
@@ -37,8 +36,9 @@ def _plant_stale_reply(switch):
 
     def call_node_with_bug(self, name, method, request, timeout):
         call = call_node(self, name, method, request, timeout)
-        is_affected = method is EXECUTE_WORK and isinstance(request.task, Exchange) and switch.exists()
-        return asyncio.ensure_future(replace_reply(name, request, call)) if is_affected else call
+        task = method is EXECUTE_WORK and decode_value(request.head, WorkRequest).task
+        is_affected = isinstance(task, Exchange) and switch.exists()
+        return asyncio.ensure_future(replace_reply(name, task, call)) if is_affected else call
 
     Membership.call_node = call_node_with_bug
     rounds.find_discard_reason = lambda expected, received: (
@@ -64,8 +64,8 @@ def _plant_old_linearization(switch):
 
 def _plant_minority_acknowledgement(switch):
     """A write is acknowledged after one replica's fsync."""
-    compute_majority = storage_client.compute_majority
-    storage_client.compute_majority = lambda count: 1 if switch.exists() else compute_majority(count)
+    compute_majority = replica_group.compute_majority
+    replica_group.compute_majority = lambda count: 1 if switch.exists() else compute_majority(count)
 
 
 def _plant_cached_latest(switch):
