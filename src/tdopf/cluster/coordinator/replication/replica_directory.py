@@ -41,7 +41,9 @@ class ReplicaDirectory:
         self._costs: Mapping[str, float] = {}
         # Invariant: _holders[key][worker] is inventories[worker][key].
         self._holders: dict[str, dict[str, Replica]] = defaultdict(dict)
-        self._cached_routes: _CachedRoutes | None = None  # None after any change of the inventories.
+        # Both caches are None after any change of the inventories.
+        self._cached_routes: _CachedRoutes | None = None
+        self._unloaded_count: tuple[Mapping[str, BlobRef], int] | None = None
 
     def record_inventory(self, worker: str, inventory: Inventory) -> None:
         self.forget_worker(worker)
@@ -50,7 +52,7 @@ class ReplicaDirectory:
             self._holders[key][worker] = replica
 
     def forget_worker(self, worker: str) -> None:
-        self._cached_routes = None
+        self._cached_routes = self._unloaded_count = None
         for key in self.inventories.pop(worker, ()):
             del self._holders[key][worker]
 
@@ -142,7 +144,12 @@ class ReplicaDirectory:
         return any(replica.warm_id != COLD_START for replica in self._get_holders(key, workers).values())
 
     def count_unloaded(self, models: Mapping[str, BlobRef]) -> int:
-        return sum(all(held.model != model for held in self._holders[key].values()) for key, model in models.items())
+        if self._unloaded_count is None or self._unloaded_count[0] is not models:
+            count = sum(
+                all(held.model != model for held in self._holders[key].values()) for key, model in models.items()
+            )
+            self._unloaded_count = (models, count)
+        return self._unloaded_count[1]
 
     def get_replica(self, key: str, worker: str | None, reachable: Set[str]) -> Replica | None:
         return self._holders[key].get(worker) if worker and worker in reachable else None

@@ -31,6 +31,8 @@ _INVENTORY_TIMEOUT_SECONDS = 5.0
 # How long a case waits for the last inventories, once half have arrived.
 _INVENTORY_STRAGGLER_SECONDS = 0.3
 _RETRY_SECONDS = 0.5
+# A plan takes the event loop about 10 µs per feeder. While calls are in flight, plans are this far apart per feeder.
+_PLAN_INTERVAL_SECONDS_PER_FEEDER = 1e-4
 _OUTDATED = -1  # Replaces the solve ID in the stamp of an inventory that must be queried again.
 # A thousand workers that fetch their models at once queue on the storage nodes until their reads time out.
 _MAX_CONCURRENT_ASSIGNMENTS = 64
@@ -68,6 +70,7 @@ class Replicator:
         self._held_until = 0.0
         self._has_postponed_placement = False
         self._plan_inputs: Hashable = None
+        self._next_plan_at = 0.0
         self._last_settled_at = self._loop.time()
         self._has_new_inputs = asyncio.Event()
         self._is_reconciled = asyncio.Event()
@@ -165,11 +168,14 @@ class Replicator:
         )
 
     async def wait_for_revision(self, since: Hashable) -> Hashable:
-        """Return the revision once it differs from ``since``. It changes whenever ``get_health`` may."""
-        while (revision := (self._plan_inputs, self._get_plan_inputs())) == since:
+        """Return the revision once it differs from ``since``. A change is a reason to call ``get_health``."""
+        while (revision := self._get_revision()) == since:
             self._is_reconciled.clear()
             await self._is_reconciled.wait()
         return revision
+
+    def _get_revision(self) -> Hashable:
+        return self._plan_inputs, self.is_settled, self._model.version, self._version, self._membership.changed_at
 
     def _precompute_routes(self) -> None:
         """Fill the directory's cache between cases."""
@@ -201,7 +207,9 @@ class Replicator:
             costs = {key: self._costs.get(key, node_count) for key, node_count in self._model.node_counts.items()}
             self.directory.update_placement(costs, failure_domains, self._membership.domain_capacities)
         plan_inputs = self._get_plan_inputs()
-        if plan_inputs != self._plan_inputs and (not self._is_paused or self._is_loading_grid()):
+        is_due = not self._calls or self._loop.time() >= self._next_plan_at
+        if is_due and plan_inputs != self._plan_inputs and (not self._is_paused or self._is_loading_grid()):
+            self._next_plan_at = self._loop.time() + _PLAN_INTERVAL_SECONDS_PER_FEEDER * len(self._model.blobs)
             self._plan_inputs = plan_inputs
             plans = self.directory.plan_inventories(self._model.blobs, self._membership.reachable_workers)
             self._has_queued_assignments = False
