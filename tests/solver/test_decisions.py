@@ -78,7 +78,13 @@ def test_steady_decrease_is_no_stall(create_step):
 
 @pytest.mark.parametrize(
     ("start", "end", "barrier", "expected"),
-    [(1e-3, 2e-3, 1e-8, True), (1e-3, 1e-2, 1e-8, False), (1e-3, 1e-2, 1e-4, True), (1.0, math.inf, 10.0, False)],
+    [
+        (0.1, 0.2, 1e-8, True),
+        (1e-6, 1e-2, 1e-8, True),
+        (0.1, 1.0, 1e-8, False),
+        (0.1, 1.0, 1e-2, True),
+        (1.0, math.inf, 10.0, False),
+    ],
 )
 @pytest.mark.parametrize("name", ["primal", "mismatch", "violation", "dual"])
 def test_step_is_rejected_if_it_leaves_the_central_path_and_raises_the_error(name, start, end, barrier, expected):
@@ -88,7 +94,7 @@ def test_step_is_rejected_if_it_leaves_the_central_path_and_raises_the_error(nam
 
 @pytest.mark.parametrize("name", ["primal", "mismatch", "dual", "complementarity", "relative_mismatch"])
 def test_barrier_waits_for_each_residual(name):
-    assert lower_barrier(1e-4, 1e-4, 1.0, SOLVED, FINAL_BARRIER, OPTIONS) == pytest.approx(2e-5)
+    assert lower_barrier(1e-4, 1e-4, 1.0, SOLVED, FINAL_BARRIER, OPTIONS) == pytest.approx(1e-5)
     assert lower_barrier(1e-4, 1e-4, 1.0, SOLVED._replace(**{name: 1.0}), FINAL_BARRIER, OPTIONS) == 1e-4
 
 
@@ -117,8 +123,20 @@ def test_rounding_waits_until_the_feeders_draw_the_masters_power():
     assert list_statuses([snapshot]) == [Status.PROGRESSING]
 
 
-@pytest.mark.parametrize(("primal", "dual", "expected"), [(1e-2, 0.0, True), (1e-6, 0.0, False), (1e-2, 1e-3, False)])
-def test_stationary_point_far_from_balance_gets_a_proximal_term_at_any_barrier(primal, dual, expected):
-    snapshot = create_snapshot(1e-5, primal=primal, dual=dual)
-    assert (assess_iterate(snapshot, Progress(stall_count=1), OPTIONS)[1].final_weight > 0) == expected
+@pytest.mark.parametrize(("primal", "dual", "expected"), [(1e-2, 1e-6, True), (1e-8, 0.0, False), (1e-2, 1e-3, False)])
+def test_late_point_far_from_balance_gets_a_proximal_term(primal, dual, expected):
+    snapshot, late = create_snapshot(1e-5, primal=primal, dual=dual), Progress(late_count=100)
+    assert (assess_iterate(snapshot, late, OPTIONS)[1].final_weight > 0) == expected
     assert assess_iterate(snapshot, Progress(), OPTIONS)[1].final_weight == 0
+
+
+def test_stationary_point_gets_a_proximal_term_only_after_a_stall():
+    snapshot, stalled = create_snapshot(mismatch=1e-5), Progress(stall_count=OPTIONS.settled_stall_count)
+    assert assess_iterate(snapshot, Progress(), OPTIONS)[1].final_weight == 0
+    assert assess_iterate(snapshot, stalled, OPTIONS)[1].final_weight > 0
+
+
+def test_primal_residual_does_not_hold_the_barrier_at_zero_prices():
+    for name, expected in (("mismatch", 1e-5), ("dual", 1e-4)):
+        barrier = lower_barrier(1e-4, 1e-4, 1.0, SOLVED._replace(**{name: 1.0}), FINAL_BARRIER, OPTIONS, 0.0)
+        assert barrier == pytest.approx(expected)

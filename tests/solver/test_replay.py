@@ -22,7 +22,7 @@ def recording(request, grid):
     grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
     options = {
         "exact": get_coupling_options(Coupling.EXACT),
-        "rejected steps": replace(DEFAULT_OPTIONS, accepted_error_per_barrier=1.0, accepted_error_growth=0.9),
+        "rejected steps": replace(DEFAULT_OPTIONS, accepted_error=0.0, level_tolerance=1.0, accepted_error_growth=0.9),
     }.get(request.param, DEFAULT_OPTIONS)
     pool, warm_starts = RecordingPool(grid, options=options), [None] * len(grid.feeders)
     result = pool.solve_grid()

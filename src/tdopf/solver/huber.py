@@ -23,4 +23,4 @@ def compute_softness(
 ) -> float:
     """Return the inverse weight that follows ``softness``, at which ``violation`` has ``largest_multiplier``."""
     target = max(violation, compute_huber_threshold(barrier, options)) / largest_multiplier
-    return max(target, options.softness_ratio * softness)
+    return max(target, options.barrier_ratio * softness)

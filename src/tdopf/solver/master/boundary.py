@@ -11,7 +11,6 @@ from scipy import sparse
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
-from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
@@ -78,33 +77,27 @@ class FeederModels:
         power += (barrier - self.barrier) * replies[:, Reply.ANCHOR_P_BY_BARRIER : Reply.ANCHOR_Q_BY_BARRIER + 1]
         return power + self._slope * (voltage - replies[:, Reply.ANCHOR_V])[:, None]
 
-    def restrict_powers(self, direction: MasterIterate, options: SolverOptions) -> bool:
-        """Return whether ``direction`` asks a feeder for much more power than its DERs have.
-
-        If so, replace the tangent of every saturating response by its secant.
-        """
-        replies, response = self.replies, self._compute_responses(self.describe_step(direction)[1])
-        size, ranges = replies[:, Reply.SIZE, None], replies[:, Reply.P_FALL : Reply.Q_RISE + 1]
-        allowed = np.where(response > 0, ranges[:, 2:], ranges[:, :2]) + options.power_range_allowance * size
-        if not (abs(response) > allowed + options.power_excess_fraction * size).any():
-            return False
-        self._compliance = self._compliance / np.maximum(abs(response) / allowed, 1.0)
-        self._right_hand_sides.clear()
-        return True
-
     def compute_voltage_residuals(self, point: MasterPoint) -> FloatArray:
         """Return the stationarity residual in the voltage of each bus with a feeder, and 0 for any other bus."""
         residuals, buses = np.zeros(len(self._voltage)), self.attachment.bus_index
         residuals[buses] = point.stationarity[2 * buses + 1]
         return residuals
 
-    def compute_window_distances(self, rise: FloatArray, smallest_pu: float) -> FloatArray:
-        """Return how far each bus's voltage can move in the direction of ``rise`` within its feeders' windows."""
+    def compute_window_distances(
+        self, voltage_step: FloatArray, smallest_pu: float, radius_pu: FloatArray
+    ) -> FloatArray:
+        """Return how far each bus's voltage can move in the direction of ``voltage_step`` within its feeders' windows.
+
+        A bus with a feeder also stays within ``radius_pu``, but it can always remove its mismatch.
+        """
         replies, bus_index = self.replies, self.attachment.bus_index
-        voltage, distances = self._voltage[bus_index], np.full(len(rise), np.inf)
+        voltage, distances = self._voltage[bus_index], np.full(len(voltage_step), np.inf)
         distance = np.where(
-            rise[bus_index] > 0, replies[:, Reply.VOLTAGE_MAX] - voltage, voltage - replies[:, Reply.VOLTAGE_MIN]
+            voltage_step[bus_index] > 0,
+            replies[:, Reply.VOLTAGE_MAX] - voltage,
+            voltage - replies[:, Reply.VOLTAGE_MIN],
         )
+        distance = np.minimum(distance, radius_pu[bus_index])
         np.minimum.at(distances, bus_index, np.maximum(distance, np.maximum(abs(self.voltage_mismatch), smallest_pu)))
         return distances
 

@@ -24,7 +24,7 @@ def find_failing_feeders(
         replies[:, Reply.PRIMAL_RESIDUAL] / options.primal_tolerance,
         replies[:, Reply.DUAL_RESIDUAL] / options.dual_tolerance,
     )
-    threshold = max(1.0, options.failing_error_fraction * np.maximum(voltage_error, own_error).max(initial=0.0))
+    threshold = max(1.0, options.significant_error_fraction * np.maximum(voltage_error, own_error).max(initial=0.0))
     return (own_error > threshold) | np.isin(bus_index, bus_index[voltage_error > threshold])
 
 

@@ -29,8 +29,8 @@ def _is_relieved_by_voltage(iterate: CoupledIterate) -> BoolArray:
     """Return whether each feeder's quadratic model says that another bus voltage removes much of its penalty."""
     penalty, gradient, curvature = iterate.replies[:, [Reply.DER_COST, Reply.GRADIENT_V, Reply.CURVATURE]].T
     options = iterate.options
-    is_near = penalty < options.relieving_distance_pu * abs(gradient)
-    return is_near & (gradient**2 > options.relieved_penalty_fraction * curvature * penalty)
+    is_near = penalty < 2 * options.certified_voltage_range_pu * abs(gradient)
+    return is_near & (gradient**2 > options.explained_fraction * curvature * penalty)
 
 
 def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
@@ -53,10 +53,12 @@ def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
     conflicts: dict[int, tuple[int, int]] = {}
     for index in order[(is_cause & is_relieved)[order]].tolist():
         opposition = np.where(bus_index == bus_index[index], -gradient / gradient[index], 0.0)
-        opponent = int(opposition.argmax())
-        if opposition[opponent] > options.opposing_gradient_fraction:
-            conflicts.setdefault(bus_index[index], (index, opponent) if gradient[index] < 0 else (opponent, index))
-            is_cause[opponent] = True
+        conflicting_index = int(opposition.argmax())
+        if opposition[conflicting_index] > options.explained_fraction:
+            conflicts.setdefault(
+                bus_index[index], (index, conflicting_index) if gradient[index] < 0 else (conflicting_index, index)
+            )
+            is_cause[conflicting_index] = True
         else:
             voltage_limited.append(index)
     return Causes(includes_transmission, order[is_cause[order]].tolist(), list(conflicts.values()), voltage_limited)

@@ -29,7 +29,6 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
     # Without costs the powers are almost free, so their large steps are no reason to reject a step or keep a barrier.
     options = replace(
         iterate.options,
-        barrier_ratio=iterate.options.diagnosis_barrier_ratio,
         rejection_limit=0,
         product_tolerance=math.inf,
         relative_mismatch_tolerance=math.inf,

@@ -8,6 +8,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
+from tdopf.solver.units import PRICE_SCALE
 
 
 class InfeasibilityMonitor:
@@ -20,7 +21,7 @@ class InfeasibilityMonitor:
         """Record ``iterate``, and return whether a violation is steady or the multipliers diverge."""
         if not iterate.length:  # A start or a recentring, which moves the iterate away from its limits.
             self._violations.clear()
-        return self._record_violations(iterate) or iterate.point.dual_scale > self._options.diverged_dual_scale
+        return self._record_violations(iterate) or PRICE_SCALE * iterate.point.dual_scale > self._options.scarcity_price
 
     def _record_violations(self, iterate: CoupledIterate) -> bool:
         replies, options, history = iterate.replies, self._options, self._violations
@@ -31,6 +32,8 @@ class InfeasibilityMonitor:
         history.append(np.append(by_feeder, imbalance))
         threshold = np.maximum(options.steady_ratio * np.max(history, axis=0), options.smallest_steady_violation)
         is_steady = np.min(history, axis=0) > threshold
+        # Among thousands of feeders, a minor violation can be steady by chance.
+        is_steady[:-1] &= history[-1][:-1] >= options.significant_error_fraction * by_feeder.max(initial=0.0)
         is_steady[-1] &= abs(iterate.master.y).max() > options.scarcity_price
         self._lengths.append(iterate.length)
         is_conclusive = len(history) == history.maxlen and sum(self._lengths) >= options.steady_total_length

@@ -7,14 +7,21 @@ from tdopf.solver.options import SolverOptions
 
 
 def update_kink_curvature(
-    curvature: FloatArray, rise: FloatArray, previous_rise: FloatArray, residual: FloatArray, options: SolverOptions
+    curvature: FloatArray,
+    voltage_step: FloatArray,
+    previous_voltage_step: FloatArray,
+    residual: FloatArray,
+    options: SolverOptions,
 ) -> FloatArray:
-    """Return each bus's added curvature after the step ``rise``, which has left the stationarity ``residual``.
+    """Return each bus's added curvature after the step ``voltage_step``, which has left the stationarity ``residual``.
 
-    A step that undoes the previous one and still overshoots has missed the secant curvature ``residual / rise``. Each
+    A step that reverses the previous one and still overshoots has missed the curvature of the secant. Each
     further crossing is shorter, so the curvature grows until the voltage rests on the kink. Elsewhere it decays.
     """
-    is_crossing = (rise * previous_rise < 0) & (abs(rise) > options.kink_step_ratio * abs(previous_rise))
-    is_crossing &= (residual * rise > 0) & (abs(residual) > options.smallest_kink_residual)
-    secant = np.divide(residual, rise, out=np.zeros_like(rise), where=is_crossing)
+    is_crossing = (
+        (voltage_step * previous_voltage_step < 0)
+        & (residual * voltage_step > 0)
+        & (abs(residual) > options.smallest_kink_residual)
+    )
+    secant = np.divide(residual, voltage_step, out=np.zeros_like(voltage_step), where=is_crossing)
     return np.where(is_crossing, curvature + secant, curvature / options.kink_curvature_decay)

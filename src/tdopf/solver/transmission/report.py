@@ -64,7 +64,7 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
         (angle_excess, angle_excess, _create_angle_row),
         (flow_excess, flow_excess, _create_flow_row),
     ):
-        threshold = max(tolerance, problem.options.listed_violation_fraction * amounts.max(initial=0.0))
+        threshold = max(tolerance, problem.options.significant_error_fraction * amounts.max(initial=0.0))
         indices = np.argsort(-amounts, kind="stable")[: np.count_nonzero(amounts > threshold)]
         group = [create_row(point, index, values[index]) for index in indices.tolist()]
         reasons += [row.description for row in group[:_QUOTED_COUNT]]
