@@ -12,6 +12,8 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast
+from tdopf.solver.feeder.excess_pricing import remove_limits
+from tdopf.solver.feeder.trials import TrialSolver
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
 from tdopf.solver.protocol import Action, Reply
@@ -146,6 +148,20 @@ def test_moves_that_pay_at_every_bus_voltage_are_not_compared_with_holding(grid)
     pool.solve_grid()
     assert pool.exchanges[-1][2][0, Reply.MOVED_DEVICE_COUNT] > 0
     assert all(command.parameters[0] != Action.HOLD for command, *_ in pool.exchanges)
+
+
+def test_merit_of_a_trial_does_not_depend_on_its_initial_boundary_voltage(grid):
+    grid = enable_discrete_controls(select_feeder(grid, "regulators"))
+    pool = RecordingPool(grid)
+    pool.solvers[0].begin_case(remove_limits(grid.feeders[0].conditions), None)
+    pool.solve_grid()
+    subproblem, ranges = pool.solvers[0]._load_state(), pool.solvers[0]._list_device_ranges()
+    solver, present = TrialSolver(subproblem, ranges, 0.0), tuple(each.present for each in ranges)
+    expected = solver.solve_trial(present, solver.relaxed)
+    subproblem.scalars["voltage"] -= 2e-4
+    shifted = TrialSolver(subproblem, ranges, 0.0).solve_trial(present, expected)
+    solver.trials.clear()
+    assert solver.solve_trial(present, shifted).merit == pytest.approx(expected.merit, abs=solver.smallest_gain)
 
 
 def test_each_step_adds_its_operation_cost(grid):

@@ -7,6 +7,7 @@ import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.solver.linalg.compilation import compile_kernel
+from tdopf.solver.linalg.primitives import select_larger
 
 
 @compile_kernel
@@ -30,14 +31,15 @@ def minimize_maximum(
     kept, kept_count = np.empty((device_count, width), np.int64), 1
     for device in range(device_count):
         rows, old, new = terms[offsets[device] : offsets[device + 1]], values[device % 2], values[1 - device % 2]
-        bounds = np.full(kept_count * len(rows), -np.inf)
+        bounds = np.empty(kept_count * len(rows))
         for choice in range(len(bounds)):
-            parent, row = divmod(choice, len(rows))
+            (parent, row), bound = divmod(choice, len(rows)), -np.inf
             for function in range(function_count):
-                value = old[parent, function] + (rows[row, function] - smallest[device, function])
-                bounds[choice] = max(bounds[choice], value)
+                bound = select_larger(bound, old[parent, function] + (rows[row, function] - smallest[device, function]))
+            bounds[choice] = bound
         kept_count = min(len(bounds), width)
-        for rank, choice in enumerate(np.argsort(bounds, kind="mergesort")[:width]):
+        best = np.flatnonzero(~(bounds > np.partition(bounds, kept_count - 1)[kept_count - 1]))
+        for rank, choice in enumerate(best[np.argsort(bounds[best], kind="mergesort")[:width]]):
             kept[device, rank], (parent, row) = choice, divmod(choice, len(rows))
             for function in range(function_count):
                 new[rank, function] = old[parent, function] + (rows[row, function] - smallest[device, function])

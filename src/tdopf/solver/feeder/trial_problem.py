@@ -48,7 +48,8 @@ def minimize_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost, cutoff:
         is_settled = abs(cost - previous_cost) < settled_change
         tolerance = options.trial_settled_tolerance if is_settled else options.trial_primal_tolerance
         is_step_small = length == 1 and (is_settled or decrease <= options.trial_largest_decrease)
-        if is_step_small and _is_balanced(arrays, tolerance):
+        is_voltage_settled = abs(scalars.voltage_step) <= options.trial_voltage_tolerance_pu
+        if is_step_small and is_voltage_settled and _is_balanced(arrays, tolerance):
             return True
         is_losing = cost - options.abandonment_error_fraction * scalars.stationarity_error > cutoff
         excess_count = excess_count + 1 if step_count and is_losing else 0
