@@ -1,6 +1,8 @@
 """Numba freezes globals into a cached kernel, and checks only the kernel's own file before it reuses the code."""
 
 import ast
+import subprocess
+import sys
 from pathlib import Path
 
 import tdopf
@@ -50,3 +52,17 @@ def test_untracked_imports_are_detected():
     assert list_untracked_globals("from tdopf.solver.linalg.blocks import imported" + kernel, True) == []
     assert list_untracked_globals("from tdopf.solver.feeder import imported" + kernel, True) == ["imported"]
     assert list_untracked_globals("from tdopf.model.name_hashing import imported" + kernel, False) == ["imported"]
+
+
+def test_new_index_never_names_the_code_of_an_earlier_source(tmp_path):
+    """Numba saves the index before the code, and another process can read in between."""
+
+    def run_kernel(value, setup=""):
+        source = "from tdopf.solver.linalg.compilation import compile_kernel\n@compile_kernel\ndef run(): return "
+        (tmp_path / "kernel.py").write_text(source + value)
+        command = [sys.executable, "-B", "-c", f"import kernel\n{setup}\nprint(kernel.run())"]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True).stdout.strip()
+
+    assert run_kernel("1") == "1"
+    assert run_kernel("2", setup="kernel.run._cache._cache_file._save_data = lambda *_: None") == "2"
+    assert run_kernel("2") == "2"

@@ -130,8 +130,8 @@ def test_matpower_export_has_the_forecast_and_the_feeder_draws(result):
 
 
 def test_progress_health_and_metrics_describe_the_solve(http, client, result):
-    wait_until(lambda: client.get_progress("solved").phase == "finished")
-    assert client.get_progress("solved").iterations == result.info.iterations != ()
+    wait_until(lambda: client.get_progress("solved", result.case.case_id).phase == "finished")
+    assert client.get_progress("solved", result.case.case_id).iterations == result.info.iterations != ()
     wait_until(lambda: not client.get_health().problems)
     assert client.get_health().grids["solved"].feeder_count == 2
     families = text_string_to_metric_families(http.get("/metrics").text)

@@ -34,7 +34,9 @@ class _KernelCache(FunctionCache):
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
         # Numba's own stamp covers only the kernel's file, so an upgrade could otherwise run stale inlined code.
-        self._cache_file._source_stamp = _compute_source_digest(function.__module__)
+        digest = self._cache_file._source_stamp = _compute_source_digest(function.__module__)
+        # Numba saves the index first. With the same file name, it would name the previous source's code for a moment.
+        self._cache_file._data_name_pattern = f"{digest.hex()[:16]}.{self._cache_file._data_name_pattern}"
 
     def save_overload(self, signature: Any, data: Any) -> None:
         # Unlocked, two processes can store different specializations under one file name.
