@@ -30,4 +30,8 @@ parsed and scattered its next forecast. A case now pauses for up to 5 s, longer 
 The p99 of `latest` during those three full-scale solves was 32, 32 and 42 ms, and 21 and 22 ms in two more with
 `worker.use_idle_policy`. The noise is as large as the target, so these figures do not confirm it.
 
+Re-replication, the gateway's writes and screening later each got a pause of their own, of at most 8, 4 and 30 s. Since e745c47,
+`PriorityControl` decides for all of them, with one limit of 6 s. [Concurrent studies](concurrent-studies.md) has the
+measurements beside a batch.
+
 Not measured: `--equal-priority`, and each of the two mechanisms alone.

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from tdopf.api.errors import ConflictError
 from tdopf.api.types import NodeHealth
 from tdopf.cluster.catalog import case_sweep
 from tdopf.cluster.catalog.catalog import Catalog
@@ -53,6 +54,13 @@ def test_free_space_and_days_until_full_are_reported(cluster, http, grid):
     assert metrics["stored_bytes"] > 0
     assert metrics["days_until_full"] > 0
     assert "Days until full" in run_tdopf("health", cluster=cluster)
+
+
+def test_batch_that_would_fill_the_disks_is_refused(cluster, client, grid):
+    publish_forecast(client, grid, 0)
+    with fill_disks(cluster, "storage-0", "storage-1"), pytest.raises(ConflictError, match="half of its free 0 GB"):
+        client.submit_batch(grid, [encode_forecast()])
+    assert client.list_batches(grid) == []
 
 
 def test_disk_that_fills_within_two_weeks_is_a_warning():

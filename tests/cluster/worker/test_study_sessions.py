@@ -100,6 +100,23 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
     assert count_copies() == 0
 
 
+@simulate
+async def test_group_avoids_a_worker_for_some_time_after_its_restart():
+    cluster, leader, _ = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=64)
+    study = SimulatedStudy(leader, "study-b.0", 10)
+
+    async def uses_first_worker():
+        return "worker-0" in (await study.solve_case(1)).attempts[0].home_batches
+
+    assert await uses_first_worker()
+    await cluster.kill_worker("worker-0")
+    cluster.start_worker("worker-0")
+    await leader.wait_until_settled()
+    assert not await uses_first_worker()
+    await asyncio.sleep(120)
+    assert await uses_first_worker()
+
+
 @pytest.mark.parametrize(("round_count", "expected_seconds"), [(10, 1.2), (200, MAX_PAUSE_SECONDS)])
 @simulate
 async def test_only_a_batch_stays_paused_between_a_forecasts_rounds(round_count, expected_seconds):

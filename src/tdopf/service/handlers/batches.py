@@ -2,6 +2,7 @@
 
 import io
 from datetime import UTC, datetime
+from statistics import median_low
 from typing import Annotated
 
 import msgspec
@@ -13,10 +14,12 @@ from msgspec import Meta
 from tdopf.api.batches import Batch, BatchRequest, BatchStatus, StudySummary
 from tdopf.api.types import CSV_MEDIA_TYPE, Case
 from tdopf.cluster.catalog.batches import is_past_deadline
-from tdopf.cluster.catalog.errors import ConflictError
-from tdopf.cluster.catalog.records import BatchRecord, GridId
+from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
+from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
+from tdopf.cluster.config.schema import PRIMARY_GROUP, Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.formats.result.csv_output import encode_csv_chunks
+from tdopf.formats.result.files import NODES_FILE
 from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.service.access import Access
@@ -30,6 +33,7 @@ from tdopf.service.views import describe_case
 ROUTES = RouteTable("Batches")
 
 _BATCH_PATH = "/v1/grids/{grid}/batches/{batch}"
+_MAX_FREE_SPACE_FRACTION = 0.5  # A full disk would stop the forecasts too.
 
 BatchId = Annotated[
     str, Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$(?!\n)", description="Chosen by the client: letters, digits, - and _.")
@@ -40,8 +44,15 @@ Label = Annotated[str, Meta(max_length=255, description="The study's name in the
 
 @ROUTES.add("PUT", _BATCH_PATH, Access.SUBMIT, status=202, other_statuses=(409,))
 async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: BatchRequest) -> Batch:
-    """Create a batch on the grid's current model version. The same request again gives the same batch."""
+    """Create a batch on the grid's current model version.
+
+    The same request again gives the same batch. One that would take half of the free disk space gives 409.
+    """
     record, now = await gateway.catalog.get_grid(grid), CLUSTER_CLOCK.get_time()
+    try:
+        await gateway.catalog.batches.get_batch(record.id, batch)
+    except NotFoundError:
+        await _check_disk_space(gateway, record, body)
     created = BatchRecord(batch, body.study_count, record.model, now, body.deadline_seconds, body.stores_nodes)
     await gateway.catalog.batches.create_batch(record.id, created)
     return await _describe_batch(gateway, record.id, await gateway.catalog.batches.get_batch(record.id, batch))
@@ -132,6 +143,25 @@ async def download_batch_summary(
     """Download the summary of a batch as CSV."""
     table = await gateway.compute_view(_encode_summary, await get_batch_summary(gateway, grid, batch))
     return await send_file(request, table, CSV_MEDIA_TYPE)
+
+
+async def _check_disk_space(gateway: Gateway, grid: GridRecord, request: BatchRequest) -> None:
+    """Estimate each study's size by that of the latest result, if there is one."""
+    if grid.latest is None:
+        return
+    files, config = (await gateway.catalog.read_result_manifest(grid.latest.case)).files, gateway.context.config
+    table_bytes = grid.latest.case.forecast.size + sum(file.size for name, file in files.items() if name != NODES_FILE)
+    node_bytes = files[NODES_FILE].size / len(config.storage_groups) if request.stores_nodes else 0
+    statuses = await gateway.context.get_node_statuses(config.get_nodes(Role.STORAGE))
+    for group, nodes in config.storage_groups.items():
+        needed_bytes = request.study_count * (node_bytes + (table_bytes if group == PRIMARY_GROUP else 0))
+        details = [status.details for node in nodes if (status := statuses[node.name])]
+        free_bytes = [each["free_bytes"] for each in details if "free_bytes" in each]
+        if free_bytes and needed_bytes > _MAX_FREE_SPACE_FRACTION * median_low(free_bytes):
+            raise ConflictError(
+                f"{request.study_count:,} studies need about {needed_bytes / 1e9:.3g} GB on each storage node of group "
+                f"{group}, which is more than half of its free {median_low(free_bytes) / 1e9:.3g} GB"
+            )
 
 
 def _encode_summary(studies: list[StudySummary]) -> bytes:

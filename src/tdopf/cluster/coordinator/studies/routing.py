@@ -29,6 +29,8 @@ _BORROW_TIMEOUT_SECONDS = 60.0
 # Feeders move mostly after a publication or a change of the workers, each of which also ends the reuse.
 _MAX_REUSE_SECONDS = 30.0
 _POLL_SECONDS = 0.02
+# A worker that keeps crashing would otherwise delay each study of its group by copying its feeders again.
+_RESTART_EXCLUSION_SECONDS = 120.0
 
 
 class StudyRouter:
@@ -41,6 +43,7 @@ class StudyRouter:
         self._inputs_changed_at = self._expires_at = 0.0
         self._balancer = LoadBalancer()
         self._group_placement: tuple[Hashable, dict[str, Replicas]] = (None, {})  # With what it was planned from.
+        self._incarnations: dict[str, tuple[str | None, float]] = {}  # With the time from which each is used.
         self._busy_seconds: dict[str, float] = {}
         self._busy_seconds_read_at = 0.0
 
@@ -99,10 +102,9 @@ class StudyRouter:
 
     def _plan_group_placement(self, model: LoadedModel, study_count: int) -> dict[str, Replicas] | None:
         """Return None if the cluster is not divided. Every coordinator of a group computes the same placement."""
-        reachable = self._membership.reachable_workers
         workers = [worker for worker in self._membership.workers.values() if not worker.draining]
         group = select_group(workers, self._host_name, model.version.node_count, study_count)
-        domains = {worker.name: worker.failure_domain for worker in group if worker.name in reachable}
+        domains = {worker.name: worker.failure_domain for worker in group if self._is_stable(worker.name)}
         if len(group) == len(workers) or len(domains) < len(group) / 2:
             return None
         if self._group_placement[0] != (inputs := (model.version, tuple(domains))):
@@ -110,6 +112,15 @@ class StudyRouter:
             whole = plan_placement(model.node_counts, {}, {worker.name: worker.failure_domain for worker in group})
             self._group_placement = (inputs, plan_placement(model.node_counts, whole, domains))
         return self._group_placement[1]
+
+    def _is_stable(self, worker: str) -> bool:
+        """Return whether ``worker`` is reachable, and this process has not seen it restart recently."""
+        if worker not in self._membership.reachable_workers:
+            return False
+        incarnation, now = self._membership.get_incarnation(worker), self._loop.time()
+        if self._incarnations.setdefault(worker, (incarnation, now))[0] != incarnation:
+            self._incarnations[worker] = (incarnation, now + _RESTART_EXCLUSION_SECONDS)
+        return now >= self._incarnations[worker][1]
 
     async def _measure_utilizations(self, workers: set[str]) -> None:
         """Tell the balancer how busy ``workers`` have been since the previous call."""
