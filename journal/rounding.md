@@ -61,7 +61,61 @@ The first design searched again only if holding had won. It left the example at 
 
 On 40 afternoon intervals of the real day, holding won 5 of 38 comparisons with 24 feeders and 1 of 40 with 200, each time by
 at most 2e-6 of the cost, and a comparison took 5 to 22 iterations. That would miss the iteration targets, so
-`holding_feeder_limit` is 32. Not tried: a relaxed cost that is linear in the steps, which would remove the cause at every size.
+`holding_feeder_limit` is 32.
+
+## Tangent planes, 862912d, c6353a7 and 6dd7fda
+
+Rounding was 40% of the real day's feeder time, and one IEEE 8500 feeder took up to 570 factorizations. Its log showed 14 trials
+to fix 21 devices in turn, and then 24 that undid those moves one step at a time, because the relaxed cost underprices them.
+
+Every trial has a value and a gradient, and so has the relaxed solution. The search now minimizes the highest of these planes
+plus the true cost of the steps (outer approximation), with the repair's beam search, compiled. Fixing in order, reordering and
+the search over single steps are gone.
+
+The table replays 1,710 recorded roundings of the 200-feeder real day and 975 of the 100-feeder as-found day, 15 intervals each.
+Each row adds to the one above. The loss is the net rise of all merits in $/h, against a cost of 350,000 and 180,000 per interval.
+
+| Change | Factorizations: real | As found | Loss: real | As found |
+|---|---|---|---|---|
+| Before | 40.0 | 40.9 | 0 | 0 |
+| Hold, then the model's minima; abandon a trial after two iterates above the best merit | 10.8 | 16.7 | 48 | 32 |
+| The nearest positions first, so that holding has a cutoff | 10.7 | 14.0 | 26 | 18 |
+| A feasible trial stops once its cost has settled | 9.5 | 12.0 | 27 | 20 |
+| A budget of 50 factorizations, and a smaller least gain | 9.8 | 12.4 | 26 | 19 |
+| Abandon only beyond 5% of the stationarity error | 11.5 | 14.4 | 8 | 13 |
+| Skip tried positions instead of stopping at one (other recordings) | +1.3 | +0.6 | -13 | -4 |
+
+No gain came from a box around the relaxed positions, an allowance for concavity, a trial barrier of 1e-2 or 3e-4, a trust
+region in trials, the exact dual function as the plane's value, or lowering a plane by its stationarity error.
+
+| Chains of warm forecasts, 2,400 feeders, single runs | Real day, 11 intervals | As found, 5 intervals |
+|---|---|---|
+| Factorizations in rounding, per feeder | 15.0 to 6.4 | 24.6 to 10.1 |
+| The most of one feeder, mean over intervals | 284 to 87 | 868 to 195 |
+| The slowest feeder in ms, mean and largest | 243 and 335 to 31 and 49 | 579 and 802 to 103 and 280, with the [compiled loop](control-loop.md) |
+| Cost with operations and excesses, $/h | 824,563 to 824,570 | 1,407,031 to 1,406,992 |
+
+The second version of each pair also had other changes to the master. Over 58 intervals with 200 feeders, the cost was 381,889
+before and 381,894 after. The regulator chains lost the same 2 of 96 cases, and needed a second run in 5 instead of 9.
+
+| Finding | Response |
+|---|---|
+| The relaxed gradient was read from scratch memory that other feeders had overwritten. Costs looked fine; only the replay test showed it | It is part of the state |
+| One tap alternated under a repeated forecast. Holding had "converged" with its voltage displaced by 0.0002 pu, whose penalty is 30 steps | The voltage's next step must be small too |
+| The 280 ms were a repair, started because an unconverged trial had a lower merit than a feasible one | A feasible trial wins; the beam selects before it sorts, 14 to 5 ms |
+
+## When to compare with holding, 862912d
+
+The limit of 32 feeders was a size rule. Three replacements were built.
+
+| Option | Result |
+|---|---|
+| A relaxed cost of `sqrt(n² + 0.04)` operations, which prices a move correctly | Rounding fell from 28 to 11 factorizations, at equal iterations. But the 58 intervals cost 16 $/h more (5 at 0.6 of that price), probably because a step is paid once and saves for hours, so that underpricing acts as foresight. It also cannot prevent rounding 0.1 steps up to 1 |
+| Each feeder that moves solves holding with its voltage free, and the grid compares if the sum of the losses exceeds 1e-4 of the feeders' energy cost | A true bound if the problem is convex, but loose: at 2,400 feeders it reached 59 $/h (7e-5 of the cost) with 560 moves. At 45 $/h it started a comparison of 19 iterations that holding lost |
+| **The same, but the largest single loss must exceed that too** | Chosen. 0 of 114 unseen one-feeder grids cost more than holding, against 112 without a comparison. It ran in 3 of 32 intervals with 100 feeders as found, and in none at 2,400 |
+
+The free voltage needs a small penalty. With 1,000 per MVA instead of 10, 51 of 57 grids wrongly skipped the comparison.
+So a large grid still has no proof that its moves beat holding; it has the summed bound.
 
 ## Open
 

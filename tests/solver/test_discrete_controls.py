@@ -3,6 +3,7 @@
 import itertools
 import json
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from tdopf.solver.feeder.excess_pricing import remove_limits
 from tdopf.solver.feeder.trials import TrialSolver
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
+from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, Reply
 from tdopf.solver.warmup import load_kernels
 from testbed.discrete_controls import enable_discrete_controls
@@ -152,7 +154,9 @@ def test_moves_that_pay_at_every_bus_voltage_are_not_compared_with_holding(grid)
 
 def test_merit_of_a_trial_does_not_depend_on_its_initial_boundary_voltage(grid):
     grid = enable_discrete_controls(select_feeder(grid, "regulators"))
-    pool = RecordingPool(grid)
+    # With these tolerances, only the voltage keeps a trial from stopping at its first iterate.
+    options = replace(DEFAULT_OPTIONS, trial_largest_decrease=np.inf, trial_primal_tolerance=1e-4)
+    pool = RecordingPool(grid, options=options)
     pool.solvers[0].begin_case(remove_limits(grid.feeders[0].conditions), None)
     pool.solve_grid()
     subproblem, ranges = pool.solvers[0]._load_state(), pool.solvers[0]._list_device_ranges()
