@@ -27,11 +27,12 @@ def read_grid(directory, commands, **settings):
     return read_grid_directory(directory, process_count=1)
 
 
-def replay_element(directory, grid, files, element):
+def replay_element(directory, grid, files, element, forecast=None):
     """Return the engine's circuit at the published setpoints, with ``element`` active."""
     feeder, buses = grid.feeders[0], decode_table(files["buses.parquet"]).to_pydict()
     bus_voltage_pu = buses["vm_pu"][buses["bus"].index(feeder.bus_number)]
-    setpoints = format_setpoint_script(feeder, feeder.conditions, decode_feeder_solution(feeder, files), bus_voltage_pu)
+    conditions = resolve_forecast(grid, forecast)[-1][0]
+    setpoints = format_setpoint_script(feeder, conditions, decode_feeder_solution(feeder, files), bus_voltage_pu)
     engine = DSS.NewContext()
     engine.Text.Commands((directory / "master.dss").read_text() + setpoints)
     engine.ActiveCircuit.SetActiveElement(element)

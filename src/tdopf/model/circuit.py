@@ -105,6 +105,11 @@ class Loads:
     # below vlow_pu (only there does LoadMult apply to their Q), then zeros. Other models: zeros.
     parameters: FloatArray
     is_open: BoolArray  # An open load draws nothing, whatever the forecast.
+    # Each load's port count over its phase count, because a de-energised phase has no port. None if all are 1.
+    energised_fraction: FloatArray | None = None
+
+    def get_energised_fraction(self) -> FloatArray | float:
+        return 1.0 if self.energised_fraction is None else self.energised_fraction
 
 
 @dataclass(frozen=True, slots=True)

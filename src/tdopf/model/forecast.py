@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.model.circuit import INTERVAL_HOURS
+from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
@@ -103,6 +103,12 @@ def _hold_slow_capacitors(feeder: Feeder, conditions: FeederConditions, interval
     )
 
 
+def _override_load_power(loads: Loads, own: FloatArray, columns: dict[str, FloatArray], name: str) -> FloatArray:
+    """The column ``name`` is the demand of all phases, like the model's kW; ``own`` is that of the energised ones."""
+    fraction = loads.get_energised_fraction()
+    return np.where(loads.is_open, 0.0, fraction * _override_power(own / fraction, columns, name, 1e3))
+
+
 def _override_conditions(
     feeder: Feeder, columns: dict[str, FloatArray], settings: GridSettings, interval_hours: float
 ) -> FeederConditions:
@@ -115,8 +121,8 @@ def _override_conditions(
     stored_kwh = override_values(ders.stored_kwh, columns.get("stored_kwh"))
     conditions = replace(
         own,
-        load_kw=np.where(circuit.loads.is_open, 0.0, _override_power(own.load_kw, load_columns, "p_mw", 1e3)),
-        load_kvar=np.where(circuit.loads.is_open, 0.0, _override_power(own.load_kvar, load_columns, "q_mvar", 1e3)),
+        load_kw=_override_load_power(circuit.loads, own.load_kw, load_columns, "p_mw"),
+        load_kvar=_override_load_power(circuit.loads, own.load_kvar, load_columns, "q_mvar"),
         **compute_der_bounds(ders, nominal_kw, stored_kwh, interval_hours),
         der_cost_per_mwh=override_values(own.der_cost_per_mwh, columns.get("cost_per_mwh")),
         der_cost_per_mw2h=override_values(own.der_cost_per_mw2h, columns.get("cost_per_mw2h")),

@@ -13,7 +13,7 @@ from tdopf.model.transmission import TransmissionNetwork
 class FeederConditions:
     """Everything about a feeder that can differ from one interval to the next."""
 
-    load_kw: FloatArray  # Nominal power of each load, loadmult included.
+    load_kw: FloatArray  # Nominal power of each load's energised phases, loadmult included.
     load_kvar: FloatArray
     der_nominal_kw: FloatArray  # This interval's Ders.nominal_kw and Ders.stored_kwh, from which the bounds follow.
     der_stored_kwh: FloatArray

@@ -236,7 +236,7 @@ def test_unusual_model_matches_the_engine(tmp_path, commands):
         ("Edit Load.a kw=1e7 vminpu=0 vlowpu=0", "does not converge"),
         ("Set CktModel=positive", "CktModel"),
         ("Set Year=4 %Growth=3", "Year=4"),
-        ("Open Line.main 2 3", "load.a: a phase is de-energised"),
+        ("New Capacitor.c bus1=a kv=12.47\nOpen Line.main 2 3", "load.a: a phase is de-energised"),
         ("New Load.b phases=2 bus1=a.1.2.4 kv=12.47 kw=50 rneut=0", "set Rneut.*load.b"),
         ("Edit Load.a phases=4", "load.a: phases=4"),
         ("Clear", "no 'New Circuit'"),

@@ -49,9 +49,8 @@ def format_setpoint_script(
         lines += [*(f"edit {quote_text(name)} enabled=no" for name in names), "batchedit vsource..* pu=0"]
         return "\n".join([*lines, *_format_devices(circuit, solution.device_setting), SOLVE_WITHOUT_CONTROLS]) + "\n"
     load_names = [name.decode() for name in circuit.loads.name.tolist()]
-    load_commands = list(
-        map(format_power_command, load_names, conditions.load_kw.tolist(), conditions.load_kvar.tolist())
-    )
+    load_kw, load_kvar = np.array([conditions.load_kw, conditions.load_kvar]) / circuit.loads.get_energised_fraction()
+    load_commands = list(map(format_power_command, load_names, load_kw.tolist(), load_kvar.tolist()))
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
         *_format_imported_state(circuit),

@@ -48,6 +48,9 @@ def check_ports(
         f"loads or DERs are {_CAUSE}": _list_names(ders, needs_neutral)
         + _list_names(loads, is_supplied & find_floating_ports(mode_kv, loads.port)),
         _UNSUPPLIED: _list_names(loads, is_closed & ~is_supplied),
+        "loads have a de-energised phase, which draws no power": [
+            name.decode() for name in loads.name[np.broadcast_to(loads.get_energised_fraction(), len(loads.name)) < 1]
+        ],
     }
     return (
         np.vstack([loads.port[is_supplied], ders.port[needs_neutral | ~is_der_floating]]),

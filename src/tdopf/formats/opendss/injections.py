@@ -38,7 +38,10 @@ def read_ports(batch: Batch, node_map: NodeMap) -> IndexArray:
 
 def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float, open_names: tuple[str, ...]) -> LoadData:
     phase_count, model = batch.get_integers("phases"), batch.get_integers("model")
-    offset, port = compute_offsets(phase_count), read_ports(batch, node_map)
+    port = read_ports(batch, node_map)
+    is_energised = port[:, 0] != GROUND
+    port_count = np.bincount(expand_counts(phase_count)[0][is_energised], minlength=len(batch))
+    offset, port, fraction = compute_offsets(port_count), port[is_energised], port_count / phase_count
     is_rated_line_to_line = (batch.get_integers("conn") == WYE_CONNECTION) & np.isin(phase_count, (2, 3))
     rated_kv = batch.get_floats("kv") / np.where(is_rated_line_to_line, np.sqrt(3), 1)
     p_factor = np.where(batch.get_integers("status") == VARIABLE_STATUS, load_multiplier, 1)
@@ -59,8 +62,9 @@ def read_loads(batch: Batch, node_map: NodeMap, load_multiplier: float, open_nam
         vmax_pu=batch.get_floats("vmaxpu"),
         parameters=parameters,
         is_open=np.isin(name, encode_names(open_names)),
+        energised_fraction=None if is_energised.all() else fraction,
     )
-    return LoadData(loads, batch.get_floats("kw") * p_factor, batch.get_floats("kvar") * q_factor)
+    return LoadData(loads, batch.get_floats("kw") * p_factor * fraction, batch.get_floats("kvar") * q_factor * fraction)
 
 
 def find_neutral_impedances(loads: Batch) -> list[str]:

@@ -4,7 +4,7 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
-from tdopf.formats.opendss.engine import Batch
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch
 from tdopf.formats.opendss.primitives import Primitives
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND
@@ -18,11 +18,20 @@ def _label_components(vertex_count: int, vertex: np.ndarray, element: np.ndarray
     return connected_components(graph, directed=False)[1][:vertex_count]
 
 
+def _list_coupled_nodes(batch: Batch) -> IndexArray:
+    """Return each conductor's node, or ``GROUND`` for a load in grounded wye, whose phases are independent."""
+    node, count = batch.get_nodes(), batch.get_conductor_counts()
+    if batch.class_name != "load":
+        return node
+    is_grounded_wye = (batch.get_integers("conn") == WYE_CONNECTION) & (node[count.cumsum() - 1] == GROUND)
+    return np.where(is_grounded_wye.repeat(count), GROUND, node)
+
+
 def find_energised_nodes(node_count: int, primitives: Primitives, source: Batch, injections: list[Batch]) -> BoolArray:
     """Mark the nodes that are coupled to the source. A coupled open conductor counts, because it has a voltage."""
     batches = [source, *injections]
     owner, _ = expand_counts(np.concatenate([batch.get_conductor_counts() for batch in batches]))
-    node = np.concatenate([primitives.node, *(batch.get_nodes() for batch in batches)])
+    node = np.concatenate([primitives.node, *map(_list_coupled_nodes, batches)])
     label = _label_components(node_count, node, np.concatenate([primitives.element, len(primitives.name) + owner]))
     return label == label[source.get_nodes()[0]]
 
