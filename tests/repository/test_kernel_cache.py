@@ -34,7 +34,7 @@ def list_untracked_globals(source, is_solver):
 
 
 def is_solver_module(name):
-    """``compilation.py`` tracks names imported from a solver module, but not modules imported from a package."""
+    """``kernel_cache.py`` tracks names imported from a solver module, but not modules imported from a package."""
     return name.startswith("tdopf.solver.") and not PACKAGE_DIRECTORY.joinpath(*name.split(".")[1:]).is_dir()
 
 

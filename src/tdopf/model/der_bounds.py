@@ -7,8 +7,8 @@ bounds are a subset of it.
 from typing import TypedDict
 
 import numpy as np
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray, compute_offsets
 from tdopf.model.circuit import INTERVAL_HOURS, DerKind, Ders
 
@@ -19,7 +19,7 @@ _STORAGE, _GENERATOR = int(DerKind.STORAGE), int(DerKind.GENERATOR)
 _Curves = tuple[IndexArray, FloatArray]  # The offset of each efficiency curve, and [2, point] of all of them.
 _NO_CURVES: _Curves = (np.zeros(1, np.int32), np.empty((2, 0)))
 
-_compile = njit(cache=True, error_model="numpy")
+_compile = compile_cached(error_model="numpy")
 
 
 class DerBounds(TypedDict):

@@ -7,9 +7,9 @@ probability 2e-16.
 from dataclasses import dataclass
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import IndexArray, IntegerArray, NameArray
 from tdopf.model.identifiers import normalize_name
 
@@ -24,7 +24,7 @@ _SPACE = ord(" ")
 _LOWER_CASE = np.frombuffer(bytes(range(256)).lower(), np.uint8).astype(np.uint64)
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def hash_strings(offsets: IndexArray, data: np.ndarray) -> HashArray:
     """Hash each ``data[offsets[k] : offsets[k + 1]]``, ignoring ASCII case and surrounding spaces or control bytes."""
     hashes = np.empty(len(offsets) - 1, np.uint64)
@@ -50,13 +50,13 @@ def hash_names(names: NameArray) -> HashArray:
     return hash_strings(offsets, np.frombuffer(names.tobytes(), np.uint8))
 
 
-@njit(cache=True)
+@compile_cached()
 def _compute_home_bucket(value: np.uint64, start: int, end: int) -> int:
     fraction = (value * _FIBONACCI_MULTIPLIER) >> np.uint64(32)
     return start + int(np.int64(fraction) * (end - start) >> 32)
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _fill_buckets(hashes: HashArray, offsets: IntegerArray, bucket_offsets: IntegerArray, buckets: IndexArray) -> None:
     for group in range(len(offsets) - 1):
         start, end = bucket_offsets[group], bucket_offsets[group + 1]
@@ -67,7 +67,7 @@ def _fill_buckets(hashes: HashArray, offsets: IntegerArray, bucket_offsets: Inte
             buckets[bucket] = entry
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _find_entries(
     hashes: HashArray, bucket_offsets: IntegerArray, buckets: IndexArray, values: HashArray, groups: IndexArray
 ) -> IndexArray:

@@ -5,8 +5,8 @@ which include every NaN.
 """
 
 import numpy as np
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, IntegerArray
 from tdopf.model.circuit import Circuit
 from tdopf.model.feeder_limits import compute_voltage_bounds
@@ -22,7 +22,7 @@ _VOLTAGE_RANGE_PU = 2 * BINDING_TOLERANCE_FACTOR * TOLERANCE_PU
 _MIN_LOADING = 1 - 2 * BINDING_TOLERANCE_FACTOR * RELATIVE_TOLERANCE
 _SMALLEST_DER_BASE_KVA = 1e-3  # Gives a DER with all limits at zero a tolerance above rounding error.
 
-_compile = njit(cache=True, nogil=True, error_model="numpy")
+_compile = compile_cached(nogil=True, error_model="numpy")
 
 
 @_compile

@@ -5,15 +5,15 @@ recovered from Kirchhoff's current law, by least squares within those bounds.
 """
 
 import numpy as np
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit
 
 _SWEEP_COUNT = 100  # Only the ports of one bus interact. One wye port converges in one sweep, a delta in about 20.
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(nogil=True, error_model="numpy")
 def _fit_fractions(port: IndexArray, current: ComplexArray, residual: ComplexArray, fraction: FloatArray) -> None:
     """Minimize the norm of ``residual`` by coordinate descent, when port k draws ``fraction[k] * current[k]``."""
     for _ in range(_SWEEP_COUNT):
@@ -29,7 +29,7 @@ def _fit_fractions(port: IndexArray, current: ComplexArray, residual: ComplexArr
                 residual[b] -= change * current[k]
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _merge_nodes(from_node: IndexArray, to_node: IndexArray, group: IndexArray) -> None:
     """Change ``group`` from the identity to the lowest node of each node's connected component (union-find)."""
     for k in range(len(from_node)):

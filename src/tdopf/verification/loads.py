@@ -7,8 +7,8 @@ regions. Each region has one smooth formula, and some models jump from one regio
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Loads
 
@@ -28,7 +28,7 @@ class PortLoads(NamedTuple):
     jump: ComplexArray  # Change of power across an edge within EDGE_WIDTH_PU, else zero.
 
 
-@njit(cache=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def _find_region(u: float, vlow: float, vmin: float, vmax: float) -> int:
     if u <= vlow:
         return _BELOW_VLOW
@@ -37,7 +37,7 @@ def _find_region(u: float, vlow: float, vmin: float, vmax: float) -> int:
     return _ABOVE_VMAX if u > vmax else _IN_BAND
 
 
-@njit(cache=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def _compute_in_band_factors(model: int, u: float, c: tuple[float, ...]) -> complex:
     if model == 3 or model == 7:
         return complex(1.0, u * u)
@@ -50,7 +50,7 @@ def _compute_in_band_factors(model: int, u: float, c: tuple[float, ...]) -> comp
     return 1 + 1j
 
 
-@njit(cache=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def _compute_factors(
     model: int, region: int, u: float, edges: tuple[float, float, float], c: tuple[float, ...]
 ) -> complex:
@@ -76,7 +76,7 @@ def _compute_factors(
     return factors
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(nogil=True, error_model="numpy")
 def _evaluate_ports(
     offset: IndexArray,
     model: IndexArray,
@@ -114,7 +114,7 @@ def _evaluate_ports(
     return result
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _subtract_ends(port: IndexArray, voltage_pu: ComplexArray) -> ComplexArray:
     across = np.empty(len(port), np.complex128)
     for k in range(len(port)):

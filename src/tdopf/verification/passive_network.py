@@ -5,15 +5,15 @@ elements' nodes and the source's nodes. A terminal current flows from the node i
 """
 
 import numpy as np
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import Circuit, compute_base_ratios
 
 # Through a larger admittance, an acceptable voltage error of 1e-7 pu alone drives 1e-4 MVA, a whole power tolerance.
 STIFF_ADMITTANCE_PU = 1e3
 
-_compile = njit(cache=True, nogil=True, error_model="numpy")
+_compile = compile_cached(nogil=True, error_model="numpy")
 # Kernels index with unsigned integers, for which Numba omits the test for a negative index.
 _ONE = np.uintp(1)
 

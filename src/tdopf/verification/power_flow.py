@@ -9,8 +9,8 @@ kept apart, which resolves them in switches and stiff sources as well.
 from dataclasses import dataclass
 
 import numpy as np
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit, Ders
 from tdopf.model.solution import FeederSolution
@@ -36,7 +36,7 @@ class PowerFlow:
     draw_range_mva: tuple[complex, complex]
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(nogil=True, error_model="numpy")
 def _differentiate_port_currents(
     port: IndexArray, voltage: ComplexArray, power: ComplexArray, slope: ComplexArray
 ) -> ComplexArray:
@@ -59,7 +59,7 @@ def _differentiate_port_currents(
     return coefficients[:entry]
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(nogil=True, error_model="numpy")
 def _build_right_hand_sides(
     terminals: tuple[IndexArray, ComplexArray],
     ports: tuple[IndexArray, ComplexArray, ComplexArray],
@@ -84,7 +84,7 @@ def _build_right_hand_sides(
     return sides
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(nogil=True, error_model="numpy")
 def _measure_errors(
     voltage: ComplexArray,
     inflow: ComplexArray,

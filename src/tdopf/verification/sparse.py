@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from scipy.sparse import csc_array, eye_array
 from scipy.sparse.linalg import splu
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import ComplexArray, IndexArray
 
 Block = tuple[complex, complex]
@@ -23,7 +24,7 @@ UnsignedArray = NDArray[np.uint32]  # Numba omits the test for a negative index.
 _RELATIVE_REGULARIZATION = 4e-15
 _MAX_UPDATES_PER_UNKNOWN = 100  # A tree of four-conductor buses needs about 30.
 
-_compile = njit(cache=True, nogil=True, error_model="numpy")
+_compile = compile_cached(nogil=True, error_model="numpy")
 _inline = njit(inline="always", error_model="numpy")
 
 
@@ -146,7 +147,7 @@ def _locate_entries(
     return column_start, target, entry_block
 
 
-@njit(cache=True, nogil=True, error_model="numpy", _nrt=False)  # Allocates nothing, so it needs no reference counts.
+@compile_cached(nogil=True, error_model="numpy", _nrt=False)  # Allocates nothing, so it needs no reference counts.
 def _factor_and_solve(
     column_start: UnsignedArray, target: UnsignedArray, blocks: ComplexArray, x: ComplexArray
 ) -> None:

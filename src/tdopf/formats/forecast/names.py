@@ -7,10 +7,10 @@ from functools import cache
 
 import numpy as np
 import pyarrow as pa
-from numba import njit
 
 from tdopf.formats.tables.arrow_arrays import get_string_buffers
 from tdopf.formats.tables.problems import ProblemList
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import IndexArray, IntegerArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.grid import GridHeader
@@ -41,7 +41,7 @@ class ResolvedRows:
         return describe_row(row, *((column[row].as_py() or "").strip() for column in self.names.columns))
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, IndexArray]:
     own_row, first_row = np.full(target_count, NOT_FOUND, np.int32), np.empty(len(target), np.int32)
     for row in range(len(target)):

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-from numba import njit
 
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
@@ -34,6 +33,7 @@ from tdopf.formats.forecast.rules import (
 from tdopf.formats.forecast.versions import TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.feeder_limits import LimitRow
@@ -154,7 +154,7 @@ def _override_network(values: dict[str, FloatArray], index: GridIndex, source: s
     return network
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _copy_cells(values: FloatArray, validity: np.ndarray, offset: int, cells: FloatArray, column: int) -> None:
     for row in range(len(cells)):
         position = offset + row
@@ -162,7 +162,7 @@ def _copy_cells(values: FloatArray, validity: np.ndarray, offset: int, cells: Fl
         cells[row, column] = values[position] if is_valid else np.nan
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _gather_cells(
     cells: FloatArray,
     columns: IntegerArray,

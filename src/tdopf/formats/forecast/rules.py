@@ -5,11 +5,11 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-from numba import njit
 
 from tdopf.formats.forecast.names import ResolvedRows
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import ColumnKind
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
@@ -83,7 +83,7 @@ def check_cells(
             problems.add_where(is_invalid & (rows.target != NOT_FOUND), describe_problem, template)
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def find_representative_rows(cells: FloatArray, target: IndexArray, target_kind: np.ndarray) -> list[int]:
     """Return one row for each combination of the properties that ``_apply_rules`` may depend on.
 

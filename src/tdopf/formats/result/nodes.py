@@ -17,7 +17,6 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-from numba import njit
 
 from tdopf.formats.result.files import decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_numpy, join_names
@@ -37,6 +36,7 @@ from tdopf.formats.tables.thrift import (
     encode_zigzag,
     fill_integers,
 )
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IntegerArray, NameArray
 from tdopf.model.result import FEEDER_SCHEMAS, Columns, Schema
 
@@ -188,7 +188,7 @@ def _split_byte_streams(values: FloatArray) -> bytes:
     return _split_streams(values.astype(np.float64).view(np.int64)).tobytes()
 
 
-@njit(cache=True)
+@compile_cached()
 def _split_streams(words: IntegerArray) -> np.ndarray:
     streams = np.empty((_NUMBER_BYTES, len(words)), np.uint8)
     for byte in range(_NUMBER_BYTES):
@@ -197,7 +197,7 @@ def _split_streams(words: IntegerArray) -> np.ndarray:
     return streams
 
 
-@njit(cache=True)
+@compile_cached()
 def _join_streams(streams: np.ndarray) -> IntegerArray:
     words = np.zeros(streams.shape[1], np.int64)
     for byte in range(_NUMBER_BYTES):

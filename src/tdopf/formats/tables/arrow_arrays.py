@@ -5,8 +5,8 @@ PyArrow's own conversions create one Python object per string and import pandas,
 
 import numpy as np
 import pyarrow as pa
-from numba import njit
 
+from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import IndexArray, NameArray
 
 ARROW_TYPES = {int: pa.int64(), float: pa.float64(), bytes: pa.string(), bool: pa.bool_()}
@@ -21,7 +21,7 @@ def get_string_buffers(strings: pa.Array) -> tuple[IndexArray, np.ndarray]:
     return offsets, data
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _join_rows(matrix: np.ndarray, prefix_size: int, suffix_size: int) -> np.ndarray:
     """Copy each row with its padding of zero bytes, which the next row overwrites."""
     width = matrix.shape[1]
@@ -39,7 +39,7 @@ def _join_rows(matrix: np.ndarray, prefix_size: int, suffix_size: int) -> np.nda
     return data[:position]
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _pad_strings(offsets: IndexArray, data: np.ndarray) -> np.ndarray:
     width = 1
     for row in range(len(offsets) - 1):
@@ -52,7 +52,7 @@ def _pad_strings(offsets: IndexArray, data: np.ndarray) -> np.ndarray:
     return matrix
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _remove_terminators(joined: np.ndarray, name_count: int) -> tuple[IndexArray, np.ndarray]:
     offsets, data, length, row = np.zeros(name_count + 1, np.int32), np.empty(len(joined), np.uint8), 0, 1
     for byte in joined:

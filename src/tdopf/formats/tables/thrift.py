@@ -3,7 +3,8 @@
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from numba import njit
+
+from tdopf.kernel_cache import compile_cached
 
 I32, I64, BINARY, LIST, STRUCT = 5, 6, 8, 9, 12
 
@@ -62,7 +63,7 @@ def fill_integers(encoded: bytes, values: Sequence[int]) -> bytes:
     return _fill_integers(np.frombuffer(encoded, np.uint8), np.array(values, np.int64)).tobytes()
 
 
-@njit(cache=True, boundscheck=True)
+@compile_cached(boundscheck=True)
 def _fill_integers(encoded: np.ndarray, values: np.ndarray) -> np.ndarray:
     output, length, run_length, filled_count = np.empty(len(encoded), np.uint8), 0, 0, 0
     for byte in encoded:
