@@ -3,7 +3,6 @@
 import itertools
 import json
 from contextlib import suppress
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -14,10 +13,9 @@ from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast
 from tdopf.solver.feeder.excess_pricing import remove_limits
-from tdopf.solver.feeder.trials import TrialSolver
+from tdopf.solver.feeder.trial_problem import minimize_trial_cost
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
-from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, Reply
 from tdopf.solver.warmup import load_kernels
 from testbed.discrete_controls import enable_discrete_controls
@@ -152,20 +150,16 @@ def test_moves_that_pay_at_every_bus_voltage_are_not_compared_with_holding(grid)
     assert all(command.parameters[0] != Action.HOLD for command, *_ in pool.exchanges)
 
 
-def test_merit_of_a_trial_does_not_depend_on_its_initial_boundary_voltage(grid):
-    grid = enable_discrete_controls(select_feeder(grid, "regulators"))
-    # With these tolerances, only the voltage keeps a trial from stopping at its first iterate.
-    options = replace(DEFAULT_OPTIONS, trial_largest_decrease=np.inf, trial_primal_tolerance=1e-4)
-    pool = RecordingPool(grid, options=options)
+def test_trial_does_not_stop_while_its_boundary_voltage_is_displaced(grid):
+    """The penalty of that displacement would make holding look dearer than a move."""
+    grid = select_feeder(grid, "regulators")
+    pool = RecordingPool(grid)
     pool.solvers[0].begin_case(remove_limits(grid.feeders[0].conditions), None)
     pool.solve_grid()
-    subproblem, ranges = pool.solvers[0]._load_state(), pool.solvers[0]._list_device_ranges()
-    solver, present = TrialSolver(subproblem, ranges, 0.0), tuple(each.present for each in ranges)
-    expected = solver.solve_trial(present, solver.relaxed)
-    subproblem.scalars["voltage"] -= 2e-4
-    shifted = TrialSolver(subproblem, ranges, 0.0).solve_trial(present, expected)
-    solver.trials.clear()
-    assert solver.solve_trial(present, shifted).merit == pytest.approx(expected.merit, abs=solver.smallest_gain)
+    subproblem = pool.solvers[0]._load_state()
+    for voltage in (1.0, 1.0002):
+        assert minimize_trial_cost(subproblem.arrays, (voltage, 1e9, 0.0, 0.0), np.inf, 0.0)
+        assert subproblem.scalars["voltage"] == pytest.approx(voltage, abs=1e-5)
 
 
 def test_each_step_adds_its_operation_cost(grid):
