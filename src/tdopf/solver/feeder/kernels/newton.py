@@ -14,17 +14,17 @@ from tdopf.solver.feeder.kernels.inequalities import (
     recover_inequalities,
 )
 from tdopf.solver.feeder.kernels.layout import (
-    CHANGE,
     CURRENT,
     DUAL_STEP,
     INEQUALITIES_PER_CONTROL,
     MULTIPLIER,
     SLACK_STEP,
+    VOLTAGE,
     Record,
     RecordArray,
+    compute_dot,
     unpack_arrays,
 )
-from tdopf.solver.feeder.kernels.limits import count_monitored
 from tdopf.solver.feeder.kernels.loads import PRESENT, PREVIOUS, SIDE_STEP
 from tdopf.solver.feeder.kernels.soft_pairs import center_soft_pairs, step_crossing_pairs
 from tdopf.solver.feeder.kernels.steps import (
@@ -38,7 +38,7 @@ from tdopf.solver.feeder.kernels.steps import (
 from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
 from tdopf.solver.linalg.complementarity import center_pairs, step_pairs
 from tdopf.solver.linalg.packing import PackedArrays
-from tdopf.solver.linalg.primitives import copy_bytes, select_larger
+from tdopf.solver.linalg.primitives import copy_bytes, get_complex, select_larger
 
 
 @compile_in_place
@@ -101,7 +101,7 @@ def _clip_controls(controls: RecordArray, values: FloatArray) -> None:
 @compile_in_place
 def take_step(arrays: PackedArrays, barrier: float, length: float) -> None:
     """Take the fraction ``length`` of the step just computed."""
-    network, problem, iterate, linearization, work = unpack_arrays(arrays)
+    _, problem, iterate, linearization, work = unpack_arrays(arrays)
     scalars, options, weights = get_scalars(arrays), problem.options[0], _get_weights(get_scalars(arrays))
     start = 2 * len(problem.phasor)  # The source has no branch. The voltages are left to set_boundary.
     step = work.slot_step
@@ -121,12 +121,13 @@ def take_step(arrays: PackedArrays, barrier: float, length: float) -> None:
     copy_bytes(iterate.load_edges[PREVIOUS], iterate.load_edges[PRESENT], iterate.load_edges[PRESENT].nbytes)
     scalars.marginal_p += length * scalars.marginal_p_step
     scalars.marginal_q += length * scalars.marginal_q_step
+    voltages, largest_rise = iterate.point[VOLTAGE], 0.0
+    for slot in range(len(voltages)):
+        step[slot] = voltages[slot]
     set_voltage(arrays, scalars.voltage + length * scalars.voltage_step)
-    count, first = (
-        count_monitored(arrays, 2 * len(network.voltage_scale)),
-        INEQUALITIES_PER_CONTROL * len(problem.controls),
-    )
-    largest_rise = length * find_largest_magnitude(work.steps[CHANGE, first : first + count])
+    for slot in range(0, len(voltages), 2):  # Every node counts, because a load near its edge need not be near a limit.
+        voltage = get_complex(voltages, slot)
+        largest_rise = select_larger(largest_rise, abs(compute_dot(voltage, voltage - get_complex(step, slot))))
     scalars.edge_width = min(max(largest_rise, options.edge_width_range_pu[0]), options.edge_width_range_pu[1])
     scalars.lifts_jumps, scalars.barrier = barrier <= options.jump_selection_barrier < scalars.barrier, barrier
 
