@@ -102,7 +102,7 @@ before and 381,894 after. The regulator chains lost the same 2 of 96 cases, and 
 |---|---|
 | The relaxed gradient was read from scratch memory that other feeders had overwritten. Costs looked fine; only the replay test showed it | It is part of the state |
 | One tap alternated under a repeated forecast. Holding had "converged" with its voltage displaced by 0.0002 pu, whose penalty is 30 steps | The voltage's next step must be small too |
-| The 280 ms were a repair, started because an unconverged trial had a lower merit than a feasible one | A feasible trial wins; the beam selects before it sorts, 14 to 5 ms |
+| The 280 ms were a repair, started because an unconverged trial had a lower merit than a feasible one | A feasible trial wins; the beam selects before it sorts, 14 to 5 ms. That interval's slowest feeder then took 175 ms |
 
 ## When to compare with holding, 862912d
 
