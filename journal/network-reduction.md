@@ -52,15 +52,24 @@ The second row only moved cache misses from screening into the sweep: 42% of the
 | 2ed56e9 | 10.6 |
 | ddc99e8 | 9.36 |
 | Single-precision rows; warm starts omit the loads far from an edge, 97 to 54 kB (32a254f) | 8.76 |
-| A cold start screens too (c6bba27) | 7.98 |
+| A cold start screens too (c6bba27, reverted) | 7.98; 8.21 after the compiled control loop |
 
 Single precision changes a loading by at most 3e-7, a thirtieth of the release tolerance. Rows with cancellation, and all voltages, stay in double precision.
 
-Screening a cold start may cost iterations. The medians of 24 cold real days of 200 feeders were 25.5 without it and 26.5 with it, and those of
-8 as-found ones 21.5 and 22. At 2,400 feeders, single solves went from 16 to 16, 27 to 33 and 39 to 42.
+Together, at 2,400 feeders on unseen seeds, with 32 processes on a quiet machine and three alternating runs. The candidate is 7feae8e
+with only these changes. Each run has two warm forecasts, or one as found.
+
+| CPU time of one feeder's commands per warm forecast, ms: median and range | 7feae8e | After | Iterations |
+|---|---|---|---|
+| Generated | 15.9 (14.6-16.1) | 10.4 (10.0-10.6) | 16.5 to 17.5 |
+| Real day | 17.3 (15.4-17.5) | 11.5 (11.5-11.6) | 13.5 to 14.5 |
+| As found | 76.4 (66.3-76.5) | 54.8 (54.0-55.3) | 28 to 28 |
 
 ## What failed
 
+- **Screening a cold start** (c6bba27, reverted). With 200 feeders the median of 24 cold solves only rose from 25.5 to 26.5 iterations. At 2,400, five
+  of six took longer: 16 to 16, 18 to 22, 27 to 33, 29 to 68, 36 to 44 and 39 to 42. A cold start again monitors every retained voltage,
+  and the warm start that it leaves drops the distant limits instead.
 - **Whole-vector stores of a limit's five columns.** Once limits were recovered out of order, a store overwrote the substation's upper limit. Every
   test and two full-scale grids passed, but as-found iterations rose from 17 to 71. A test now compares every limit's predicted change with a short step.
 - **A binomial series for exponential loads** was no faster than `exp` and `log`.

@@ -40,7 +40,9 @@ New Generator.plant bus1=plant kv=12.47 kw=6000 maxkvar=0 minkvar=0
 Set VoltageBases=[12.47]
 CalcVoltageBases
 """
-UNSCREENED_OPTIONS = SolverOptions(monitored_distance_pu=1.0, monitored_loading=0.0)
+# At the default dual_tolerance, a price can depend on the path of the iterates by 1e-3.
+OPTIONS = SolverOptions(dual_tolerance=1e-8)
+UNSCREENED_OPTIONS = replace(OPTIONS, monitored_distance_pu=1.0, monitored_loading=0.0)
 
 
 def create_grid(directory, weak_amps=900, **settings):
@@ -51,7 +53,7 @@ def create_grid(directory, weak_amps=900, **settings):
 
 def solve_and_compare(grid, monkeypatch):
     """Return the tables of the reduced solve, after comparing them with those of the whole network."""
-    files = solve_grid(grid, None, process_count=1)
+    files = solve_grid(grid, None, process_count=1, options=OPTIONS)
     monkeypatch.setattr(network, "reduce_tree", lambda tree, has_port: reduce_tree(tree, np.ones_like(has_port)))
     expected = solve_grid(grid, None, process_count=1, options=UNSCREENED_OPTIONS)
     objective, expected_objective = (json.loads(each["summary.json"])["objective"] for each in (files, expected))
