@@ -53,6 +53,7 @@ The second row only moved cache misses from screening into the sweep: 42% of the
 | ddc99e8 | 9.36 |
 | Single-precision rows; warm starts omit the loads far from an edge, 97 to 54 kB (32a254f) | 8.76 |
 | A cold start screens too (c6bba27, reverted) | 7.98; 8.21 after the compiled control loop |
+| Instead, a warm start omits the distant limits (9fdfbb5). **The target of 8 is missed** | 8.38 |
 
 Single precision changes a loading by at most 3e-7, a thirtieth of the release tolerance. Rows with cancellation, and all voltages, stay in double precision.
 
