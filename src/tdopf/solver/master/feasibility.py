@@ -30,6 +30,7 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
     options = replace(
         iterate.options,
         rejection_limit=0,
+        feeder_radius_factor=math.inf,
         product_tolerance=math.inf,
         relative_mismatch_tolerance=math.inf,
     )
