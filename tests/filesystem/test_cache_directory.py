@@ -27,7 +27,7 @@ def test_kernels_are_compiled_and_cached_without_a_home(temporary_directory, mon
     monkeypatch.setenv("NUMBA_CACHE_LOCATOR_CLASSES", "UserWideCacheLocator")
     script = "from tdopf.model.name_hashing import *; import numpy; hash_names(numpy.array([b'a']))"
     subprocess.run([sys.executable, "-c", script], check=True)
-    assert list(temporary_directory.rglob("name_hashing*.nbc"))
+    assert list(temporary_directory.rglob("*.name_hashing*.nbc"))
 
 
 def test_writable_home_is_kept(temporary_directory, monkeypatch):
