@@ -5,9 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, InfeasibleError, Operation
 from tdopf.solver.master import two_stage
+from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, AdvanceParameters, Reply
 from testbed.oracle.monolithic import solve_monolithic_grid
@@ -163,3 +165,15 @@ def test_run_at_extreme_prices_scales_its_dual_tolerances_with_its_costs(grid, e
     assert statistics.objective == expected_objective
     assert statistics.solve_path[-1].startswith("tightened:converged:")
     assert [options.dual_tolerance for options in strategies] == pytest.approx([1e-6, 1e-7])
+
+
+def test_feeder_with_priced_limits_is_never_the_cause_of_infeasibility(grid, monkeypatch):
+    pool, ones = RecordingPool(grid), np.ones(len(grid.feeders))
+    for solver, feeder in zip(pool.solvers, grid.feeders, strict=True):
+        solver.begin_case(feeder.conditions, None, EmergencyLimits(0.8, 1.2, 1.5))
+    fail_attempts(monkeypatch, failure_count=1)
+    monkeypatch.setattr(two_stage, "minimize_violations", lambda *_: Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0))
+
+    path = pool.solve_grid().statistics.solve_path
+
+    assert [entry.rsplit(":", 1)[0] for entry in path] == ["cold:failed", "diagnosis:failed", "tightened:converged"]
