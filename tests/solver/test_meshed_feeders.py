@@ -1,7 +1,6 @@
 """A feeder with many loops, which is eliminated in minimum-fill order."""
 
 import json
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -10,7 +9,6 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.solver.feeder.model import elimination_order
 from tdopf.solver.feeder.model.formulation import Formulation
-from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.grids import write_grid_directory
 from testbed.infeasible_grids import write_meshed_grid
 from testbed.oracle.monolithic import resolve_forecast, solve_monolithic
@@ -53,9 +51,7 @@ def create_mixed_mesh(directory, seed, **settings):
 
 
 def solve_for_objective(grid):
-    """Round from a converged relaxation. From an earlier iterate, the positions depend on the path to it."""
-    options = replace(DEFAULT_OPTIONS, rounding_barrier=1e-5, rounding_mismatch=1e-6)
-    return json.loads(solve_grid(grid, None, process_count=1, options=options)["summary.json"])["objective"]
+    return json.loads(solve_grid(grid, None, process_count=1)["summary.json"])["objective"]
 
 
 @pytest.mark.parametrize("seed", range(3))

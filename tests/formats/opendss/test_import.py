@@ -47,23 +47,23 @@ def test_fixture_equations_match_the_engine(name):
 
 @requires_public_data
 @pytest.mark.parametrize(
-    ("name", "node_count", "voltage_range", "device_count"),
+    ("name", "node_count", "limit_count", "voltage_range", "device_count"),
     [
-        ("ieee13", 41, (0.9608, 1.0560), 3),
-        ("ieee34", 95, (0.9231, 1.0500), 6),
-        ("ieee37", 117, (0.9232, 1.0294), 2),
-        ("ieee123", 278, (0.9792, 1.0500), 7),
-        ("european_lv", 2721, (1.0264, 1.0495), 0),
-        ("ieee8500", 8531, (0.9257, 1.0503), 21),
-        ("ckt5", 3437, (0.9429, 1.0500), 4),
-        ("smart_ds", 851, (0.9561, 1.0300), 0),
+        ("ieee13", 41, 46, (0.9608, 1.0560), 3),
+        ("ieee34", 95, 120, (0.9231, 1.0500), 6),
+        ("ieee37", 117, 117, (0.9232, 1.0294), 2),
+        ("ieee123", 278, 285, (0.9792, 1.0500), 7),
+        ("european_lv", 2721, 2721, (1.0264, 1.0495), 0),
+        ("ieee8500", 8531, 8531, (0.9257, 1.0503), 21),
+        ("ckt5", 3437, 3437, (0.9429, 1.0500), 4),
+        ("smart_ds", 851, 863, (0.9561, 1.0300), 0),
     ],
 )
-def test_public_feeder_matches_the_engine(name, node_count, voltage_range, device_count):
+def test_public_feeder_matches_the_engine(name, node_count, limit_count, voltage_range, device_count):
     imported = import_in_process(PUBLIC_FEEDERS[name])
     limits = imported.circuit.voltage_limits
     magnitude = np.abs(compute_port_voltages(limits.port, imported.voltage_pu)) / limits.nominal_pu
-    assert len(imported.circuit.nodes.name) == node_count <= len(magnitude)
+    assert (len(imported.circuit.nodes.name), len(magnitude)) == (node_count, limit_count)
     magnitude = magnitude[:node_count]  # The buses' limits precede those of loads and DERs.
     assert (magnitude.min(), magnitude.max()) == pytest.approx(voltage_range, abs=6e-5)
     assert len(imported.conditions.device_setting) == device_count

@@ -3,7 +3,7 @@ import pytest
 from scipy import sparse
 
 from tdopf.solver.transmission.block_ldl import BlockLDL
-from tdopf.solver.transmission.symbolic import PARALLEL_VERTEX_COUNT_MIN, analyze_graph
+from tdopf.solver.transmission.symbolic import PARALLEL_VERTEX_COUNT_MIN, PARTITION_COUNT, analyze_graph
 
 
 def create_solver(vertex_count, edges, rng, dominance=0.0):
@@ -42,11 +42,12 @@ def test_singular_pivot_is_reported(value):
     assert solver.factor_matrix() is None
 
 
-def test_parallel_factorization_is_accurate_and_deterministic():
+@pytest.mark.parametrize(("row_count", "min_partition_count"), [(50, 4), (30, PARTITION_COUNT)])
+def test_parallel_factorization_is_accurate_and_deterministic(row_count, min_partition_count):
     rng = np.random.default_rng(0)
-    lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(50, -1)
+    lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(row_count, -1)
     edges = np.concatenate([np.column_stack([grid[:-1].ravel(), grid[1:].ravel()]) for grid in (lattice, lattice.T)])
-    assert np.count_nonzero(np.diff(analyze_graph(lattice.size, edges).partition_start)) >= 4
+    assert np.count_nonzero(np.diff(analyze_graph(lattice.size, edges).partition_start)) >= min_partition_count
     solver, right_hand_side = create_solver(lattice.size, edges, rng, dominance=30), rng.normal(size=(lattice.size, 4))
 
     solutions = set()
