@@ -11,7 +11,11 @@ names; [docs/](../docs) describes the present.
 - [How far feeders solve between master steps](coupling.md)
 - [Deferring feeders' steps](deferral.md)
 - [The master's linear algebra](master-factorization.md)
+- [The master's time per iteration](master-speed.md)
 - [The feeder kernel](feeder-kernel.md)
+- [Network reduction and limit screening](network-reduction.md)
+- [Meshed feeders](meshed-feeders.md)
+- [Compiling a feeder's control loop](control-loop.md)
 - [Kinks and jumps of the load models](load-edges.md)
 - [Switches of almost no impedance](stiff-branches.md)
 - [Secondary costs](secondary-costs.md)
@@ -28,6 +32,7 @@ names; [docs/](../docs) describes the present.
 - [Running untrusted OpenDSS scripts](model-sandbox.md)
 - [Setpoints that the equipment can deliver](deliverable-setpoints.md)
 - [Ratings of transformers, regulators and reactors](ratings.md)
+- [Grounding, load voltages and balanced DERs](grounding.md)
 - [Limits that differ between elements and intervals](operating-limits.md)
 - [Capability curves, power factors and reactive costs in the master](generator-capability.md)
 - [DC lines](dc-lines.md)
@@ -43,16 +48,23 @@ names; [docs/](../docs) describes the present.
 
 - [Case status, deadlines and clocks](catalog.md)
 - [Bounding the case records in etcd](case-archive.md)
+- [A grid is its name and its incarnation](grid-identity.md)
+- [Garbage collection](garbage-collection.md)
+- [Segment files with group commit](segment-files.md)
+- [Sharding results over storage groups](storage-groups.md)
 - [Cluster time](cluster-time.md)
 - [Starting etcd safely](etcd-gate.md)
 - [Restarting etcd with a majority](etcd-majority.md)
+- [The default etcd, and the repair of members](etcd-repair.md)
 - [Keeping the standby warm](standbys.md)
 - [When to hedge](hedging.md)
 - [A thousand workers: flat fan-out against relays](fan-out.md)
 - [Transport, blob transfer and idle cost](transport.md)
 - [Losing a machine at the worst time](machine-loss.md)
+- [Busy is not dead](liveness.md)
 - [Overload](overload.md)
 - [Study grids beside the priority grid](priority.md)
+- [Concurrent studies](concurrent-studies.md)
 - [The gateway](gateway.md)
 - [Corrections, withdrawals, deletion and token rotation](undo.md)
 - [Backup and restore](backup.md)
@@ -67,11 +79,14 @@ names; [docs/](../docs) describes the present.
 - [Speed against Ipopt](peers.md)
 - [The latency of the globalized solver](solve-latency.md)
 - [The cost of an interval outside the feeders' steps](interval-cost.md)
+- [The phases of a forecast outside its solve](fixed-phases.md)
+- [Idle CPU, the first forecast and a lost gateway](idle-cost.md)
 - [The commands that users wait for](command-latency.md)
 - [The speed of `grid add`, exports and `generate` on public data](import-and-export-speed.md)
 - [Scaling and fan-out on several machines](several-machines.md)
 - [The independent audit](audit.md)
 - [The audit on the real day](real-day-audit.md)
+- [An independent check of the model and the importers](independent-model-check.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
 - [Assumptions about etcd, OpenDSS, MATPOWER, Parquet and fsync](external-assumptions.md)
 - [Review of the installation and the structure](structure-review.md)

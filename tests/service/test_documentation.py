@@ -1,15 +1,16 @@
 """Runs the ``sh`` and ``python`` examples of the manual, in order, in one shell."""
 
 import os
+import pkgutil
 import re
 import subprocess
 import sys
 from pathlib import Path
 
 from tdopf.cli.main import COMMAND_SECTIONS
+from tdopf.cluster.runtime.settings import SETTINGS_TYPES
 from tdopf.cluster.supervisor.local_cluster import stop_cluster
 from tdopf.service.application import ROUTES
-from tdopf.service.limits import GatewaySettings
 from tdopf.service.metrics import GRID_GAUGES, STORAGE_GAUGES
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
@@ -27,9 +28,8 @@ def read_examples(page_name):
 
 def test_examples_run(tmp_path):
     *quick_start, shutdown = read_examples("quick-start")
-    script = "".join(
-        [*quick_start, *read_examples("api"), *read_examples("studies"), *read_examples("operations"), shutdown]
-    )
+    examples = [code for page in ("api", "studies", "monitoring", "operations") for code in read_examples(page)]
+    script = "".join([*quick_start, *examples, shutdown])
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
     try:
         process = subprocess.run(["bash", "-euxo", "pipefail", "-c", script], cwd=tmp_path, env=environment)
@@ -39,12 +39,16 @@ def test_examples_run(tmp_path):
     assert process.returncode == 0
 
 
-def test_manual_lists_every_route_command_metric_and_limit():
+def test_manual_lists_every_route_command_metric_and_setting():
     expected = {
         "api": [f"`{route.method} {route.path.replace('/v1/grids/{grid}/', '…/')}" for route in ROUTES]
         + [f"`{name}" for section in COMMAND_SECTIONS.values() for name in section],
-        "operations": [f"`tdopf_{name}`" for name in GRID_GAUGES]
+        "monitoring": [f"`tdopf_{name}`" for name in GRID_GAUGES]
         + [f"`tdopf_storage_{key}`" for key in STORAGE_GAUGES],
-        "limits": [f"`{name}`" for name in GatewaySettings.__struct_fields__],
+        "settings": [
+            f"`{section}.{name}`"
+            for section, type_name in SETTINGS_TYPES.items()
+            for name in pkgutil.resolve_name(type_name).__struct_fields__
+        ],
     }
     assert [text for page, texts in expected.items() for text in texts if text not in read_page(page)] == []
