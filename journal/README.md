@@ -8,6 +8,8 @@ names; [docs/](../docs) describes the present.
 - [Globalizing the two-stage method](globalization.md)
 - [Making the two-stage loop converge](convergence.md)
 - [The master's barrier and step rules](master-steps.md)
+- [Nonconvexity: the inertia correction, saddle points and second starts](nonconvexity.md)
+- [Fewer rounds, and a second ablation](fewer-rounds.md)
 - [How far feeders solve between master steps](coupling.md)
 - [Deferring feeders' steps](deferral.md)
 - [The master's linear algebra](master-factorization.md)
@@ -87,6 +89,7 @@ names; [docs/](../docs) describes the present.
 - [The independent audit](audit.md)
 - [The audit on the real day](real-day-audit.md)
 - [An independent check of the model and the importers](independent-model-check.md)
+- [A grid and a day that were kept out of development](unseen-grid-audit.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
 - [Assumptions about etcd, OpenDSS, MATPOWER, Parquet and fsync](external-assumptions.md)
 - [Review of the installation and the structure](structure-review.md)
