@@ -1,9 +1,83 @@
 # Degraded results
 
+**Problem.** With utility feeders at 0.95-1.05 pu and their own ratings, some feeder is outside its limits in every interval.
+The [first design](#the-first-design-the-least-violation) then took 80-900 iterations or failed. It also ran 73 MW of peaking
+plant to take a 25 kVA transformer from 128% to 126%, and published 0.853 pu where 0.90 was reachable.
+
+Figures are master iterations of single runs, which are chaotic: variants of one rule differ by 20% on six intervals.
+"The peak" is the as-found day with 2,400 feeders and seed 7, from 17:25 or 17:35.
+
+## The objective
+
+A feeder pulls on its bus's voltage with the *sum* of its limits' multipliers. One binding limit of a healthy feeder needs
+up to 60,000 $/h per pu, while a thousand violated limits of its neighbour must together pull less.
+
+| Option | Outcome |
+|---|---|
+| An l1 penalty per limit | In a prototype, every price was too small for feasible cases, too large for gross ones, or both |
+| The largest excess alone | Not built: one unavoidable overload would make every other one free |
+| A quadratic penalty whose weight keeps the sum within a band | The prototype: 15-46 iterations. Its result depends on the path, and minimizes no stated cost |
+| A Euclidean norm, with its exact Hessian | Not built: the rank-one term needs a third right-hand side in every sweep |
+| **The minimum over quadratic penalties whose weights are powers of four** (366427b) | Chosen. It approximates a concave function of that norm, each piece is separable, and Ipopt can solve each piece |
+
+An emergency limit is a normal limit's row plus a constant, so it shares that row's derivatives.
+
+| Input | Before | 366427b |
+|---|---|---|
+| A 25 kVA transformer at 128% | 14,802 $/h, 200 $/MWh | 1,729 $/h, 21 $/MWh, 14 iterations |
+| An emergency limit that can be met | 0.853 pu | Met |
+| A rating missed by 0.3% | No convergence in 770 | 15 |
+| Five EPRI feeders | 321 violations; 71 under a tighter bus limit | 133 under both |
+| `benchmarks.degraded`'s limits, seeds 23, 22 and 21 (a2177c7, on another grid seed) | 110-130, 343-531, failed | 13-19, 16-21, 18-31 |
+
+## The price of a gross overload
+
+Current falls with voltage, so an overload's price also pulls on the bus. The meshed network has cables at five times
+their default rating: undiscounted, its emergency tier pulled with 280,000 $/h per pu. A cold start that held those limits
+moved its own voltage to 0.72 pu and diverged, so a gross excess is priced at once.
+
+| Price of a gross overload, $/MVAh at 1 MVA | 400 feeders, evening | The peak |
+|---|---|---|
+| 750 | 25 to over 70; bus prices from −180 to 84 $/MWh | 44 to over 70 |
+| 375 | | 25-34 |
+| **190** | 19-26; from 5 to 50 $/MWh | 21-39 in the same batch |
+| 2,000 up to an overload of 10%, then falling to 60 | 19-35 | The cold start exceeded 130 |
+
+The choice has a cost. A generator at 200 $/MWh was not started against a sudden overload of 28%, once the warm start had
+priced it. Since a2177c7 a run first tries to hold every limit that held before, which starts one at 400. Keeping the full price for a
+round did not help, because the overload really is the cheaper minimum.
+
+## What stopped the as-found day
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| EPRI J1's 5 MW load jumps at 1.05 pu, down in P and up in Q. The jump's slope was in the Newton system | The side is constant in a step, and bisects (6322744) | 400 feeders: five of 15 intervals over 90, then none; the warm mean fell from 55 to 23. Blending only the rising part, and a wider hysteresis, had not helped |
+| The master crossed a limit at a feeder's source again and again, because every limit had an allowance of 0.01 pu for the controls | The allowance follows the limit's sensitivity to Q (a2177c7) | 400 feeders: 34 to 25. The peak: 85 to 50 cold, and no change warm. Real day: 18.7 to 17.0 |
+| A load crossed its kink by more than the step's size, which screening had come to measure at few nodes | Every node counts (530d483) | About one interval in twelve at the peak had exceeded 130. 240 European LV feeders: the maximum fell from over 60 to 34 |
+| A feeder's gradient could only double per round, and its voltage shifted by up to 0.02 pu | Fivefold growth | The peak: 35 to 30 |
+| One step's overshoot of a multiplier priced a limit that could be held, also in a healthy feeder | A group holds its limits up to eight times its price, instead of twice | Two tests of `test_excess_prices` |
+| A feeder's controls alternated across one limit, in the same way in every round | Each such round raises the proximal weight tenfold | One interval of 120 other public feeders: 298 to 28 |
+
+Without a gain: remembering the voltage at which a feeder had shifted (over 120 cold), a window that shrinks with the barrier, 30 local
+steps, tighter local tolerances, a proximal weight in proportion to the dual residual, and softening a group at 30% of its price.
+A damping of 0.01 per violation made two of ten severe intervals exceed 120. The prototype's coupling that stiffens during a cycle
+kept a feeder from resting on a kink, and was dropped.
+
+## Open
+
+- A `limit_weight` of 0.01 took the peak from 28 to 23 warm and from 57 to 36 cold, and severe cases from 33 to 23. But rounding
+  then missed the enumerated optimum by 0.02 $/h in a test. At 0.003 it missed another by 0.26 $/h, and one diagnosis did not converge.
+  Trials and the diagnosis need their own weight first.
+- A `voltage_inverse_penalty` of 2·10⁻⁵ took the peak from 30 to 25-28, but rounding missed an enumerated optimum by 0.26 $/h.
+- Inside a group that cannot meet its emergency limits, a further emergency excess is cheap. EPRI ckt7 raises such an overload
+  to hold its normal voltage limits.
+
+## The first design: the least violation
+
 **Problem.** One infeasible feeder left a whole region without setpoints. The policy had to leave feasible cases
 unchanged, exceed limits by as little as possible, keep taps moving, and keep a feeder's state a function of its requests.
 
-## Options
+### Options
 
 | Option | Outcome |
 |---|---|
@@ -14,7 +88,7 @@ unchanged, exceed limits by as little as possible, keep taps moving, and keep a 
 The release check keeps the normal conditions and measures the excesses itself. The solver only tells it which feeders it
 has widened, and which of those cannot meet their emergency limits.
 
-## What failed
+### What failed
 
 The runs use the real day with 200 public feeders and optimized taps. They are single runs on a busy machine, so only
 their iteration counts compare.
@@ -33,7 +107,7 @@ their iteration counts compare.
   the fractional point costs one more search, and the tap now moves a step in each interval, up to its end at 1.08. The search is still a
   heuristic: in one interval it left a capacitor step out, which cost 0.004 pu.
 
-## Runs of `benchmarks.degraded`
+### Runs of `benchmarks.degraded`
 
 Each has three degraded intervals, unless stated. Every published result passed `verify_result`, and held no device.
 
@@ -49,10 +123,3 @@ Each has three degraded intervals, unless stated. Every published result passed 
 
 The failure of seed 12 came from limits found at fixed bus voltages that the network could not hold. 0e6566a revises them in
 the whole network; that interval was not run again.
-
-## Open
-
-- Both failures are near noon. With seed 12, the solve without the faulty feeders' limits alone took 624
-  iterations. Fixing those feeders' devices in it, or widening their limits less, is untried.
-- The first search repeats the failed solve's diagnosis, which costs 20-45 iterations, and every search starts cold.
-- With more than a few feeders, both runs at the least violation usually fail, which wastes about half of the iterations.

@@ -9,6 +9,7 @@ from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.options import DEFAULT_OPTIONS
 
 SIZE_MVA, GRADIENT = 3.0, 160.0
 
@@ -37,4 +38,4 @@ def test_gradient_that_shrinks_shifts_no_voltage(gradient_jump):
 
 
 def test_crossed_limit_shifts_the_voltage_back():
-    assert compute_shift(1e3) < -1e-2
+    assert compute_shift(1e3) == pytest.approx(-1e3 * DEFAULT_OPTIONS.voltage_inverse_penalty / SIZE_MVA, rel=0.01)

@@ -26,8 +26,8 @@ def remove_limits(conditions: FeederConditions) -> FeederConditions:
     """Return ``conditions`` with voltage and current limits that no power flow reaches."""
     return replace(
         conditions,
-        voltage_min_pu=0.3,
-        voltage_max_pu=1.4,
+        voltage_min_pu=0.0,
+        voltage_max_pu=100.0,
         port_voltage_limits_pu=None,
         voltage_margin_pu=0.0,
         ampacity_scale=math.inf,

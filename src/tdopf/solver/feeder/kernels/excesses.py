@@ -139,8 +139,8 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     options, band = unpack_arrays(arrays)[1].options[0], group.band
     tolerance = 2 * (options.band_hysteresis if barrier < options.band_hysteresis_barrier else 1.0)
     price = _compute_relative_price(arrays, group)
-    ratio = _compute_ideal_band(group, band * price) / band if band else price
-    is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / tolerance
+    ratio = _compute_ideal_band(group, band * price) / band if band else price / options.holding_price_factor
+    is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / 2
     if not (revision == Revision.START or ratio > tolerance or is_lowered):
         return band
     evaluate_inequalities(arrays)
