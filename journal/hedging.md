@@ -80,3 +80,37 @@ and 1.60 s before, and 1.52, 1.63, 1.35, 2.13 and 1.42 s after. In exchange, a l
 Both coordinators probed every worker each second, and an idle cluster of 32 workers used 79 core-seconds per five minutes.
 A worker is now probed when a call to it fails or stays unanswered, and otherwise every 5 s. With that and less frequent
 election polling it uses 48-51, of which etcd takes 35.
+
+## Hedges without a fault
+
+At 256 workers, 2ed56e9 sent hundreds of hedges per solve of the real day. Four causes were removed together (5835d90):
+
+- A late relay had all of its workers hedged. See `fan-out.md`.
+- A worker's CPU report was capped at the solve's longest median, which one expensive feeder exceeds, and no report was
+  requested in the first round. The cap is now 2 s. A slow core is left to the placement, which balances CPU time.
+- A worker that shares its core looked throttled. Its timeout is now the median plus 1.75 times its CPU time.
+- The timer could run before the callbacks of replies that had already been received.
+
+| Hedged requests per warm solve, on the machines of `fan-out.md` | 30ef16d | 2ed56e9 |
+|---|---|---|
+| Real day, 256 workers | 0, 0, 0, 0, 0 | 271, 380, 397, 371, 115 |
+| Generated, 256 workers | 0 in all seven | 120, 189, 81, 299, 400, 116, 138 |
+| Generated, 960 workers | 0, 0, 0, 0, 57, 0, 53 | 0, 462, 0, 0, 0, 0, 0 |
+| Generated, 32 workers, no relays | 0, 0, 0, 48, 72, 0, 48 | 24, 67, 0, 305, 46, 0, 22 |
+
+At 32 workers, one late worker is 24 requests. The remaining cases are probably virtual cores that wait for their host.
+
+## A pause directly after a publication
+
+The copying of warm starts yields to the next forecast, so during a forecast that follows at once, a standby has only the
+older one. It cannot replay the primary's requests from that, and the round waited for the heartbeat's timeout.
+
+| Option | Verdict |
+|---|---|
+| Replay the requests from the older warm start | No: a step is relative to the previous reply, which would differ |
+| Start every feeder from the newest warm start that has two copies | No: results and iterations would depend on timing without any fault |
+| Let the copying continue during the forecast | No: it competes for the network, and only shortens the exposure |
+| **Leave out a late primary that answers no query for 0.2 s, and start the solve again** | Chosen, but only if an older warm start exists; a cold start costs more than the wait |
+
+With 400 feeders and six workers on a loaded machine, the paused forecast took 4.2, 5.5 and 4.9 s longer than the preceding
+fault-free one at 2ed56e9, and 1.4, 1.1 and 0.5 s longer at 18bac7c. Most of what remains is the repeated part of the solve.
