@@ -62,7 +62,7 @@ consecutive runs.
 | Eight warm starts per call instead of two (3f9c370) | Not measured. Before it, replication cost the workers 1.4-1.6 core-seconds |
 
 The wrong guess was that the coordinator set the round's duration. With its work removed, a trace showed most machines
-finishing 256 workers' rounds in 7-10 ms, and four in 24-32 ms. Their CPU times were at most a third above the others', so
+finishing 256 workers' rounds in 7-10 ms, and four in 24-32 ms. Their CPU times were at most 40% above the median, so
 balancing by CPU time did not notice them. Hence `capacities.py`. It uses the time of a machine's third quartile, so that one
 slow worker or feeder has no effect. The slow machines change from minute to minute, and a round still takes three times
 the typical machine's time. These forecasts were seconds apart; at five minutes, the prediction may be worse.
