@@ -91,5 +91,6 @@ names; [docs/](../docs) describes the present.
 - [An independent check of the model and the importers](independent-model-check.md)
 - [A grid and a day that were kept out of development](unseen-grid-audit.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
+- [Checking the upgrade to directory version 3, and the installation](upgrade-check-version-3.md)
 - [Assumptions about etcd, OpenDSS, MATPOWER, Parquet and fsync](external-assumptions.md)
 - [Review of the installation and the structure](structure-review.md)
