@@ -99,3 +99,6 @@ On seeds 71, 72 and 545, which were first used to check these changes. The radiu
 
 Ten forecasts at 24,000 feeders, shortly before f67f48f, took 22 iterations cold and 18-41 warm, with a median of 29. The first four steps
 there are short, and the barrier rises eightfold before it falls. No change halved the rounds: about nine are the barrier's own descent.
+
+Two tails remain. On 76b5768, the as-found chain at the generator trip took 107 iterations cold, and 154 in one warm interval. On generated
+seed 545, the diagnosis of `exclusive_windows` cycles at a barrier of 3·10⁻⁹, and the case ends as `did not converge`.

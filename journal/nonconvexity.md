@@ -44,8 +44,8 @@ Eight cold starts from 01:30 to 04:50 now end there, in 50-64 iterations in all.
   exceeded 130 iterations, since no run reached the center. A slower barrier cured one, and a hundredth of the costs all, at 63-94.
   fc04121 restored the exemption.
 - **A chain from midnight is not cured.** At midnight the minimum that later becomes dear is the cheaper one, by 0.9% with fixed feeder draws. From then on,
-  starts at barriers of 10 to 1,000 all find one optimum within the ramp limits. On f67f48f the chain loses four intervals from 02:00: two
-  exceed 400 iterations, and two are infeasible because of the ramp limits. Leaving that minimum needs foresight over several intervals.
+  starts at barriers of 10 to 1,000 all find one optimum within the ramp limits. Both on f67f48f and after it, the chain loses four intervals from 02:00. They
+  exceed 400 iterations, or are called infeasible because of the ramp limits. Leaving that minimum needs foresight over several intervals.
 
 ## False signs of infeasibility (20af490, f67f48f)
 
