@@ -40,8 +40,8 @@ New Generator.plant bus1=plant kv=12.47 kw=6000 maxkvar=0 minkvar=0
 Set VoltageBases=[12.47]
 CalcVoltageBases
 """
-# At the default dual_tolerance, a price can depend on the path of the iterates by 1e-3.
-OPTIONS = SolverOptions(dual_tolerance=1e-8)
+# At the default dual_tolerance and relative_gap, a price can depend on the path of the iterates by 1e-3.
+OPTIONS = SolverOptions(dual_tolerance=1e-8, relative_gap=5e-10)
 UNSCREENED_OPTIONS = replace(OPTIONS, monitored_distance_pu=1.0, monitored_loading=0.0)
 
 
