@@ -24,6 +24,9 @@ from tdopf.filesystem.durability import write_durably
 from tdopf.service.errors import HttpError
 
 _REFRESH_TIMEOUT_SECONDS = 1.0
+_REFRESH_INTERVAL_SECONDS = 0.5
+# This long after its commit, a rotation is known to every gateway whose refreshes take no longer than their interval.
+_PROPAGATION_SECONDS = 3 * _REFRESH_INTERVAL_SECONDS
 _POLL_INTERVAL_SECONDS = 1.0
 
 
@@ -59,14 +62,13 @@ class AccessControl:
     async def follow_rotations(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._poll_members())
-            async for snapshot in self._etcd.watch_prefix(keys.TOKENS):
-                self._adopt_rotations(decode_rotations(snapshot.values()))
-                self._has_read_majority = True
-                await self._write_copy()
+            while True:  # Linearizable reads, because the delay of a watch has no bound.
+                await self.refresh_rotations(timeout=None)
+                await asyncio.gather(self._write_copy(), asyncio.sleep(_REFRESH_INTERVAL_SECONDS))
 
-    async def refresh_rotations(self) -> None:
+    async def refresh_rotations(self, timeout: float | None = _REFRESH_TIMEOUT_SECONDS) -> None:
         with suppress(EtcdError, TimeoutError):
-            async with asyncio.timeout(_REFRESH_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout):
                 items = await asyncio.gather(*(self._etcd.get(keys.TOKENS + scope) for scope in self._rotations))
             self._adopt_rotations(decode_rotations(filter(None, items)))
             self._has_read_majority = True
@@ -93,6 +95,7 @@ class AccessControl:
         return level
 
     async def rotate_token(self, scope: str, token: str, overlap_seconds: float) -> None:
+        """Return once no gateway that reaches etcd can accept an earlier token beyond ``overlap_seconds``."""
         key = keys.TOKENS + scope
         while True:
             item = await self._etcd.get(key)
@@ -103,7 +106,10 @@ class AccessControl:
             is_unchanged = Compare.mod_revision(key, item.mod_revision if item else 0)
             if (await self._etcd.transact([is_unchanged], [Put(key, json.encode(rotation))])).succeeded:
                 self._adopt_rotations({scope: rotation})
-                return await self._write_copy()
+                break
+        await self._write_copy()
+        if overlap_seconds < _PROPAGATION_SECONDS:
+            await asyncio.sleep(_PROPAGATION_SECONDS)
 
     @property
     def _knows_rotations(self) -> bool:

@@ -1,0 +1,44 @@
+"""A revocation is in effect on every gateway when it is acknowledged."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from tdopf.cluster.config.directory import generate_tokens
+from tdopf.service.access import Access, AccessControl
+from tdopf.service.errors import HttpError
+
+
+class EtcdWithStalledWatches:
+    def __init__(self):
+        self.items = {}
+
+    async def get(self, key):
+        return self.items.get(key)
+
+    async def transact(self, _, puts):
+        self.items |= {put.key: put for put in puts}
+        return SimpleNamespace(succeeded=True)
+
+    async def watch_prefix(self, _):
+        yield {}
+        await asyncio.Event().wait()
+
+
+def test_other_gateway_refuses_a_token_once_its_revocation_returns(tmp_path):
+    async def check_revocation():
+        etcd, tokens = EtcdWithStalledWatches(), generate_tokens()
+        gateways = []
+        for directory in (tmp_path / "first", tmp_path / "second"):
+            directory.mkdir()
+            gateways.append(AccessControl(SimpleNamespace(etcd=etcd, tokens=tokens, data_directory=directory)))
+            await gateways[-1].refresh_rotations()
+        follower = asyncio.create_task(gateways[1].follow_rotations())
+        assert await gateways[1].authorize_request(f"Bearer {tokens.read}", Access.READ) == Access.READ
+        await gateways[0].rotate_token("read", generate_tokens().read, overlap_seconds=0)
+        with pytest.raises(HttpError, match="not valid"):
+            await gateways[1].authorize_request(f"Bearer {tokens.read}", Access.READ)
+        follower.cancel()
+
+    asyncio.run(check_revocation())
