@@ -1,9 +1,12 @@
-"""Which timeouts the client gives each gateway."""
+"""When the client leaves a gateway."""
+
+import threading
 
 import httpx
 import pytest
 
 from tdopf.api.errors import UnavailableError
+from tdopf.api.gateways import GatewayPool
 from tdopf.client import Client
 
 
@@ -32,3 +35,23 @@ def test_only_gateway_gets_the_whole_timeout(monkeypatch):
 
 def test_other_requests_get_the_whole_timeout_for_their_reply(monkeypatch):
     assert list_timeouts(monkeypatch, 2, Client.list_grids) == [(0.5, 10), (2, 10), (2, 10)]
+
+
+@pytest.mark.parametrize(("answers_probes", "expected_port"), [(True, b"8000"), (False, b"8001")])
+def test_pending_write_leaves_only_a_gateway_that_fails_a_probe(monkeypatch, answers_probes, expected_port):
+    may_respond = threading.Event()
+
+    def handle_request(_, request):
+        if request.url.path == "/healthz":
+            if not answers_probes:
+                raise httpx.ConnectTimeout("silent")
+            may_respond.set()
+        elif request.url.port == 8000:
+            may_respond.wait(request.extensions["timeout"]["read"])
+        return httpx.Response(200, text=str(request.url.port))
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", handle_request)
+    pool = GatewayPool(["http://127.0.0.1:8000", "http://127.0.0.1:8001"], "token", None, 10.0)
+    assert pool.send_request("PUT", "/v1/table", httpx.Response.read, body=b"table") == expected_port
+    may_respond.set()
+    pool.close()

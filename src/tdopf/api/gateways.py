@@ -3,8 +3,11 @@
 import copy
 import ipaddress
 import ssl
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future, wait
+from contextlib import closing
 from os import PathLike
 from typing import Any, BinaryIO, TypeVar
 from urllib.parse import quote
@@ -20,6 +23,8 @@ T = TypeVar("T")
 _CONNECT_TIMEOUT_SECONDS = 2.0
 # A lost host sends no reset. While another gateway is untried, a connection or a small reply may take only this long.
 _FAILOVER_TIMEOUT_SECONDS = 0.5
+# While a response is pending, the gateway's liveness is probed this often.
+_PROBE_INTERVAL_SECONDS = 0.3
 # The delay before each pass over all the gateways.
 _RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
 
@@ -81,7 +86,8 @@ class GatewayPool:
         """Return ``read_response`` of the first successful response. A response that breaks off is requested again.
 
         ``wait_seconds`` is how long the gateway is expected to hold the request; it is added to the timeout.
-        A read that ``is_urgent`` is cheap to repeat, and leaves the first gateway as soon as that is late.
+        A read that ``is_urgent`` is cheap to repeat, and leaves the first gateway as soon as that is late. Any
+        other request leaves it once it fails a liveness probe, unless ``body`` is a file, which attempts cannot share.
         """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         failures: dict[str, str] = {}
@@ -96,10 +102,15 @@ class GatewayPool:
                 timeout = self._choose_timeout(wait_seconds, has_untried_gateway, is_urgent and not failures)
                 if not isinstance(body, bytes):
                     body.seek(0)
+                request = self._session.build_request(
+                    method, url + path, params=parameters, headers=headers, content=body, timeout=timeout
+                )
                 try:
-                    with self._session.stream(
-                        method, url + path, params=parameters, headers=headers, content=body, timeout=timeout
-                    ) as response:
+                    if has_untried_gateway and not failures and not is_urgent and isinstance(body, bytes):
+                        response = self._send_with_probes(request, url)
+                    else:
+                        response = self._session.send(request, stream=True)
+                    with closing(response):
                         self._preferred_index = index
                         if response.is_error:
                             raise create_error(_read_error(response))
@@ -110,6 +121,28 @@ class GatewayPool:
                     failures[url] = str(error) or type(error).__name__
         details = "; ".join(f"{url}: {failure}" for url, failure in failures.items())
         raise UnavailableError(f"no gateway completed the request ({details})", status_code)
+
+    def _send_with_probes(self, request: httpx.Request, url: str) -> httpx.Response:
+        """Return the whole response to ``request``, or raise as soon as the gateway at ``url`` fails a probe.
+
+        A blocking request cannot be cancelled, so an abandoned one stays on its thread until its own timeout.
+        """
+        response: Future[httpx.Response] = Future()
+
+        def receive_response() -> None:
+            try:
+                response.set_result(self._session.send(request))
+            except Exception as error:
+                response.set_exception(error)
+
+        threading.Thread(target=receive_response, daemon=True).start()
+        while not wait([response], _PROBE_INTERVAL_SECONDS).done:
+            try:
+                self._session.head(url + "/healthz", timeout=_FAILOVER_TIMEOUT_SECONDS)
+            except httpx.TransportError:
+                if not response.done():
+                    raise
+        return response.result()
 
     def _choose_timeout(self, wait_seconds: float, has_untried_gateway: bool, is_urgent: bool) -> httpx.Timeout:
         connect_seconds = min(
