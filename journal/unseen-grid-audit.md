@@ -47,11 +47,14 @@ does not check the coil currents of delta windings, or look for unlisted violati
 |---|---|---|---|---:|---:|
 | Main | bbb8819 | 288 of 288 | 23, 62, 80 | 0 | 3.1 s |
 | Main | 6dd7fda | 288 of 288 | 19, 49, 64 | 1 | 4.6 s |
+| Main | 206ccab | 288 of 288 | 18, 62, 80 | 0 | 2.3 s |
 | Strict | 6dd7fda | 288 of 288 | 11, 24, 53 | 0 | 1.2 s |
 | Cemig, 16:30-19:30 | 61f5c48 | 36 of 36 | 20, 68, 76 | 0 | 12.7 s |
 | Edge | 8e3f4fd | 287 of 288 | 22, 201, 869 | 5 | 18.3 s |
+| Edge, 00:00-07:00 | 206ccab | 83 of 84 | 22, 221, 247 | 4 | 9.9 s |
 
 The iteration figures omit the failed warm starts; the one of the main grid took 272 iterations in all. The targets were 25, 60 and 100.
+The times omit the unpublished intervals. The solver faults below were known before 206ccab, so its rows are no longer on unseen data.
 
 | Largest difference in 1,560 replays of the main grid, at 6dd7fda | |
 |---|---|
@@ -84,8 +87,11 @@ Still refused, although the engine solves them:
 
 ## Solver faults
 
-1. **A cycle** of two iterates at the barrier 4e-7 ended one warm start of the main grid after 225 iterations, at 6dd7fda.
+1. **A cycle** of two iterates at the barrier 4e-7 ended one warm start of the main grid after 225 iterations, at 6dd7fda. It did not recur after f993af3.
 2. **A false `infeasible`** lost one interval of the edge grid, whose neighbours published. In the diagnosis, a NEV feeder reached 2.4 pu; it has
-   single-phase DERs of up to 4 MVA on a four-wire network. The same forecast converges from other starts.
+   single-phase DERs of up to 4 MVA on a four-wire network. The same forecast converges from other starts. Since 76b5768 a feeder
+   with priced limits is never the cause, and that interval publishes.
 3. **The edge grid's night is slow.** Cold starts at 02:30 and 03:30 took 1,018 and 833 iterations, and ended with the devices held, at about 25% above the cost of the
    warm-started day. With negative prices, a failed second start repeats the first run: 396 + 77 + 396 iterations.
+4. **Open: that night still loses an interval.** At 206ccab, 03:10 ended as `did not converge` after 1,276 iterations and 63 s, although the
+   diagnosis found it feasible with fractional taps and its neighbours published.
