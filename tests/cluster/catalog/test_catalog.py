@@ -105,6 +105,13 @@ def run_with_grid(test):
 
 
 @run_with_grid
+async def test_deleted_grid_gets_no_leader(grid):
+    await grid.catalog.store.delete_grid(grid.name)
+    await grid.elect_leader()
+    assert grid.leadership is None
+
+
+@run_with_grid
 async def test_resubmission_is_idempotent_and_conflicts_are_refused(grid):
     first = await grid.publish_case(await grid.submit_case(5))
     await grid.submit_case(10)

@@ -41,13 +41,12 @@ class Leadership:
 
 
 async def acquire_leadership(etcd: EtcdClient, grid: str, node_name: str, lease: int) -> Leadership | None:
-    """Create the leader key of ``grid`` under ``lease``; return None if another lease holds it."""
+    """Create the leader key of ``grid`` under ``lease``; return None if it is deleted or has another leader."""
     key = keys.LEADERS + grid
-    result = await etcd.transact(
-        [Compare.create_revision(key, 0)], [Put(key, node_name.encode(), lease), Get(key)], [Get(key)]
-    )
-    holder = result.reads[0][0]
-    return Leadership(grid, holder.create_revision, lease) if holder.lease == lease else None
+    conditions = [Compare.create_revision(key, 0), Compare.create_revision(keys.GRIDS + grid, 0, "GREATER")]
+    result = await etcd.transact(conditions, [Put(key, node_name.encode(), lease), Get(key)], [Get(key)])
+    holder = next(iter(result.reads[0]), None)
+    return Leadership(grid, holder.create_revision, lease) if holder and holder.lease == lease else None
 
 
 @dataclass(frozen=True, slots=True)
