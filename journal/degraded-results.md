@@ -63,6 +63,25 @@ steps, tighter local tolerances, a proximal weight in proportion to the dual res
 A damping of 0.01 per violation made two of ten severe intervals exceed 120. The prototype's coupling that stiffens during a cycle
 kept a feeder from resting on a kink, and was dropped.
 
+## Results
+
+At f993af3, with unseen seeds and `LocalSolver`. The target is a warm p50 of 25, p99 of 60 and maximum of 100.
+
+| As-found day | Published | Warm p50, p99, maximum | Cold |
+|---|---|---|---|
+| 100 feeders, rts_gmlc, seed 8125 | 288 of 288 | 12, 38, 83 | 18 |
+| 2,400 feeders, seed 8123, 00:00-18:00 and 22:00-24:00, with a cold start every two hours | 240 of 240 | 19, 107, 181 | 31-106 |
+| The same, from a cold start at 17:25 until 18:20 | 12 of 12 | 32, 125, 125 | 122 |
+| The same, cold at 18:00 and 20:00, and five minutes later | **0 of 4** | | Stopped at 400 |
+| The same, cold at 17:45 and 21:00, and five minutes later | **0 of 4** | | Stopped at 200 |
+
+No warm run covered 18:25-22:00. In the traced cold starts, 30-150 feeders kept shifting their voltage, by 0.01-0.09 pu at most, and the barrier stayed
+above 10⁻³. A `gradient_growth` of 2 did not help in 200 iterations, nor did either setting under [Open](#open) in about 100. The cause is unknown.
+
+`benchmarks.degraded_optimality --first-seed 300` matched Ipopt's cost within 10⁻⁵ on 45 of 50 grids, six of them without a violation. The other
+five cost up to 0.14% more, and all match with a `band_hysteresis` of 1.02, which is untested at scale. Holding limits up to eight times
+their price raised those five cold solves from 18-28 iterations to 17-65.
+
 ## Open
 
 - A `limit_weight` of 0.01 took the peak from 28 to 23 warm and from 57 to 36 cold, and severe cases from 33 to 23. But rounding
