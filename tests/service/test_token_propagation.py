@@ -1,11 +1,13 @@
-"""A revocation is in effect on every gateway when it is acknowledged."""
+"""What a gateway answers while it may not know the newest rotation."""
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from tdopf.cluster.config.directory import generate_tokens
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.service.access import Access, AccessControl
 from tdopf.service.errors import HttpError
 
@@ -42,3 +44,18 @@ def test_other_gateway_refuses_a_token_once_its_revocation_returns(tmp_path):
         follower.cancel()
 
     asyncio.run(check_revocation())
+
+
+def test_isolated_gateway_does_not_call_an_unknown_token_invalid(tmp_path):
+    async def check_statuses():
+        etcd, header = EtcdWithStalledWatches(), f"Bearer {generate_tokens().read}"
+        gateway = AccessControl(SimpleNamespace(etcd=etcd, tokens=generate_tokens(), data_directory=tmp_path))
+        await gateway.refresh_rotations()
+        with pytest.raises(HttpError) as connected:
+            await gateway.authorize_request(header, Access.READ)
+        etcd.get = AsyncMock(side_effect=EtcdUnavailableError("no member answered"))
+        with pytest.raises(HttpError) as isolated:
+            await gateway.authorize_request(header, Access.READ)
+        assert (connected.value.reply.status_code, isolated.value.reply.status_code) == (401, 503)
+
+    asyncio.run(check_statuses())

@@ -66,12 +66,15 @@ class AccessControl:
                 await self.refresh_rotations(timeout=None)
                 await asyncio.gather(self._write_copy(), asyncio.sleep(_REFRESH_INTERVAL_SECONDS))
 
-    async def refresh_rotations(self, timeout: float | None = _REFRESH_TIMEOUT_SECONDS) -> None:
+    async def refresh_rotations(self, timeout: float | None = _REFRESH_TIMEOUT_SECONDS) -> bool:
+        """Return whether etcd answered."""
         with suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(timeout):
                 items = await asyncio.gather(*(self._etcd.get(keys.TOKENS + scope) for scope in self._rotations))
             self._adopt_rotations(decode_rotations(filter(None, items)))
             self._has_read_majority = True
+            return True
+        return False
 
     async def authorize_request(self, authorization: str, required: Access) -> Access:
         """Return the level of the token in the ``authorization`` header, if it is at least ``required``."""
@@ -82,8 +85,10 @@ class AccessControl:
             self._needs_members.set()
             await self._has_polled_members.wait()
         if not (level := self._find_level(token.strip())) or not self._knows_rotations:
-            await self.refresh_rotations()  # Another gateway may have just accepted the token.
+            is_current = await self.refresh_rotations()  # Another gateway may have just accepted the token.
             level = self._find_level(token.strip())
+            if not (level or is_current or self._is_file_token(token.strip())):
+                raise HttpError(503, "this gateway cannot check a token that it does not know until it reaches etcd")
         if not self._knows_rotations:
             raise HttpError(503, "this gateway cannot check any token until it reaches a majority of the etcd members")
         if not level:
@@ -147,6 +152,10 @@ class AccessControl:
             if rotation.generation > self._rotations[scope].generation
         }
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
+
+    def _is_file_token(self, token: str) -> bool:
+        """Such a token is invalid only because of a known rotation, so etcd need not confirm that."""
+        return compute_token_digest(token) in {rotation.file_token_digest for rotation in self._rotations.values()}
 
     def _find_level(self, token: str) -> Access:
         presented = token.encode(errors="surrogateescape")
