@@ -1,6 +1,7 @@
 # Checking the upgrade to directory version 3, and the installation
 
-Each check ran on one busy 32-core machine. The directories were opened with 9fdfbb5 and again with 670efaf.
+Each check ran on one busy 32-core machine. The directories were opened with 9fdfbb5, 670efaf and 4a69d82. The comparisons below
+omit a `stale` flag that the elapsed time changed, and a replay that the check itself added.
 
 ## Data directories
 
