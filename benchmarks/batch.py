@@ -88,14 +88,15 @@ def measure_loaded_forecasts(job: GridJob, tables: list[bytes], count: int, gap_
     status = job.client.cancel_batch(job.name, batch_id).status
     upload.join()
     if status != "cancelled":
-        sys.exit("the batch ended before the last forecast: raise --studies")
+        sys.exit("the batch ended before the last forecast: raise --background-studies")
     return samples
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("grid_directory", type=Path)
-    parser.add_argument("--studies", type=int, default=500, help="the second batch has twice as many")
+    parser.add_argument("--studies", type=int, default=500)
+    parser.add_argument("--background-studies", type=int, default=300, help="in the batch beside the forecasts")
     parser.add_argument("--tables", type=int, default=12)
     parser.add_argument("--store-nodes", action="store_true")
     parser.add_argument("--forecasts", type=int, default=6, help="alone, and as many beside a batch")
@@ -114,7 +115,7 @@ def main() -> None:
     samples = {"alone": measure_forecasts(job, options.forecasts, options.gap)}
     report = measure_batch(job, repeat_tables(tables, options.studies), options.store_nodes)
     if options.forecasts:
-        tables = repeat_tables(tables, 2 * options.studies)
+        tables = repeat_tables(tables, options.background_studies)
         samples["beside a batch"] = measure_loaded_forecasts(job, tables, options.forecasts, options.gap)
         for name, group in samples.items():
             report[f"forecast {name}, s"] = summarize_values(sample.latency_seconds for sample in group)
