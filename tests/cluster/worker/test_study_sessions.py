@@ -131,3 +131,20 @@ async def test_only_a_batch_stays_paused_between_a_forecasts_rounds(round_count,
         await asyncio.sleep(0.1)
     assert await study < await background < [0.01]
     assert await batch == [pytest.approx(expected_seconds, abs=0.01)]
+
+
+@pytest.mark.parametrize(("timeout_seconds", "expected_seconds"), [(6.0, 1.2), (0.5, 0.5)])
+@simulate
+async def test_wait_for_forecasts_returns_after_the_last_round_or_at_its_timeout(timeout_seconds, expected_seconds):
+    scheduler, loop = Scheduler(), asyncio.get_running_loop()
+
+    async def run_rounds():
+        for _ in range(10):
+            await scheduler.map_items(Priority.FORECAST, str, [None])
+            await asyncio.sleep(0.1)
+
+    rounds = asyncio.create_task(run_rounds())
+    await asyncio.sleep(0.05)
+    await scheduler.wait_for_forecasts(timeout_at=timeout_seconds)
+    assert loop.time() == pytest.approx(expected_seconds, abs=0.01)
+    await rounds

@@ -62,6 +62,12 @@ class Scheduler:
     def get_busy_seconds(self) -> float:
         return self._busy_seconds + (asyncio.get_running_loop().time() - self._busy_since if self._jobs else 0.0)
 
+    async def wait_for_forecasts(self, timeout_at: float) -> None:
+        """Return when batches are not paused, or at the event loop's time ``timeout_at``."""
+        loop = asyncio.get_running_loop()
+        while (seconds := min(self._batches_paused_until, timeout_at) - loop.time()) > _REPLY_SECONDS:
+            await asyncio.sleep(seconds)
+
     def get_running_item(self) -> RunningItem | None:
         if (item_start := self._item_start) is None:
             return None

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from tdopf.cluster.protocol.replication import FETCH_MODELS, Assignment, Inventory
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
@@ -76,6 +77,8 @@ class StudyReplicaStore(ReplicaStore):
             if ref is None or ref in self._models:
                 return
             if ref not in self._owned._models:
+                # A compilation cannot be interrupted, and would delay each round of a priority forecast.
+                await self._scheduler.wait_for_forecasts(asyncio.get_running_loop().time() + MAX_PAUSE_SECONDS)
                 source, models = request.warm_sources[key], (request.version.grid, [ref])
                 with suppress(RpcError):
                     (data,) = await self._rpc.call(

@@ -103,7 +103,7 @@ class StudyCoordinator:
             async with asyncio.timeout(_IDLE_SECONDS):
                 while True:
                     await self._wait_until(lambda: bool(select_candidates(self._queue.values(), lease, grids)))
-                    await self._services.priority.wait_for_forecasts()
+                    await self._services.priority.pause_batch()
                     # The window grows with each conflict, so that many idle processes soon choose different studies.
                     if candidates := select_candidates(self._queue.values(), lease, grids)[:window]:
                         if claim := await claim_study(self._etcd, random.choice(candidates), self._owner_name, lease):

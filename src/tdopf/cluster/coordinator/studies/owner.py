@@ -52,6 +52,8 @@ class StudyOwner:
         return nullcontext()
 
     async def report_progress(self, progress: Progress) -> None:
+        if self.batch and self.services.priority.is_forecast_active:
+            return  # The study is paused, and the forecast's transactions would queue behind these writes.
         if progress.phase != FINISHED_PHASE:  # The release of the claim stores the final report.
             await put_study_progress(self.services.etcd, self.claim, progress)
 
