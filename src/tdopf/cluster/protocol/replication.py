@@ -1,7 +1,5 @@
 """The calls that tell a worker which feeders to hold, and that copy warm starts between workers."""
 
-from types import NoneType
-
 from msgspec import Struct
 
 from tdopf.cluster.catalog.manifests import FeederEntry
@@ -51,8 +49,6 @@ class WarmStartRequest(Struct, frozen=True):
 GET_INVENTORY = Method(qualify_with_build("worker.get_inventory"), GridVersion, Inventory)
 # GET_INVENTORY for a study, which has no leader's epoch. The request is the grid and its published solve ID.
 READ_INVENTORY = Method(qualify_with_build("worker.read_inventory"), tuple[str, int], Inventory)
-# The total time for which the worker has had a computation running or queued.
-GET_BUSY_SECONDS = Method(qualify_with_build("worker.get_busy_seconds"), NoneType, float)
 ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
 # Adds copies for a batch, which expire. The request's epoch and sequence number are ignored.
 BORROW_FEEDERS = Method(qualify_with_build("worker.borrow_feeders"), Assignment, Inventory)

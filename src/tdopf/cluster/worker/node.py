@@ -18,7 +18,6 @@ from tdopf.cluster.protocol.replication import (
     BORROW_FEEDERS,
     FETCH_MODELS,
     FETCH_WARM_STARTS,
-    GET_BUSY_SECONDS,
     GET_INVENTORY,
     READ_INVENTORY,
     Assignment,
@@ -89,7 +88,6 @@ class Worker:
         return {
             GET_INVENTORY: lambda version: self._enter_version(version).replicas.get_inventory(),
             READ_INVENTORY: lambda request: self._read_inventory(*request),
-            GET_BUSY_SECONDS: lambda _: self._scheduler.get_busy_seconds(),
             ASSIGN_FEEDERS: self._assign_feeders,
             BORROW_FEEDERS: self._borrow_feeders,
             FETCH_MODELS: lambda request: self._get_grid(request[0]).replicas.export_models(request[1]),

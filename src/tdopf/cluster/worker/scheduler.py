@@ -55,12 +55,8 @@ class Scheduler:
         self._item_numbers = itertools.count()
         # The running item's number, its thread's CPU clock, and that clock's value when the item began.
         self._item_start: tuple[int, int, float] | None = None
-        self._busy_seconds = self._busy_since = 0.0  # The ended periods with a job, and the present one's start.
         self._batches_paused_until = 0.0
         self._pause_timer: asyncio.TimerHandle | None = None  # Set while it is what has scheduled _start_job.
-
-    def get_busy_seconds(self) -> float:
-        return self._busy_seconds + (asyncio.get_running_loop().time() - self._busy_since if self._jobs else 0.0)
 
     async def wait_for_forecasts(self, timeout_at: float) -> None:
         """Return when batches are not paused, or at the event loop's time ``timeout_at``."""
@@ -80,7 +76,6 @@ class Scheduler:
         """Return a future of ``list(map(function, *iterables))``. Jobs of equal ``priority`` run in order."""
         loop = asyncio.get_running_loop()
         if not self._jobs:
-            self._busy_since = loop.time()
             loop.call_soon(self._start_job)
         elif self._pause_timer and priority < Priority.BATCH:
             self._pause_timer.cancel()
@@ -129,8 +124,8 @@ class Scheduler:
         if job.priority is Priority.FORECAST:
             self._batches_paused_until = loop.time() + _BATCH_PAUSE_SECONDS
         if not self._jobs:
-            self._busy_seconds += loop.time() - self._busy_since
-        elif job.priority is Priority.BATCH:  # A batch needs throughput, and a timer takes at least a millisecond.
+            return
+        if job.priority is Priority.BATCH:  # A batch needs throughput, and a timer takes at least a millisecond.
             loop.call_soon(self._start_job)
         else:
             loop.call_later(_REPLY_SECONDS, self._start_job)

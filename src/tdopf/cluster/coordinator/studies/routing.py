@@ -10,12 +10,10 @@ from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
-from tdopf.cluster.coordinator.studies.balancing import LoadBalancer
 from tdopf.cluster.coordinator.studies.groups import select_group
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.replication import (
     BORROW_FEEDERS,
-    GET_BUSY_SECONDS,
     READ_INVENTORY,
     Assignment,
     GridVersion,
@@ -41,11 +39,8 @@ class StudyRouter:
         self._directory = ReplicaDirectory()
         self._inputs: Hashable = None  # The state of the cluster that _directory was read in.
         self._inputs_changed_at = self._expires_at = 0.0
-        self._balancer = LoadBalancer()
         self._group_placement: tuple[Hashable, dict[str, Replicas]] = (None, {})  # With what it was planned from.
         self._incarnations: dict[str, tuple[str | None, float]] = {}  # With the time from which each is used.
-        self._busy_seconds: dict[str, float] = {}
-        self._busy_seconds_read_at = 0.0
 
     async def wait_for_workers(self) -> None:
         timeout_at = self._loop.time() + ROUTING_TIMEOUT_SECONDS
@@ -76,13 +71,12 @@ class StudyRouter:
     async def route_batch_study(
         self, grid: GridRecord, holders: ReplicaDirectory, model: LoadedModel, study_count: int
     ) -> ReplicaDirectory:
-        """Return a directory whose primaries are in this host's group, balanced by how busy its workers are.
+        """Return a directory whose primaries are in this host's group.
 
         A feeder that its worker fails to borrow stays with the ``holders``, which are also the standbys of the copies.
         """
         membership = self._membership
         placement = self._plan_group_placement(model, study_count) or holders.placement
-        await self._measure_utilizations({worker for replicas in placement.values() for worker in replicas if worker})
         if not membership.reachable_workers:
             return holders
         version = GridVersion(grid.name, 0, grid.latest.solve_id if grid.latest else COLD_START)
@@ -90,7 +84,7 @@ class StudyRouter:
         directory = ReplicaDirectory()
         routes = holders.choose_routes(model.blobs, membership.reachable_workers)
         for (key, blob), route in zip(model.blobs.items(), routes, strict=True):
-            worker = self._balancer.order_replicas(key, placement[key]).primary if key in placement else None
+            worker = placement[key].primary if key in placement else None
             directory.placement[key] = Replicas(worker or route.worker, route.worker)
             if worker and worker != route.worker:
                 requests[worker].replicas[key] = Replica(blob, True, route.warm_id)
@@ -121,19 +115,6 @@ class StudyRouter:
         if self._incarnations.setdefault(worker, (incarnation, now))[0] != incarnation:
             self._incarnations[worker] = (incarnation, now + _RESTART_EXCLUSION_SECONDS)
         return now >= self._incarnations[worker][1]
-
-    async def _measure_utilizations(self, workers: set[str]) -> None:
-        """Tell the balancer how busy ``workers`` have been since the previous call."""
-        previous, elapsed_seconds = self._busy_seconds, self._loop.time() - self._busy_seconds_read_at
-        self._busy_seconds_read_at += elapsed_seconds
-        self._busy_seconds = await self._call_workers(GET_BUSY_SECONDS, dict.fromkeys(sorted(workers)))
-        self._balancer.record_utilizations(
-            {
-                worker: min(max((seconds - previous[worker]) / elapsed_seconds, 0.0), 1.0)
-                for worker, seconds in self._busy_seconds.items()
-                if worker in previous
-            }
-        )
 
     async def _call_workers(
         self, method: Method[Request, Reply], requests: Mapping[str, Request], timeout: float = _QUERY_TIMEOUT_SECONDS
