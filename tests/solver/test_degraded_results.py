@@ -16,6 +16,7 @@ from tdopf.model.element_index import index_grid
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import InfeasibleError
+from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.grids import FEEDER_FIXTURES, write_grid_directory
 from testbed.infeasible_grids import create_limits_forecast, find_largest_voltage_minimum, write_infeasible_grid
@@ -69,6 +70,16 @@ def overloaded_case(grid):
 
 def test_feasible_case_has_the_ordinary_result(grid):
     ordinary, files = solve_grid(grid, None, process_count=1), solve_and_verify(set_limits(grid), None)
+    expected, summary = (json.loads(each["summary.json"]) for each in (ordinary, files))
+    assert files.keys() == ordinary.keys()
+    assert summary["objective"] == pytest.approx(expected["objective"], rel=1e-7)
+    assert summary["degraded"] is False
+
+
+def test_limits_that_hold_are_not_priced(grid):
+    """Under the same step rules, declaring emergency limits changes no byte."""
+    options = replace(DEFAULT_OPTIONS, extreme_cost_weight=1.0, product_tolerance=np.inf, priced_step_factor=1)
+    ordinary, files = (solve_grid(each, None, process_count=1, options=options) for each in (grid, set_limits(grid)))
     summaries = [json.loads(each.pop("summary.json")) | {"solve_seconds": 0} for each in (ordinary, files)]
     assert files == ordinary
     assert summaries[0] == summaries[1]

@@ -174,6 +174,6 @@ def test_feeder_with_priced_limits_is_never_the_cause_of_infeasibility(grid, mon
     fail_attempts(monkeypatch, failure_count=1)
     monkeypatch.setattr(two_stage, "minimize_violations", lambda *_: Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0))
 
-    path = pool.solve_grid().statistics.solve_path
+    path = pool.solve_grid(has_priced_limits=True).statistics.solve_path
 
     assert [entry.rsplit(":", 1)[0] for entry in path] == ["cold:failed", "diagnosis:failed", "tightened:converged"]
