@@ -35,8 +35,8 @@ changed between commits, so compare only rows of one commit. Every study of thes
 | | 256, one host crashing | 2.55 | 47% | 51% | 1.65 | 3.26 |
 | | 32 in all | 0.72 | | 86% | 1.57 | 1.68 |
 
-Forecast times are medians of six or eight. The targets were 90% busy, 80% of linear and 15% slower. The first two are missed.
-The third is met on 32 cores since edd2dd6, although the machines' noise exceeds it, and missed on 256.
+Forecast times are medians of six or eight. The targets were 90% busy, 80% of linear and 15% slower. The
+[latest runs](#latest-runs) miss the first two, and meet the third.
 
 **All workers for each study** cost 52 core-seconds on 256 workers against 40 on 32, or 2 ms for each further request. Workers were
 idle half of the time, with 64 studies in progress.
@@ -45,18 +45,57 @@ idle half of the time, with 64 studies in progress.
 storage nodes took 28 of the batch's 129 s. Reading them from the workers that hold them cut the longest `route` phase from 24 s
 to 7 s. The same commit as the groups raised the study coordinators from two to three per host.
 
-**The last run on 256 cores does not show that gain,** because every worker of one host crashed every few seconds, 393 times
+**The third run on 256 cores does not show that gain,** because every worker of one host crashed every few seconds, 393 times
 in all. Numba saves a kernel's index before its code, under a file name that an upgrade reuses, and a parallel compilation had
 linked the previous version's code. Cached code is now named by its source digest. The host's group finished 80 s after the
-others, so a group now avoids a worker that has restarted. Neither change has been measured on the machines. The other groups
-were about 85% busy.
-
-**Balancing** between primaries and standbys gained nothing on four similar machines: 0.686 and 0.719 studies/s with it, 0.691 and
-0.714 without. It stays for unequal machines, on the evidence of a model only: with one machine of four at half speed,
-utilization rises from below 65% to above 90% (`test_study_balancing.py`).
+others, so a group now avoids a worker that has restarted. The other groups were about 85% busy.
 
 **The forecast** lost 0.2-0.4 s in its rounds while workers filled the gaps with studies, and nothing measurable once they kept
 batches paused between its rounds. On 256 cores, twelve concurrent uploads of the batch from the same client machine added 0.26 s
 to its ingest, and four added 0.11 s.
 
 A further batch filled the storage nodes' 32 GB disks, so a batch that would take half of the free space is now refused.
+
+## Latest runs
+
+The same benchmark with `--forecasts 8 --gap 2.5`, on db94243 with the changes named, where a study takes 14 iterations. Three
+four-core machines ran storage and etcd. The batch beside the forecasts had 200 studies on 32 cores and 300 on 256. Each measured
+batch began without copies or study coordinators, and all of its studies were published. Runs 3 and 6 had machines of their own.
+
+| Run | Change | Cores | Studies | Studies/s | Of linear | Busy | Stolen | Upload, s | Forecast alone, s | Beside a batch, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | None | 32 | 100 | 1.08 | | 84% | 8% | 4 | 1.78 | 2.15 (+20%) |
+| 2 | | 256 | 500 | 6.99 | 81% | 75% | 4% | 38 | 1.42 | 1.85 (+31%) |
+| 3 | Copying pauses; balancer's gain 0.6 | 32 | 100 | 1.27 | | 89% | 1% | 6 | 1.60 | 1.78 (+11%) |
+| 4 | | 256 | 500 | 6.66 | 65% | 76% | 6% | 38 | 1.50 | 2.04 (+36%) |
+| 5 | Copying pauses; gain 0 | 256 | 500 | 6.94 | | 71% | 4% | 66 | | |
+| 6 | 442f6f5 and 7737cee | 32 | 100 | 1.23 | | 88% | 4% | 6 | 1.77 | 1.81 (+3%) |
+| 7 | | 256 | 500 | 7.17 | 73% | 76% | 4% | 51 | 1.67 | 1.74 (+4%) |
+| 8 | | 256 | 130 | 4.31 | | 66% | 5% | 10 | 1.66 | 1.77 (+6%) |
+
+Run 2 reaches 81% only because one host of run 1 had 20% of its time stolen.
+
+**The bottleneck on 256 cores** is in two parts. The start and end of run 7 cost 7 points of *busy*: coordinators load the model
+for 2-3 s, groups copy their feeders for up to 7 s, and the last studies leave workers idle. Between them the machines are 83% busy,
+because a group waits for its slowest host, which is 95% busy while the others are at 60-90%. The upload is the next limit: it
+bounded run 5.
+
+**Balancing** moved feeders from busy primaries to their standbys, with an integral controller of gain 0.25 per study. In a model
+with one machine of four at half speed, it raised utilization from below 65% to above 90%. On four similar machines it gave 0.686 and
+0.719 studies/s against 0.691 and 0.714 without it. Runs 2 to 7 show no gain beyond the noise either: it needed 30-50 s to converge,
+and each move compiles a feeder. 7737cee removed it. Much longer batches on unequal machines were not measured.
+
+**442f6f5** pauses the copying of feeders, progress reports and claims for a forecast. The first of these gained nothing by itself
+(run 4). The forecast alone varies by 18% between runs, so part of the gain is noise: on 256 cores, the median beside a batch
+fell by 0.1-0.3 s, and the means of runs 7 and 8 are 8% and 10% slower than alone. Ingest still takes 0.12-0.18 s longer, and
+verification and publication 0.06 s each.
+
+| Run | Every forecast alone, s | Beside a batch, s |
+|---|---|---|
+| 1 | 1.78 1.79 1.59 1.59 1.66 1.86 1.96 2.02 | 2.26 2.54 2.50 2.19 1.95 2.15 2.11 2.11 |
+| 2 | 1.59 1.54 1.20 1.42 1.35 1.72 1.38 1.66 | 2.63 2.45 1.79 2.18 1.78 1.93 1.85 1.77 |
+| 3 | 1.46 1.66 1.51 1.64 1.52 1.86 1.60 1.88 | 1.72 1.98 1.74 1.86 1.78 2.03 1.74 1.92 |
+| 4 | 1.57 1.53 1.35 1.50 1.50 1.61 1.46 1.58 | 1.99 2.12 1.97 2.41 2.14 2.38 1.86 2.04 |
+| 6 | 1.90 1.85 1.57 1.67 1.61 1.82 1.77 1.98 | 1.97 1.92 1.73 1.81 1.59 1.86 1.80 1.92 |
+| 7 | 1.58 1.72 1.67 1.77 1.74 1.52 1.58 1.68 | 1.77 1.83 1.66 1.74 1.71 1.92 1.62 2.02 |
+| 8 | 1.67 2.08 1.33 1.66 1.39 1.66 1.26 1.73 | 1.85 1.94 1.81 1.84 1.69 1.63 1.77 1.51 |
