@@ -55,3 +55,20 @@ def test_pending_write_leaves_only_a_gateway_that_fails_a_probe(monkeypatch, ans
     assert pool.send_request("PUT", "/v1/table", httpx.Response.read, body=b"table") == expected_port
     may_respond.set()
     pool.close()
+
+
+def test_request_also_leaves_a_second_gateway_that_is_lost(monkeypatch):
+    may_respond = threading.Event()
+
+    def handle_request(_, request):
+        if request.url.port == 8000 or request.url.path == "/healthz":
+            raise httpx.ConnectTimeout("silent")
+        if request.url.port == 8001:
+            may_respond.wait(request.extensions["timeout"]["read"])
+        return httpx.Response(200, text=str(request.url.port))
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", handle_request)
+    pool = GatewayPool([f"http://127.0.0.1:{port}" for port in (8000, 8001, 8002)], "token", None, 10.0)
+    assert pool.send_request("GET", "/v1/latest", httpx.Response.read, is_urgent=True) == b"8002"
+    may_respond.set()
+    pool.close()

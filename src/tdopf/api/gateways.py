@@ -87,7 +87,7 @@ class GatewayPool:
 
         ``wait_seconds`` is how long the gateway is expected to hold the request; it is added to the timeout.
         A read that ``is_urgent`` is cheap to repeat, and leaves the first gateway as soon as that is late. Any
-        other request leaves it once it fails a liveness probe, unless ``body`` is a file, which attempts cannot share.
+        other attempt ends once its gateway fails a probe, unless ``body`` is a file, which attempts cannot share.
         """
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         failures: dict[str, str] = {}
@@ -99,14 +99,15 @@ class GatewayPool:
                 index = (first_index + offset) % len(self._urls)
                 url = self._urls[index]
                 has_untried_gateway = len(failures) < len(self._urls) - 1
-                timeout = self._choose_timeout(wait_seconds, has_untried_gateway, is_urgent and not failures)
+                has_short_timeout = is_urgent and not failures
+                timeout = self._choose_timeout(wait_seconds, has_untried_gateway, has_short_timeout)
                 if not isinstance(body, bytes):
                     body.seek(0)
                 request = self._session.build_request(
                     method, url + path, params=parameters, headers=headers, content=body, timeout=timeout
                 )
                 try:
-                    if has_untried_gateway and not failures and not is_urgent and isinstance(body, bytes):
+                    if has_untried_gateway and not has_short_timeout and isinstance(body, bytes):
                         response = self._send_with_probes(request, url)
                     else:
                         response = self._session.send(request, stream=True)
