@@ -162,6 +162,26 @@ def test_blob_that_is_collected_during_a_backup_is_not_lost(source, tmp_path, mo
     assert report.latest_forecast_times[GRID_NAME].isoformat().startswith(format_interval(10)[:-1])
 
 
+def test_blob_that_is_collected_while_a_storage_node_is_down_does_not_fail_a_backup(source, tmp_path, monkeypatch):
+    async def read_then_supersede(etcd, omitted_names):
+        monkeypatch.undo()
+        grids = await create.read_grid_snapshots(etcd)
+        with connect_client(source) as client:
+            publish_forecast(client, GRID_NAME, 11, encode_forecast(0.8))
+        copies = [
+            source.get_blob_copy(name, grids[0].record.latest.warm_state) for name in source.get_node_names("storage")
+        ]
+        wait_until(lambda: run_collection(source) == 0 and not any(copy.exists() for copy in copies))
+        source.stop_node("storage-2")
+        return grids
+
+    monkeypatch.setattr(create, "read_grid_snapshots", read_then_supersede)
+    try:
+        assert back_up(source, tmp_path).lost_blob_count == 0
+    finally:
+        source.start_node("storage-2")
+
+
 def test_blob_that_the_cluster_has_lost_is_reported(source, tmp_path):
     case = source.run(lambda context: Catalog(context.etcd, context.blobs).get_case(GRID_NAME, format_interval(0)))
     for name in source.get_node_names("storage"):

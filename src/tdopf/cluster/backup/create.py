@@ -21,11 +21,15 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.model.forecast_time import format_time
 
 _CONCURRENT_COPIES = 2  # A forecast's transfers share the same disks and links.
+
+
+class _PossiblyCollectedError(Exception):
+    """No reachable node has a blob. While a node is down, only the catalog can tell whether it was collected."""
 
 
 class _ManifestWalker(ReferenceWalker):
@@ -39,6 +43,7 @@ class _BlobCopier:
     def __init__(self, blobs: BlobClient, directory: BackupDirectory) -> None:
         self._blobs, self._directory = blobs, directory
         self._verified: set[BlobRef] = set()
+        self._unavailable: set[BlobRef] = set()
         self.copied_bytes = 0
         self.repaired_files: list[str] = []
 
@@ -69,7 +74,13 @@ class _BlobCopier:
 
     async def _read_blob(self, ref: BlobRef) -> bytes:
         if (data := await asyncio.to_thread(self._directory.read_blob, ref)) is None:
-            data = await self._blobs.sharded.get(ref)
+            try:
+                data = await self._blobs.sharded.get(ref)
+            except StorageUnavailableError as error:
+                if ref in self._unavailable:
+                    raise
+                self._unavailable.add(ref)
+                raise _PossiblyCollectedError from error
             self.copied_bytes += ref.size
         return data
 
@@ -109,9 +120,12 @@ async def _copy_catalog(
         created_at = format_time(datetime.now(UTC).replace(microsecond=0))
         errors = (await Catalog(context.etcd, context.blobs).list_grids()).errors
         grids = await read_grid_snapshots(context.etcd, errors)
-        refs = await list_blobs(grids, copier.read_essential_blob)
-        essential_refs = await _list_essential_blobs(grids, copier)
-        previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
+        try:
+            refs = await list_blobs(grids, copier.read_essential_blob)
+            essential_refs = await _list_essential_blobs(grids, copier)
+            previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
+        except _PossiblyCollectedError:
+            continue
         if lost <= previously_lost:
             revocations = await read_revocations(context.etcd)
             snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost), errors, revocations)
