@@ -76,11 +76,44 @@ At f993af3, with unseen seeds and `LocalSolver`. The target is a warm p50 of 25,
 | The same, cold at 17:45 and 21:00, and five minutes later | **0 of 4** | | Stopped at 200 |
 
 No warm run covered 18:25-22:00. In the traced cold starts, 30-150 feeders kept shifting their voltage, by 0.01-0.09 pu at most, and the barrier stayed
-above 10⁻³. A `gradient_growth` of 2 did not help in 200 iterations, nor did either setting under [Open](#open) in about 100. The cause is unknown.
+above 10⁻³. A `gradient_growth` of 2 did not help in 200 iterations, nor did either setting under [Open](#open) in about 100.
 
 `benchmarks.degraded_optimality --first-seed 300` matched Ipopt's cost within 10⁻⁵ on 45 of 50 grids, six of them without a violation. The other
 five cost up to 0.14% more, and all match with a `band_hysteresis` of 1.02, which is untested at scale. Holding limits up to eight times
 their price raised those five cold solves from 18-28 iterations to 17-65.
+
+## Step rules for priced limits
+
+At 2ed56e9, the as-found day with 100 feeders (seed 1, noon, four workers) published none of three forecasts within 90 s, and a third
+of its J1 feeders could not be imported.
+
+A trace of a cold start at 18:50 (2,400 feeders, seed 9107) showed why the evening failed. The largest `Δs·Δz` kept raising the barrier to
+0.02-1, and reactive prices were seventy times the reference price. Each row is one run of that interval.
+
+| Change | Iterations |
+|---|---|
+| None | Devices not yet rounded at 334 |
+| 20 local steps; a hundred times stiffer voltage coupling | Not yet rounded at 100; at 96 |
+| Rounding at a barrier of 0.3 | Prices above 10⁵; barrier still 0.6 at 61 |
+| Costs divided by 10, and 15 local steps | Rounded at 117 |
+| No raised barrier, and 15 local steps | 153 |
+| All three (d370934) | 63 |
+
+Warm runs gain from the divided costs too. From 22:00, nine warm solves took 17-52 iterations without the division and 14-24 with it; from 18:50, the
+first took 125 and 64. The rules apply only where limits are priced: they were not tried on other grids, for which five local steps
+had measured better. A feasible case therefore no longer gives the same bytes with and without emergency limits.
+
+With unseen seeds, at d370934:
+
+| Workload | Published | Warm p50, p99, maximum | Cold |
+|---|---|---|---|
+| 100 feeders on RTS-GMLC, seed 9212, on a cluster | 288 of 288 | 11, 37, 44 | 18 |
+| 2,400 feeders, seed 9211, `LocalSolver` in six chains, without 19:00-19:55 | 276 of 276 | 19, 83, 157 | 26-73 |
+| The same at 19:00, the day's peak with a large generator out | **No result in seven minutes on 7 shared cores** | | |
+| The [unseen grid](unseen-grid-audit.md), on a cluster | 288 of 288 | 15, 47, 63; one more took 442 after two failed runs | 23 |
+
+A diagnosis alone finds 19:00 feasible with fractional taps, in 23 iterations. The rest of that hour was not run.
+`degraded_optimality --first-seed 300` now matches 48 of 50 grids; seeds 311 and 331 cost 0.5% more, and were not traced.
 
 ## Open
 
