@@ -89,6 +89,7 @@ names; [docs/](../docs) describes the present.
 - [The independent audit](audit.md)
 - [The audit on the real day](real-day-audit.md)
 - [An independent check of the model and the importers](independent-model-check.md)
+- [The headline measurements](headline-measurements.md)
 - [An independent audit under faults](fault-audit.md)
 - [A grid and a day that were kept out of development](unseen-grid-audit.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)

@@ -15,7 +15,8 @@ One machine with 32 workers and the generated full-scale grid, at a load average
 - Every gateway and coordinator read all grids, tombstones and marks every 2 s. Those change only with a grid record, so the reads stop
   10 s after the last change, apart from one every 30 s.
 
-The two were not measured apart. What remains is Raft's heartbeats, lease renewals and the workers' heartbeats. Longer intervals for
+The [headline benchmark](headline-measurements.md) shows no gain. It samples only 6 s just after a forecast, before the reads stop.
+The two changes were not measured apart. What remains is Raft's heartbeats, lease renewals and the workers' heartbeats. Longer intervals for
 those saved 9 core-seconds in a prototype, and were rejected because each delays a failover.
 
 ## The first forecast after `grid add`
