@@ -145,11 +145,11 @@ class GatewayPool:
                     raise
         return response.result()
 
-    def _choose_timeout(self, wait_seconds: float, has_untried_gateway: bool, is_urgent: bool) -> httpx.Timeout:
+    def _choose_timeout(self, wait_seconds: float, has_untried_gateway: bool, has_short_timeout: bool) -> httpx.Timeout:
         connect_seconds = min(
             self._timeout, _FAILOVER_TIMEOUT_SECONDS if has_untried_gateway else _CONNECT_TIMEOUT_SECONDS
         )
-        reply_seconds = connect_seconds if has_untried_gateway and is_urgent else self._timeout
+        reply_seconds = connect_seconds if has_untried_gateway and has_short_timeout else self._timeout
         return httpx.Timeout(reply_seconds + wait_seconds, connect=connect_seconds)
 
 

@@ -79,12 +79,13 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
         raise HttpError(event.status_code, event.error, event.problems)
     gateway.last_imports[grid] = (bundle_digest, event.manifest)
     outcome, feeder_count = await _register_model(gateway, event), len(event.manifest.feeders)
-    for _ in range(_MAX_LOADING_HEARTBEAT_COUNT if feeder_count >= _MIN_AWAITED_FEEDER_COUNT else 0):
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_HEARTBEAT_SECONDS):
-                await _wait_until_loaded(gateway, grid, outcome.grid.model.number)
-            break
-        yield ImportProgress(feeder_count, feeder_count)
+    if feeder_count >= _MIN_AWAITED_FEEDER_COUNT:
+        for _ in range(_MAX_LOADING_HEARTBEAT_COUNT):
+            try:
+                await asyncio.wait_for(_wait_until_loaded(gateway, grid, outcome.grid.model.number), _HEARTBEAT_SECONDS)
+                break
+            except TimeoutError:
+                yield ImportProgress(feeder_count, feeder_count)
     yield outcome
 
 
