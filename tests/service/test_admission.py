@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.service import limits
 from tdopf.service.access import Access
 from tdopf.service.admission import MAX_QUEUED_REQUESTS, AdmissionControl
@@ -25,8 +26,9 @@ def test_priority_forecast_is_admitted_when_its_token_is_exhausted():
     async def run_scenario():
         admission = AdmissionControl(GatewaySettings(writes_per_second=0.01))
         assert await count_admitted(admission, 100, Access.SUBMIT, is_read=False) == 1
-        assert 10 <= await count_admitted(admission, 100, Access.SUBMIT, is_read=False, priority_grid="main") <= 12
-        assert await count_admitted(admission, 1, Access.SUBMIT, is_read=False, priority_grid="other") == 1
+        with enter_work_class(WorkClass.PRIORITY):
+            assert 10 <= await count_admitted(admission, 100, Access.SUBMIT, is_read=False, grid="main") <= 12
+            assert await count_admitted(admission, 1, Access.SUBMIT, is_read=False, grid="other") == 1
         assert await count_admitted(admission, 1, Access.SUBMIT, is_read=True) == 1
 
     asyncio.run(run_scenario())

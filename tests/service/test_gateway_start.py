@@ -25,7 +25,7 @@ async def test_gateway_parses_the_largest_priority_grids_last_forecast_before_it
     gateway.context.blobs.get.side_effect = str.encode
     await gateway_module._prepare_for_forecasts(gateway)
     gateway.inputs.load_model.assert_awaited_once_with("main", main.model)
-    gateway.inputs.validate_table.assert_awaited_once_with(main, b"main table", "forecast", is_priority=True)
+    gateway.inputs.validate_table.assert_awaited_once_with(main, b"main table", "forecast")
 
 
 @pytest.mark.parametrize("outcome", [EtcdUnavailableError("no quorum"), asyncio.Event().wait], ids=["error", "silence"])

@@ -16,6 +16,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from tdopf.cluster.catalog.grid_store import Leadership
+from tdopf.cluster.catalog.priority import WorkClass
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
@@ -343,7 +344,7 @@ class SimulatedLeader:
         tag, directory = await self._route_attempt()
         model, settings = self.cluster.model, self.cluster.settings
         overrides = [FeederOverrides()] * len(model.blobs)
-        return Attempt(tag, model, overrides, not tag.is_study, self.membership, directory, settings, errors)
+        return Attempt(tag, model, overrides, self.membership, directory, settings, errors)
 
     async def _iterate_with_restarts(self, pool, iteration_count, before_round):
         iterations = iter(range(iteration_count))
@@ -408,7 +409,7 @@ class SimulatedStudy(SimulatedLeader):
 
     async def _route_attempt(self):
         grid = SimpleNamespace(name="grid", id=0, model=0, latest=SimpleNamespace(solve_id=self.leader.published_id))
-        tag = CaseTag("grid", 1, self.case_id, self.epoch, next(self.attempt_numbers), is_study=True)
+        tag = CaseTag("grid", 1, self.case_id, self.epoch, next(self.attempt_numbers), WorkClass.STUDY)
         directory = await self.router.read_directory(grid, may_reuse=False)
         if StudyName("grid", self.case_id).batch_id:
             directory = await self.router.route_batch_study(grid, directory, self.cluster.model, 500)

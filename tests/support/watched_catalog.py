@@ -8,7 +8,7 @@ from tdopf.model.case_status import CaseKind
 
 
 def create_case(grid_name, kind):
-    return SimpleNamespace(grid=grid_name, kind=kind, received_at=0.0, deadline_seconds=90.0)
+    return SimpleNamespace(grid=grid_name, case_id="case", kind=kind, received_at=0.0, deadline_seconds=90.0)
 
 
 class WatchedCatalog:

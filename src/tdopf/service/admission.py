@@ -6,6 +6,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 
+from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.service.access import Access
 from tdopf.service.errors import HttpError
 from tdopf.service.limits import GatewaySettings, RateLimiter
@@ -27,12 +28,12 @@ class AdmissionControl:
             partial(RateLimiter, "reserved forecasts per second", _RESERVED_FORECASTS_PER_SECOND)
         )
 
-    async def admit_request(self, level: Access, *, is_read: bool, priority_grid: str | None = None) -> None:
-        """Return when the request may run, or raise 429. ``priority_grid`` is set for a forecast of such a grid."""
+    async def admit_request(self, level: Access, grid: str = "", *, is_read: bool) -> None:
+        """Return when the request may run, or raise 429. ``grid`` is the one in its path, if any."""
         now, queue_name = time.monotonic(), (level, is_read)
-        if priority_grid is not None:
+        if get_work_class() is WorkClass.PRIORITY:
             with suppress(HttpError):
-                self._reserved_rates[priority_grid].admit_request(now)
+                self._reserved_rates[grid].admit_request(now)
                 return
         if self.scheduler.get_queue_length(queue_name) >= MAX_QUEUED_REQUESTS:
             raise HttpError(429, f"{MAX_QUEUED_REQUESTS} requests of the token are already waiting in this gateway")

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
@@ -84,9 +85,10 @@ class _Dispatcher:
                 authorization = request.headers.get("Authorization", "")
                 level = await self._gateway.access.authorize_request(authorization, route.access)
             REQUEST_ACCESS.set(level)
-            priority_grid = self._find_priority_grid(route, request)
-            await self._gateway.admission.admit_request(level, is_read=is_read, priority_grid=priority_grid)
-            response = await self._call_handler(route, request)
+            grid = request.match_info.get("grid", "")
+            with enter_work_class(self._classify_request(route, grid)):
+                await self._gateway.admission.admit_request(level, grid, is_read=is_read)
+                response = await self._call_handler(route, request)
         except Exception as error:
             response = _create_error_response(error)
         if response.status in (401, 403, 429):  # Sending a refusal takes time too, and its client may repeat at once.
@@ -98,11 +100,9 @@ class _Dispatcher:
             logger.info("request", extra=fields | {"token": level.name.lower(), "peer": request.remote})
         return response
 
-    def _find_priority_grid(self, route: Route, request: web.Request) -> str | None:
-        if route.handler is not cases.submit_forecast:
-            return None
-        grid = request.match_info["grid"]
-        return grid if self._gateway.priority.is_priority_grid(grid) else None
+    def _classify_request(self, route: Route, grid: str) -> WorkClass:
+        is_forecast = route.handler is cases.submit_forecast
+        return self._gateway.priority.classify_forecast(grid) if is_forecast else WorkClass.ORDINARY
 
     async def _call_handler(self, route: Route, request: web.Request) -> web.StreamResponse:
         reply = await route.handler(self._gateway, **await route.parse_arguments(request))

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from aiohttp import web
 
+from tdopf.cluster.catalog.priority import classify_forecasts, enter_work_class, needs_preloading
 from tdopf.cluster.catalog.records import ModelVersion
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
@@ -61,14 +62,15 @@ async def _prepare_for_forecasts(gateway: Gateway) -> None:
     """
     with suppress(TimeoutError, InputError, *UNAVAILABLE_ERRORS):
         async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-            grids = [grid for grid in await gateway.catalog.store.read_all_grids() if grid.policy.is_priority]
+            grids = [grid for grid in await gateway.catalog.store.read_all_grids() if needs_preloading(grid)]
             if not grids:
                 return
             grid = max(grids, key=lambda grid: grid.model.node_count)
             await gateway.inputs.load_model(grid.name, grid.model)
             if grid.latest:
                 table = await gateway.context.blobs.get(grid.latest.case.forecast)
-                await gateway.inputs.validate_table(grid, table, "forecast", is_priority=True)
+                with enter_work_class(classify_forecasts(grid)):
+                    await gateway.inputs.validate_table(grid, table, "forecast")
 
 
 async def _prefetch_models(gateway: Gateway) -> None:

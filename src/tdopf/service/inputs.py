@@ -29,10 +29,8 @@ class InputCache:
     async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
         return await self._inputs_by_grid[grid].load_model(model)
 
-    async def validate_table(
-        self, grid: GridRecord, table: bytes, source: str, *, is_priority: bool
-    ) -> tuple[str, ...]:
-        return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source, is_priority=is_priority)
+    async def validate_table(self, grid: GridRecord, table: bytes, source: str) -> tuple[str, ...]:
+        return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source)
 
     async def load_forecast(self, case: CaseRecord) -> Forecast:
         return (

@@ -25,7 +25,7 @@ async def validate_on_leader(
     """Return the warnings about ``table``, or raise ``InputError``."""
     attempts = [
         partial(_request_validation, context, grid, table, source),
-        partial(inputs.validate_table, grid, table, source, is_priority=True),
+        partial(inputs.validate_table, grid, table, source),
     ]
     delay = _BASE_HEDGE_SECONDS + _HEDGE_SECONDS_PER_NODE * grid.model.node_count + _HEDGE_SECONDS_PER_BYTE * len(table)
     return await run_hedged(attempts, delay, (RpcError, EtcdError))

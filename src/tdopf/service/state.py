@@ -12,7 +12,7 @@ from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.manifests import ModelManifest
-from tdopf.cluster.catalog.priority import PriorityControl
+from tdopf.cluster.catalog.priority import PartitionedResource, PriorityControl, partition_resource
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
@@ -53,15 +53,10 @@ class Gateway:
         self.upload_directory = context.data_directory / "uploads"
         self.access = AccessControl(context)
         self.admission = AdmissionControl(self.settings)
-        # These quotas are keyed by whether the table is a priority grid's forecast.
-        self.buffered_bytes = {
-            is_priority: Quota("max_buffered_bytes", self.settings.max_buffered_bytes) for is_priority in (False, True)
-        }
-        self._validations = {
-            is_priority: Quota("tables in validation", _MAX_VALIDATIONS) for is_priority in (False, True)
-        }
-        self._grid_validations: dict[tuple[str, bool], Quota] = defaultdict(
-            partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID)
+        self.buffered_bytes = partition_resource(partial(Quota, "max_buffered_bytes", self.settings.max_buffered_bytes))
+        self._validations = partition_resource(partial(Quota, "tables in validation", _MAX_VALIDATIONS))
+        self._grid_validations: dict[str, PartitionedResource[Quota]] = defaultdict(
+            lambda: partition_resource(partial(Quota, "a grid's tables in validation", _MAX_VALIDATIONS_PER_GRID))
         )
         self.table_writer = BackgroundTableWriter(self.priority, context.blobs)
         self.bundle_bytes = Quota(
@@ -79,8 +74,8 @@ class Gateway:
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
 
     @contextmanager
-    def reserve_validation(self, grid: str, *, is_priority: bool) -> Iterator[None]:
-        with self._validations[is_priority].reserve(), self._grid_validations[grid, is_priority].reserve():
+    def reserve_validation(self, grid: str) -> Iterator[None]:
+        with self._validations.get_partition().reserve(), self._grid_validations[grid].get_partition().reserve():
             yield
 
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:

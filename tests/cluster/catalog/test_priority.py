@@ -1,4 +1,4 @@
-"""How long a case without priority pauses, in virtual time."""
+"""The class of each case, and how long a case without priority pauses, in virtual time."""
 
 import asyncio
 import time
@@ -6,6 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from tdopf.cluster.catalog.priority import PartitionedResource, WorkClass, get_work_class
+from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.model.case_status import CaseKind
 from tdopf.service.table_writer import BackgroundTableWriter
 from tests.support.simulated_cluster import run_in_virtual_time
@@ -17,6 +19,28 @@ def create_priority(is_priority, kind, pending_seconds):
     catalog.add_pending_case(is_priority, kind)
     asyncio.get_running_loop().call_later(pending_seconds, catalog.end_pending_case)
     return catalog.priority
+
+
+@pytest.mark.parametrize(
+    ("is_priority", "kind", "case_id", "expected"),
+    [
+        (True, CaseKind.FORECAST, "20260101T000000Z", (WorkClass.PRIORITY, "reserved")),
+        (False, CaseKind.FORECAST, "20260101T000000Z", (WorkClass.ORDINARY, "shared")),
+        (True, CaseKind.REPLAY, "study-1", (WorkClass.STUDY, "shared")),
+        (True, CaseKind.STUDY, "study-loads.0001", (WorkClass.BATCH, "shared")),
+    ],
+)
+def test_tasks_of_a_case_inherit_its_class_and_its_partition(is_priority, kind, case_id, expected):
+    async def read_class():
+        return get_work_class(), PartitionedResource("reserved", "shared").get_partition()
+
+    async def run_case():
+        grid = SimpleNamespace(policy=GridPolicy(is_priority))
+        async with WatchedCatalog().priority.admit_case(grid, SimpleNamespace(grid="grid", case_id=case_id, kind=kind)):
+            task = asyncio.create_task(read_class())
+        return await task, await read_class()
+
+    assert run_in_virtual_time(run_case()) == (expected, (WorkClass.ORDINARY, "shared"))
 
 
 async def measure_pause(case, *pending_case):

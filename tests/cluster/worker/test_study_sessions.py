@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, WorkClass
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import FencedError
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
@@ -65,7 +65,7 @@ async def test_later_claim_fences_the_earlier_one_and_an_abandoned_session_expir
         await asyncio.sleep(EXPIRY_SECONDS / 4)
         assert sum(list_reserved_bytes(cluster)) == len(cluster.model.blobs)
     with pytest.raises(FencedError):
-        cluster.workers["worker-0"].worker._studies.enter_session(CaseTag("grid", 1, "study-1", 10, 1, is_study=True))
+        cluster.workers["worker-0"].worker._studies.enter_session(CaseTag("grid", 1, "study-1", 10, 1, WorkClass.STUDY))
     await asyncio.sleep(EXPIRY_SECONDS)
     assert not any(list_reserved_bytes(cluster))
 

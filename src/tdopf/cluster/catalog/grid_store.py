@@ -16,9 +16,9 @@ from tdopf.cluster.catalog.checksums import encode_record, has_wrong_checksum
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
 from tdopf.cluster.catalog.marks import Mark, check_against_mark, compute_mark, merge_stored_marks
+from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
-from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.majority import MajorityReader
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, RangeResult, get_prefix_end
@@ -171,7 +171,7 @@ class GridStore:
         result = await self._etcd.transact(
             [Compare.mod_revision(keys.GRIDS + grid.name, revision), *fences, *conditions],
             writes,
-            traffic_class=TrafficClass.PRIORITY if grid.policy.is_priority else TrafficClass.ORDINARY,
+            traffic_class=classify_etcd_writes(grid),
         )
         if leadership and not result.succeeded and not (await self._etcd.transact(fences, [])).succeeded:
             raise LeadershipLostError(f"epoch {leadership.epoch} of grid {grid.name!r} has ended")

@@ -5,6 +5,7 @@ import logging
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+from tdopf.cluster.catalog.priority import enter_work_class
 from tdopf.cluster.collection.schedule import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases, suspend_cycle_collection
@@ -42,7 +43,8 @@ class _Coordinator:
         inputs = self.led_grids[request.grid]
         self._validating_grids.add(request.grid)
         try:
-            warnings = await inputs.validate_submission(request.model, bytes(request.table), request.source)
+            with enter_work_class(self._services.priority.classify_forecast(request.grid)):
+                warnings = await inputs.validate_submission(request.model, bytes(request.table), request.source)
         except InputError as error:
             return ValidationReply(problems=error.problems)
         finally:

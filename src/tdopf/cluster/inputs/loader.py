@@ -54,12 +54,10 @@ class InputLoader:
         self.load_forecast = alru_cache(maxsize=2)(self._read_forecast)
         self._submissions: dict[tuple[ModelVersion, BlobRef, int], asyncio.Future[LoadedForecast]] = {}
 
-    async def validate_table(
-        self, version: ModelVersion, table: bytes, source: str, *, is_priority: bool
-    ) -> tuple[str, ...]:
+    async def validate_table(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
         """Return the warnings about ``table``, or raise ``InputError`` if it is no valid forecast for ``version``."""
         model = await self.load_model(version)
-        job = ParseJob(table, source, model.index, version.manifest.digest, is_priority, returns_forecast=False)
+        job = ParseJob(table, source, model.index, version.manifest.digest, returns_forecast=False)
         reply = await self._parsers.parse_table(job)
         await self._check_limit_rows(model, reply.unchecked_overrides, source)
         return reply.warnings
@@ -90,10 +88,6 @@ class InputLoader:
                 problems += await asyncio.to_thread(check_feeder, data, unchecked[index])
         raise_row_problems(source, problems)
 
-    def _has_priority(self, grid_name: str) -> bool:
-        """Return whether the grid's stored forecasts are parsed ahead of other tables."""
-        return False
-
     async def _read_model(self, version: ModelVersion) -> LoadedModel:
         manifest = await self._catalog.read_model_manifest(version)
         header_data, index_data = await self._blobs.get_many([manifest.header, manifest.index])
@@ -115,8 +109,8 @@ class InputLoader:
         return await self._parse_forecast(model, table, _STORED_SOURCE, table_version)
 
     async def _parse_forecast(self, model: LoadedModel, table: bytes, source: str, version: int) -> LoadedForecast:
-        key, is_priority = model.version.manifest.digest, self._has_priority(model.header.name)
-        job = ParseJob(table, source, model.index, key, is_priority, returns_forecast=True, table_version=version)
+        key = model.version.manifest.digest
+        job = ParseJob(table, source, model.index, key, returns_forecast=True, table_version=version)
         reply, digest = await asyncio.gather(
             self._parsers.parse_table(job), asyncio.to_thread(compute_forecast_digest, table)
         )

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 
+from tdopf.cluster.catalog.priority import PartitionedResource
 from tdopf.cluster.inputs.parser_process import (
     PARSE_TIMEOUT_SECONDS,
     ParseReply,
@@ -22,7 +23,7 @@ from tdopf.model.element_index import GridIndex
 from tdopf.model.errors import InputError
 
 # Priority forecasts have processes of their own, and one grid cannot occupy all the processes of either kind.
-_PARSERS_PER_PRIORITY_LEVEL = 3
+_PARSERS_PER_PARTITION = 3
 _PARSERS_PER_GRID = 2
 _BACKGROUND_NICENESS = 10
 _INDEXES_PER_PARSER = 4
@@ -34,7 +35,6 @@ class ParseJob:
     source: str  # What error messages call the table.
     index: GridIndex
     index_key: str  # Equal keys stand for equal indexes.
-    is_priority: bool
     returns_forecast: bool
     table_version: int = TABLE_VERSION
 
@@ -48,11 +48,10 @@ class _Parser:
         with parser_end:
             socket.send_fds(launcher, [b"\0"], [parser_end.fileno()])
 
-    def run_job(self, job: ParseJob) -> ParseReply:
+    def run_job(self, job: ParseJob, niceness: int) -> ParseReply:
         has_index = job.index_key not in self._index_keys
         self._index_keys = [*(key for key in self._index_keys if key != job.index_key), job.index_key]
         evicted_key = self._index_keys.pop(0) if len(self._index_keys) > _INDEXES_PER_PARSER else None
-        niceness = 0 if job.is_priority else _BACKGROUND_NICENESS
         request = ParseRequest(
             job.index_key, has_index, evicted_key, job.source, job.table_version, job.returns_forecast, niceness
         )
@@ -63,15 +62,61 @@ class _Parser:
         return decode_value(receive_frame(self.connection), ParseReply)
 
 
+class _Partition:
+    """The parser processes of one ``niceness``."""
+
+    def __init__(self, launcher: socket.socket, niceness: int) -> None:
+        self._launcher = launcher
+        self._niceness = niceness
+        self._executor = ThreadPoolExecutor(_PARSERS_PER_PARTITION)
+        self._idle_parsers: list[_Parser] = []
+        self._grid_slots: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_PARSERS_PER_GRID))
+
+    async def submit_job(self, job: ParseJob) -> ParseReply:
+        async with self._grid_slots[job.index.header.name]:
+            return await asyncio.wrap_future(self._executor.submit(self._run_job, job))
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+        for parser in self._idle_parsers:
+            parser.connection.close()
+
+    def _run_job(self, job: ParseJob) -> ParseReply:
+        """Blame the table for the exit of a parser only if a new process exits too."""
+        with suppress(ConnectionError):
+            return self._run_on_parser(self._take_parser(), job)
+        parser = _Parser(self._launcher)
+        with suppress(ConnectionError):
+            return self._run_on_parser(parser, job)
+        limits = f"{compute_memory_limit(len(job.table), job.index) >> 20} MiB or {PARSE_TIMEOUT_SECONDS} s"
+        return ParseReply(problems=(f"{job.source}: is corrupt, or decoding needs more than the limit of {limits}",))
+
+    def _take_parser(self) -> _Parser:
+        """Prefer the process that ran last, which has the index and the memory at hand."""
+        try:
+            return self._idle_parsers.pop()
+        except IndexError:
+            return _Parser(self._launcher)
+
+    def _run_on_parser(self, parser: _Parser, job: ParseJob) -> ParseReply:
+        reply = None
+        try:
+            reply = parser.run_job(job, self._niceness)
+            return reply
+        finally:
+            if reply is None or reply.is_last:
+                parser.connection.close()
+            else:
+                self._idle_parsers.append(parser)
+
+
 class ParserPool:
     """Create it before the process starts any thread, because it forks."""
 
     def __init__(self) -> None:
         self._launcher = fork_launcher()
-        self._executors = {level: ThreadPoolExecutor(_PARSERS_PER_PRIORITY_LEVEL) for level in (False, True)}
-        self._idle_parsers: dict[bool, list[_Parser]] = {False: [], True: []}
-        self._grid_slots: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(_PARSERS_PER_GRID)
+        self._partitions = PartitionedResource(
+            _Partition(self._launcher, niceness=0), _Partition(self._launcher, _BACKGROUND_NICENESS)
         )
 
     async def monitor_launcher(self) -> None:
@@ -86,8 +131,7 @@ class ParserPool:
 
     async def parse_table(self, job: ParseJob) -> ParseReply:
         """The reply has the forecast if ``job.returns_forecast``. Raise ``InputError`` if the table is invalid."""
-        async with self._grid_slots[job.index.header.name, job.is_priority]:
-            reply = await asyncio.wrap_future(self._executors[job.is_priority].submit(self._run_job, job))
+        reply = await self._partitions.get_partition().submit_job(job)
         if reply.problems:
             raise InputError(*reply.problems)
         return reply
@@ -95,35 +139,5 @@ class ParserPool:
     def close(self) -> None:
         """Stop the launcher, and with it every parser."""
         self._launcher.close()
-        for level, executor in self._executors.items():
-            executor.shutdown(wait=False, cancel_futures=True)
-            for parser in self._idle_parsers[level]:
-                parser.connection.close()
-
-    def _run_job(self, job: ParseJob) -> ParseReply:
-        """Blame the table for the exit of a parser only if a new process exits too."""
-        with suppress(ConnectionError):
-            return self._run_on_parser(self._take_parser(job.is_priority), job)
-        parser = _Parser(self._launcher)
-        with suppress(ConnectionError):
-            return self._run_on_parser(parser, job)
-        limits = f"{compute_memory_limit(len(job.table), job.index) >> 20} MiB or {PARSE_TIMEOUT_SECONDS} s"
-        return ParseReply(problems=(f"{job.source}: is corrupt, or decoding needs more than the limit of {limits}",))
-
-    def _take_parser(self, is_priority: bool) -> _Parser:
-        """Prefer the process that ran last, which has the index and the memory at hand."""
-        try:
-            return self._idle_parsers[is_priority].pop()
-        except IndexError:
-            return _Parser(self._launcher)
-
-    def _run_on_parser(self, parser: _Parser, job: ParseJob) -> ParseReply:
-        reply = None
-        try:
-            reply = parser.run_job(job)
-            return reply
-        finally:
-            if reply is None or reply.is_last:
-                parser.connection.close()
-            else:
-                self._idle_parsers[job.is_priority].append(parser)
+        for partition in self._partitions:
+            partition.close()

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from tdopf.cluster.catalog.priority import WorkClass
+
 _ATTEMPT_BITS = 24
 
 
@@ -11,7 +13,12 @@ class CaseTag(Struct, frozen=True, array_like=True):
     case_id: str
     epoch: int  # The etcd revision at which the coordinator became the grid's leader, or claimed the study.
     attempt: int  # Counts the leader's attempts over all cases; a restart after lost feeder state is a new attempt.
-    is_study: bool = False  # A study is fenced only by later claims of itself, and fences no other case.
+    work_class: WorkClass = WorkClass.PRIORITY
+
+    @property
+    def is_study(self) -> bool:
+        """A study is fenced only by later claims of itself, and fences no other case."""
+        return self.work_class in (WorkClass.STUDY, WorkClass.BATCH)
 
     @property
     def solve_id(self) -> int:

@@ -99,7 +99,6 @@ class WorkRequest(Struct, frozen=True, array_like=True):
     feeder_indices: IndexArray
     rows: FloatArray
     state_round: int | None  # The last round that changed the feeders' state. None for a START, which needs no state.
-    is_priority: bool
     is_hedge: bool
     history: History | None = None  # None if this worker has been sent every earlier step of these feeders.
 

@@ -15,7 +15,7 @@ from enum import IntEnum
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
-from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, WorkClass
 from tdopf.cluster.worker.liveness import RunningItem
 
 Result = TypeVar("Result")
@@ -35,6 +35,18 @@ class Priority(IntEnum):
     BACKGROUND = 4
     BATCH = 5  # It can last for hours, so it must not delay re-replication or screening.
     BATCH_HEDGE = 6
+
+
+_PRIORITIES = {
+    WorkClass.PRIORITY: Priority.FORECAST,
+    WorkClass.ORDINARY: Priority.STUDY,
+    WorkClass.STUDY: Priority.STUDY,
+    WorkClass.BATCH: Priority.BATCH,
+}
+
+
+def get_request_priority(work_class: WorkClass, *, is_hedge: bool) -> Priority:
+    return Priority(_PRIORITIES[work_class] + is_hedge)
 
 
 class _Job(NamedTuple):

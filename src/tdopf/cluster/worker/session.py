@@ -11,7 +11,6 @@ from typing import TypeVar
 import numpy as np
 from msgspec import structs
 
-from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     DescribeViolations,
@@ -31,7 +30,7 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.cluster.worker.command_log import CommandLog
 from tdopf.cluster.worker.replicas import ReplicaStore
-from tdopf.cluster.worker.scheduler import Priority, Scheduler
+from tdopf.cluster.worker.scheduler import Priority, Scheduler, get_request_priority
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray
 from tdopf.model.violations import ViolatedLimits
@@ -77,8 +76,6 @@ class Session:
     ) -> None:
         self.tag = tag
         self._reserve_memory = reserve_memory
-        is_batch = tag.is_study and StudyName(tag.grid, tag.case_id).batch_id
-        self._other_priority = Priority.BATCH if is_batch else Priority.STUDY  # Unless a request has priority.
         self._replicas = replicas
         self._scheduler = scheduler
         self._blobs = blobs
@@ -105,7 +102,7 @@ class Session:
         return self._own_reply[1]
 
     async def _execute_request(self, request: WorkRequest) -> WorkReply:
-        priority = Priority((Priority.FORECAST if request.is_priority else self._other_priority) + request.is_hedge)
+        priority = get_request_priority(self.tag.work_class, is_hedge=request.is_hedge)
         self._newest_round = max(self._newest_round, request.tag.round_number)
         if request.is_hedge:
             self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)

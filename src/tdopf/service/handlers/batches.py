@@ -82,7 +82,7 @@ async def submit_batch_study(
         raise ConflictError(f"batch {batch} of grid {grid!r} is {state}")
     await gateway.catalog.studies.check_capacity(grid, is_batch=True)
     await gateway.priority.pause_batch()
-    async with receive_table(gateway, request, is_priority=False) as table:
+    async with receive_table(gateway, request) as table:
         await gateway.priority.pause_batch()
         forecast = await gateway.table_writer.write_table(table)
     return describe_case(await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast))

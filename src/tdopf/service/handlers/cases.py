@@ -20,6 +20,7 @@ from tdopf.api.types import (
     detect_table_media_type,
 )
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
+from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.cluster.catalog.records import GridId, GridRecord
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -69,9 +70,9 @@ async def submit_forecast(
     record = await gateway.catalog.get_grid(grid)
     _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
     plan = await gateway.catalog.plan_submission(record, forecast_time, revision)
-    if record.policy.is_priority and plan.new_revision is not None:
+    if get_work_class() is WorkClass.PRIORITY and plan.new_revision is not None:
         _pause_background_work(gateway)
-    async with receive_table(gateway, request, is_priority=record.policy.is_priority) as table:
+    async with receive_table(gateway, request) as table:
         if plan.existing_cases:  # A repetition is not validated again, because the model may have changed.
             ref = await asyncio.to_thread(compute_blob_ref, table)
             if existing := next((case for case in plan.existing_cases if case.forecast == ref), None):
@@ -79,9 +80,7 @@ async def submit_forecast(
         if plan.new_revision is None:
             case_id = format_case_id(forecast_time, revision or 0)
             raise ConflictError(f"grid {grid!r} already has a different forecast for {case_id}")
-        forecast, warnings = await _validate_and_store(
-            gateway, record, table, file_name, is_priority=record.policy.is_priority
-        )
+        forecast, warnings = await _validate_and_store(gateway, record, table, file_name)
     case = await gateway.catalog.accept_forecast(
         record.id,
         forecast_time,
@@ -202,8 +201,8 @@ async def submit_study(
     now = datetime.fromtimestamp(CLUSTER_CLOCK.get_time(), UTC)
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
-    async with receive_table(gateway, request, is_priority=False) as table:
-        forecast, warnings = await _validate_and_store(gateway, record, table, file_name, is_priority=False)
+    async with receive_table(gateway, request) as table:
+        forecast, warnings = await _validate_and_store(gateway, record, table, file_name)
     case = await gateway.catalog.accept_study(
         record.id,
         forecast_time,
@@ -253,10 +252,10 @@ def _check_not_too_far_ahead(gateway: Gateway, grid: GridRecord, forecast_time: 
 
 
 @asynccontextmanager
-async def receive_table(gateway: Gateway, request: web.Request, *, is_priority: bool) -> AsyncIterator[bytes]:
+async def receive_table(gateway: Gateway, request: web.Request) -> AsyncIterator[bytes]:
     """Yield the request body, which counts against ``max_buffered_bytes`` until the context exits."""
     with ExitStack() as reservations:
-        chunks, quota = [], gateway.buffered_bytes[is_priority]
+        chunks, quota = [], gateway.buffered_bytes.get_partition()
         if (declared_bytes := request.content_length or 0) <= gateway.settings.max_forecast_bytes:
             quota.check_available(declared_bytes)
         async for chunk in iterate_body(request, "max_forecast_bytes", gateway.settings.max_forecast_bytes):
@@ -268,15 +267,15 @@ async def receive_table(gateway: Gateway, request: web.Request, *, is_priority: 
 
 
 async def _validate_and_store(
-    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str, *, is_priority: bool
+    gateway: Gateway, grid: GridRecord, table: bytes, file_name: str
 ) -> tuple[BlobRef, tuple[str, ...]]:
     """Return the stored table and its warnings.
 
     Only a priority forecast is written while it is validated; if invalid, it leaves an unreferenced blob.
     """
-    with gateway.reserve_validation(grid.name, is_priority=is_priority):
-        if not is_priority:
-            warnings = await gateway.inputs.validate_table(grid, table, file_name, is_priority=False)
+    with gateway.reserve_validation(grid.name):
+        if get_work_class() is not WorkClass.PRIORITY:
+            warnings = await gateway.inputs.validate_table(grid, table, file_name)
             return await gateway.table_writer.write_table(table), warnings
         storing = asyncio.create_task(gateway.context.blobs.put(table))
         try:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.monitoring import put_progress
+from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress, Publication
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
@@ -55,8 +56,10 @@ class ForecastOwner:
                     f"too few workers answered within {ROUTING_TIMEOUT_SECONDS:g} s"
                 ) from None
             await self.replicator.wait_for_bulk_load()
-        case = self.case
-        tag = CaseTag(case.grid, case.model.number, case.case_id, self.leadership.epoch, next(self.attempt_numbers))
+        case, work_class = self.case, classify_case(self.grid, self.case)
+        tag = CaseTag(
+            case.grid, case.model.number, case.case_id, self.leadership.epoch, next(self.attempt_numbers), work_class
+        )
         return tag, self.replicator.directory
 
     def hold_placement(self) -> AbstractContextManager[None]:

@@ -17,7 +17,6 @@ from tdopf.cluster.catalog.errors import (
     MetadataBehindError,
 )
 from tdopf.cluster.catalog.manifests import ResultManifest
-from tdopf.cluster.catalog.priority import is_priority_case
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
@@ -61,7 +60,6 @@ class CaseRunner:
         self._inputs = inputs
         self._grid = grid
         self._case = case
-        self._is_priority = is_priority_case(grid, case)
         self._worker_errors = WorkerErrors()
         self._progress = ProgressTracker(owner, case.case_id)
 
@@ -107,8 +105,7 @@ class CaseRunner:
 
     async def _run_phases(self) -> None:
         case, progress, blobs = self._case, self._progress, self._services.blobs
-        if not self._is_priority:
-            await self._services.priority.pause_case(case)
+        await self._services.priority.pause_case(case)
         model, loaded, warm_state, (state_ref, initial_state) = await asyncio.gather(
             self._inputs.load_model(case.model),
             self._inputs.load_forecast(case.model, case.forecast, case.table_version),
@@ -176,7 +173,6 @@ class CaseRunner:
             tag,
             model,
             forecast.feeders,
-            self._is_priority,
             services.membership,
             directory,
             settings,
@@ -197,7 +193,7 @@ class CaseRunner:
         """Record ``report`` on the solver thread, and pause for priority forecasts while the deadline allows it."""
         self._progress.record_iteration(report)
         pool.check_open()
-        if not self._is_priority:
+        if self._services.priority.must_pause(self._case):
             pool.run_on_loop(self._services.priority.pause_case(self._case))
 
     async def _store_warm_state(

@@ -108,7 +108,6 @@ class Attempt:
         tag: CaseTag,
         model: LoadedModel,
         overrides: Sequence[FeederOverrides],
-        is_priority: bool,
         membership: Membership,
         directory: ReplicaDirectory,
         settings: CoordinatorSettings,
@@ -133,7 +132,7 @@ class Attempt:
             FeederSetup(key, blob, route.warm_id, feeder_overrides)
             for (key, blob), route, feeder_overrides in zip(model.blobs.items(), routes, overrides, strict=True)
         ]
-        self._log = RequestLog(model.header.settings, self._setups, self.home_batches, is_priority)
+        self._log = RequestLog(model.header.settings, self._setups, self.home_batches)
         get_relay = membership.get_relay if settings.use_relays else lambda worker: None
         self._relay_planner = RelayPlanner(self.home_batches, get_relay, membership.get_address)
         self._round: _ActiveRound | None = None

@@ -25,11 +25,9 @@ class RequestLog:
         settings: GridSettings,
         setups: Sequence[FeederSetup],
         home_batches: Mapping[str, IndexArray],
-        is_priority: bool,
     ) -> None:
         self._settings = settings
         self._setups = setups
-        self._is_priority = is_priority
         self.steps: list[Step] = []  # The completed exchanges, from the last START on.
         # Every worker is sent the setups and each step of its home batch. These may have missed one.
         self.outdated_workers: set[str] = set()
@@ -49,7 +47,7 @@ class RequestLog:
                 [Step(step.round_number, step.command, step.rows[indices]) for step in steps],
             )
         state_round = steps[-1].round_number if steps else None
-        return WorkRequest(tag, task, indices, rows.take(indices, 0), state_round, self._is_priority, is_hedge, history)
+        return WorkRequest(tag, task, indices, rows.take(indices, 0), state_round, is_hedge, history)
 
     def record_request(self, worker: str, indices: IndexArray, tag: RoundTag, task: Task) -> bool:
         """Note that ``worker`` is sent ``task`` for the feeders ``indices``. Return whether it lacks their history."""

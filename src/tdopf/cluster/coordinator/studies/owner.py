@@ -4,6 +4,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 
+from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridRecord, Progress
 from tdopf.cluster.catalog.study_claims import Claim, put_study_progress
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
@@ -38,8 +39,8 @@ class StudyOwner:
 
     async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
         self.attempt_count += 1
-        case = self.case
-        tag = CaseTag(case.grid, case.model.number, case.case_id, self.claim.epoch, self.attempt_count, is_study=True)
+        case, work_class = self.case, classify_case(self.grid, self.case)
+        tag = CaseTag(case.grid, case.model.number, case.case_id, self.claim.epoch, self.attempt_count, work_class)
         if not model.blobs:
             return tag, ReplicaDirectory()
         grid = await self.services.catalog.get_grid(self.grid.id)
