@@ -12,6 +12,7 @@ from tdopf.cluster.protocol.work import FencedError
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.cluster.worker.study_replicas import RETENTION_SECONDS
 from tdopf.cluster.worker.study_sessions import EXPIRY_SECONDS
+from tdopf.cluster.worker.study_warm_starts import PIN_SECONDS
 from tests.support.simulated_cluster import SimulatedStudy, replace_numerics, run_at_round, simulate, start_warm_cluster
 
 
@@ -46,14 +47,38 @@ async def test_studies_and_a_forecast_share_the_workers_within_the_budget(seed, 
     assert not any(list_reserved_bytes(cluster))
 
 
+@pytest.mark.parametrize(("pause_seconds", "attempt_count"), [(10, 1), (PIN_SECONDS, 2)], ids=["pinned", "expired"])
 @simulate
-async def test_study_survives_a_publication_and_the_loss_of_a_worker():
-    cluster, leader, _ = await start_warm_cluster()
+async def test_study_survives_a_publication_and_the_loss_of_a_worker(pause_seconds, attempt_count):
+    cluster, leader, first = await start_warm_cluster()
     disturbances = run_at_round(
-        3, leader.solve_case, leader.wait_until_settled, partial(cluster.kill_worker, "worker-0")
+        3, leader.solve_case, partial(asyncio.sleep, pause_seconds), partial(cluster.kill_worker, "worker-0")
     )
     study = await SimulatedStudy(leader, "study-1", 10).solve_case(8, disturbances)
-    assert (study.origins == (await leader.solve_case()).origins).all()
+    expected_origins = first.states if attempt_count == 1 else (await leader.solve_case()).origins
+    assert len(study.attempts) == attempt_count and (study.origins == expected_origins).all()
+
+
+@pytest.mark.parametrize("publication_count", [1, 3])
+@pytest.mark.parametrize("case_id", ["study-1", "study-b.0"])
+@simulate
+async def test_study_keeps_its_warm_starts_through_publications_between_routing_and_setup(case_id, publication_count):
+    cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=64)
+    study = SimulatedStudy(leader, case_id, 10)
+    route = await study._route_attempt()
+    for _ in range(publication_count):
+        await leader.solve_case(1)
+        await leader.wait_until_settled()
+        await study._route_attempt()  # This replaces the borrowed warm starts too.
+    with patch.object(study, "_route_attempt", return_value=route):
+        outcome = await study.solve_case(1)
+    assert len(outcome.attempts) == 1 and (outcome.origins == first.states).all()
+    assert not any(audit.hedged_request_count for audit in outcome.audits)
+
+    await asyncio.sleep(RETENTION_SECONDS)
+    stores = [node.worker._grids["grid"].study_replicas for node in cluster.workers.values()]
+    solve_id = first.attempts[0].tag.solve_id
+    assert not any(store.has_warm_start(key, solve_id) for store in stores for key in cluster.model.blobs)
 
 
 @simulate

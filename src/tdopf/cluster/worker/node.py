@@ -128,9 +128,9 @@ class Worker:
         return grid
 
     def _read_inventory(self, grid_name: str, published_id: int) -> Inventory:
-        replicas = self._get_grid(grid_name).replicas
-        replicas.warm_starts.adopt_warm_starts(published_id)
-        return replicas.get_inventory()
+        grid = self._get_grid(grid_name)
+        grid.replicas.warm_starts.adopt_warm_starts(published_id)
+        return grid.study_replicas.pin_owned_inventory()
 
     async def _borrow_feeders(self, request: Assignment) -> Inventory:
         grid = self._get_grid(request.version.grid)

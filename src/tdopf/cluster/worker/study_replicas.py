@@ -17,6 +17,7 @@ from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
+from tdopf.cluster.worker.study_warm_starts import PinnedWarmStarts
 from tdopf.model.arrays import FloatArray
 from tdopf.results.lifecycle import CompiledFeeder
 
@@ -36,12 +37,19 @@ class StudyReplicaStore(ReplicaStore):
         self._owned = owned
         self._lock = asyncio.Lock()  # Concurrent studies request the same feeders.
         self._expiry: asyncio.TimerHandle | None = None
+        self._pinned = PinnedWarmStarts()
+
+    def pin_owned_inventory(self) -> Inventory:
+        """Return the worker's own inventory, whose warm starts then outlast a publication or a new assignment."""
+        self._pinned.pin_warm_starts(self._owned.warm_starts.adopted)
+        return self._owned.get_inventory()
 
     async def borrow_feeders(self, request: Assignment) -> Inventory:
         """Fetch what is missing of ``request.replicas``, and return those that are then complete."""
         async with self._lock:
             if self._expiry:
                 self._expiry.cancel()
+            self._pinned.pin_warm_starts(self._owned.warm_starts.adopted)
             replicas = request.replicas
             self.assigned = self.assigned | replicas
             sources = {
@@ -54,6 +62,7 @@ class StudyReplicaStore(ReplicaStore):
                     self._fetch_warm_starts(replace(request, warm_sources=sources)), self._copy_models(request)
                 )
             finally:
+                self._pinned.pin_warm_starts(self.warm_starts.adopted)
                 self._expiry = asyncio.get_running_loop().call_later(RETENTION_SECONDS, self._drop_copies)
             return {key: replica for key, replica in replicas.items() if self.has_warm_start(key, replica.warm_id)}
 
@@ -62,9 +71,12 @@ class StudyReplicaStore(ReplicaStore):
         return await super().load_models(refs, priority)
 
     def has_warm_start(self, key: str, warm_id: int) -> bool:
-        return self._owned.has_warm_start(key, warm_id) or super().has_warm_start(key, warm_id)
+        is_pinned = self._pinned.find_warm_start(key, warm_id) is not None
+        return is_pinned or self._owned.has_warm_start(key, warm_id) or super().has_warm_start(key, warm_id)
 
     def get_warm_start(self, key: str, warm_id: int) -> FloatArray | None:
+        if (values := self._pinned.find_warm_start(key, warm_id)) is not None:
+            return values
         if self._owned.has_warm_start(key, warm_id):
             return self._owned.get_warm_start(key, warm_id)
         return super().get_warm_start(key, warm_id)
