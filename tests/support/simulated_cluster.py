@@ -400,6 +400,7 @@ class SimulatedStudy(SimulatedLeader):
         self.cluster, self.generator, self.tasks = leader.cluster, leader.generator, leader.tasks
         self.membership = Membership(self.cluster)
         self.router = StudyRouter(self.membership, host)
+        self.batch = SimpleNamespace(model=self.cluster.model.version, study_count=500)
         self.replicator = SimpleNamespace(hold_placement=nullcontext)
         self.attempt_numbers = itertools.count(1)
         self.tasks.start(self.membership.monitor_nodes())
@@ -407,10 +408,17 @@ class SimulatedStudy(SimulatedLeader):
     async def solve_case(self, iteration_count=8, before_round=None):
         return await super().solve_case(iteration_count, before_round, publishes=False)
 
+    async def prefetch_copies(self):
+        await self.router.wait_for_workers()
+        await self.router.prefetch_copies(self._get_grid(), self.batch, self.cluster.model.blobs)
+
+    def _get_grid(self):
+        return SimpleNamespace(name="grid", id=0, model=0, latest=SimpleNamespace(solve_id=self.leader.published_id))
+
     async def _route_attempt(self):
-        grid = SimpleNamespace(name="grid", id=0, model=0, latest=SimpleNamespace(solve_id=self.leader.published_id))
+        grid = self._get_grid()
         tag = CaseTag("grid", 1, self.case_id, self.epoch, next(self.attempt_numbers), WorkClass.STUDY)
         directory = await self.router.read_directory(grid, may_reuse=False)
         if StudyName("grid", self.case_id).batch_id:
-            directory = await self.router.route_batch_study(grid, directory, self.cluster.model, 500)
+            directory = await self.router.route_batch_study(grid, self.batch, self.cluster.model.blobs, directory)
         return tag, directory

@@ -10,7 +10,7 @@ from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, WorkClass
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import FencedError
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
-from tdopf.cluster.worker.study_replicas import RETENTION_SECONDS
+from tdopf.cluster.worker.study_replicas import RETENTION_SECONDS, StudyReplicaStore
 from tdopf.cluster.worker.study_sessions import EXPIRY_SECONDS
 from tdopf.cluster.worker.study_warm_starts import PIN_SECONDS
 from tests.support.simulated_cluster import SimulatedStudy, replace_numerics, run_at_round, simulate, start_warm_cluster
@@ -101,6 +101,7 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
     placement = dict(leader.placement)
 
     async def solve_study(index, host, before_round=None):
+        await asyncio.sleep(1)  # The previous study no longer counts as load.
         return await SimulatedStudy(leader, f"study-b.{index}", 10 + index, host).solve_case(4, before_round)
 
     def list_hosts(outcome):
@@ -110,7 +111,7 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
         return sum(len(node.worker._grids["grid"].study_replicas._models) for node in cluster.workers.values())
 
     with patch.object(cluster.blobs, "get_many", side_effect=AssertionError("read from a storage node")):
-        outcomes = await asyncio.gather(solve_study(0, "host-0"), solve_study(1, "host-1"), solve_study(2, "host-3"))
+        outcomes = [await solve_study(index, host) for index, host in enumerate(("host-0", "host-1", "host-3"))]
     assert list(map(list_hosts, outcomes)) == [{"host-0", "host-1"}] * 2 + [{"host-2", "host-3"}]
     assert all((outcome.origins == first.states).all() for outcome in outcomes)
     assert 128 < count_copies() <= 256
@@ -120,9 +121,24 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
 
     disturbed = await solve_study(3, "host-0", run_at_round(2, partial(cluster.kill_worker, "worker-0")))
     assert len(disturbed.attempts) == 1 and (disturbed.origins == second.states).all()
-    assert list_hosts(await solve_study(4, "host-0")) == {"host-0", "host-1"}
+    assert set((await solve_study(4, "host-0")).attempts[0].home_batches) & {"worker-0", "worker-4"} == {"worker-4"}
     await asyncio.sleep(RETENTION_SECONDS)
     assert count_copies() == 0
+
+
+@simulate
+async def test_study_replaces_a_loaded_host_by_one_of_another_group_without_further_copies():
+    cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=128)
+    study = SimulatedStudy(leader, "study-b.0", 10, "host-0")
+    await study.prefetch_copies()
+    for name, node in cluster.workers.items():
+        if cluster.config.get_node(name).host == "host-1":
+            node.worker._scheduler.count_jobs = lambda: 3
+    with patch.object(StudyReplicaStore, "_build_model", side_effect=AssertionError("compiled after the prefetch")):
+        outcome = await study.solve_case(1)
+    (attempt,) = outcome.attempts
+    assert {cluster.config.get_node(worker).host for worker in attempt.home_batches} == {"host-0", "host-3"}
+    assert len(attempt.home_batches) == 32 and (outcome.origins == first.states).all()
 
 
 @simulate

@@ -1,5 +1,7 @@
 """The calls that tell a worker which feeders to hold, and that copy warm starts between workers."""
 
+from types import NoneType
+
 from msgspec import Struct
 
 from tdopf.cluster.catalog.manifests import FeederEntry
@@ -52,6 +54,8 @@ READ_INVENTORY = Method(qualify_with_build("worker.read_inventory"), tuple[str, 
 ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
 # Adds copies for a batch, which expire. The request's epoch and sequence number are ignored.
 BORROW_FEEDERS = Method(qualify_with_build("worker.borrow_feeders"), Assignment, Inventory)
+# The count of a worker's open studies, queued jobs and unanswered BORROW_FEEDERS.
+GET_STUDY_LOAD = Method(qualify_with_build("worker.get_study_load"), NoneType, int)
 # The request is a grid and models. The reply has each one encoded, or None if the worker has not loaded it.
 FETCH_MODELS = Method(qualify_with_build("worker.fetch_models"), tuple[str, list[BlobRef]], list[bytes | None])
 FETCH_WARM_STARTS = Method(qualify_with_build("worker.fetch_warm_starts"), WarmStartRequest, dict[str, WarmStart])

@@ -19,6 +19,7 @@ from tdopf.cluster.protocol.replication import (
     FETCH_MODELS,
     FETCH_WARM_STARTS,
     GET_INVENTORY,
+    GET_STUDY_LOAD,
     READ_INVENTORY,
     Assignment,
     GridVersion,
@@ -90,6 +91,7 @@ class Worker:
             READ_INVENTORY: lambda request: self._read_inventory(*request),
             ASSIGN_FEEDERS: self._assign_feeders,
             BORROW_FEEDERS: self._borrow_feeders,
+            GET_STUDY_LOAD: lambda _: self._get_study_load(),
             FETCH_MODELS: lambda request: self._get_grid(request[0]).replicas.export_models(request[1]),
             FETCH_WARM_STARTS: self._export_warm_starts,
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
@@ -137,6 +139,10 @@ class Worker:
         return await grid.study_replicas.borrow_feeders(
             replace(request, version=replace(request.version, epoch=grid.epoch))
         )
+
+    def _get_study_load(self) -> int:
+        borrow_count = sum(grid.study_replicas.pending_borrow_count for grid in self._grids.values())
+        return self._studies.count_open_sessions() + self._scheduler.count_jobs() + borrow_count
 
     def _create_study_session(self, tag: CaseTag) -> Session:
         replicas = self._get_grid(tag.grid).study_replicas

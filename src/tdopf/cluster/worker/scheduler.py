@@ -76,6 +76,9 @@ class Scheduler:
         while (seconds := min(self._batches_paused_until, timeout_at) - loop.time()) > _REPLY_SECONDS:
             await asyncio.sleep(seconds)
 
+    def count_jobs(self) -> int:
+        return len(self._jobs)
+
     def get_running_item(self) -> RunningItem | None:
         if (item_start := self._item_start) is None:
             return None

@@ -21,7 +21,7 @@ from tdopf.cluster.worker.study_warm_starts import PinnedWarmStarts
 from tdopf.model.arrays import FloatArray
 from tdopf.results.lifecycle import CompiledFeeder
 
-# From the last study's start. It exceeds the time for which a study shares its workers with the others of its group.
+# From the last request for a feeder. It exceeds the time for which a study shares its workers with other studies.
 RETENTION_SECONDS = 180.0
 _CONCURRENT_COPIES = 4
 _COPY_TIMEOUT_SECONDS = 5.0
@@ -36,7 +36,9 @@ class StudyReplicaStore(ReplicaStore):
         super().__init__(rpc, blobs, scheduler, gate)
         self._owned = owned
         self._lock = asyncio.Lock()  # Concurrent studies request the same feeders.
-        self._expiry: asyncio.TimerHandle | None = None
+        self.pending_borrow_count = 0
+        self._expiry_times: dict[str, float] = {}  # By feeder key.
+        self._expiry_timer: asyncio.TimerHandle | None = None
         self._pinned = PinnedWarmStarts()
 
     def pin_owned_inventory(self) -> Inventory:
@@ -46,25 +48,12 @@ class StudyReplicaStore(ReplicaStore):
 
     async def borrow_feeders(self, request: Assignment) -> Inventory:
         """Fetch what is missing of ``request.replicas``, and return those that are then complete."""
-        async with self._lock:
-            if self._expiry:
-                self._expiry.cancel()
-            self._pinned.pin_warm_starts(self._owned.warm_starts.adopted)
-            replicas = request.replicas
-            self.assigned = self.assigned | replicas
-            sources = {
-                key: source
-                for key, source in request.warm_sources.items()
-                if not self.has_warm_start(key, replicas[key].warm_id)
-            }
-            try:
-                await asyncio.gather(
-                    self._fetch_warm_starts(replace(request, warm_sources=sources)), self._copy_models(request)
-                )
-            finally:
-                self._pinned.pin_warm_starts(self.warm_starts.adopted)
-                self._expiry = asyncio.get_running_loop().call_later(RETENTION_SECONDS, self._drop_copies)
-            return {key: replica for key, replica in replicas.items() if self.has_warm_start(key, replica.warm_id)}
+        self.pending_borrow_count += 1
+        try:
+            async with self._lock:
+                return await self._copy_feeders(request)
+        finally:
+            self.pending_borrow_count -= 1
 
     async def load_models(self, refs: Sequence[BlobRef], priority: Priority) -> list[CompiledFeeder]:
         self._models |= {ref: self._owned._models[ref] for ref in refs if ref in self._owned._models}
@@ -80,6 +69,24 @@ class StudyReplicaStore(ReplicaStore):
         if self._owned.has_warm_start(key, warm_id):
             return self._owned.get_warm_start(key, warm_id)
         return super().get_warm_start(key, warm_id)
+
+    async def _copy_feeders(self, request: Assignment) -> Inventory:
+        self._pinned.pin_warm_starts(self._owned.warm_starts.adopted)
+        replicas, loop = request.replicas, asyncio.get_running_loop()
+        self.assigned = self.assigned | replicas
+        self._expiry_times |= dict.fromkeys(replicas, loop.time() + RETENTION_SECONDS)
+        if self._expiry_timer is None:
+            self._schedule_expiry()
+        sources = {
+            key: source
+            for key, source in request.warm_sources.items()
+            if not self.has_warm_start(key, replicas[key].warm_id)
+        }
+        await asyncio.gather(
+            self._fetch_warm_starts(replace(request, warm_sources=sources)), self._copy_models(request)
+        )
+        self._pinned.pin_warm_starts(self.export_warm_starts(list(replicas)))
+        return {key: replica for key, replica in replicas.items() if self.has_warm_start(key, replica.warm_id)}
 
     async def _copy_models(self, request: Assignment) -> None:
         """Read each model from its holder if possible, since all groups at once would saturate the storage nodes."""
@@ -104,6 +111,16 @@ class StudyReplicaStore(ReplicaStore):
 
         await map_concurrently(copy_model, request.replicas, _CONCURRENT_COPIES)
 
-    def _drop_copies(self) -> None:
-        self.assigned, self.warm_starts.adopted = {}, {}
+    def _schedule_expiry(self) -> None:
+        self._expiry_timer = None
+        if self._expiry_times:
+            expires_at = min(self._expiry_times.values())
+            self._expiry_timer = asyncio.get_running_loop().call_at(expires_at, self._drop_expired_copies, expires_at)
+
+    def _drop_expired_copies(self, now: float) -> None:
+        """Each feeder expires by itself, because the leader may move it to another shard during a batch."""
+        self._expiry_times = {key: expires_at for key, expires_at in self._expiry_times.items() if expires_at > now}
+        self.assigned = {key: self.assigned[key] for key in self._expiry_times}
+        self.warm_starts.adopted = self.export_warm_starts(list(self.assigned))
         self.drop_unassigned_models()
+        self._schedule_expiry()

@@ -35,6 +35,9 @@ class StudySessions:
     def get_reserved_bytes(self) -> int:
         return sum(entry.reserved_bytes for entry in self._entries.values())
 
+    def count_open_sessions(self) -> int:
+        return sum(entry.reserved_bytes > 0 for entry in self._entries.values())
+
     def enter_session(self, tag: CaseTag) -> Session:
         """Return the session of ``tag``, or raise ``FencedError`` if a later claim or attempt has replaced it."""
         key = (tag.grid, tag.case_id)

@@ -11,8 +11,9 @@ from functools import lru_cache
 
 from tdopf.cluster.catalog import keys, transitions
 from tdopf.cluster.catalog.errors import CaseEndedError, ClaimLostError, NotFoundError
-from tdopf.cluster.catalog.records import Progress
+from tdopf.cluster.catalog.records import BatchRecord, GridRecord, Progress
 from tdopf.cluster.catalog.study_claims import Claim, claim_study, release_claim, select_candidates
+from tdopf.cluster.catalog.study_keys import format_batch_study_id
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.runner import INTERRUPTIONS, CaseRunner
 from tdopf.cluster.coordinator.services import Services
@@ -20,6 +21,7 @@ from tdopf.cluster.coordinator.studies.owner import StudyOwner
 from tdopf.cluster.coordinator.studies.routing import StudyRouter
 from tdopf.cluster.etcd.client import Snapshot
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.protocol.replication import format_feeder_key
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import StorageUnavailableError
@@ -137,6 +139,8 @@ class StudyCoordinator:
             raise StorageUnavailableError("no majority of the storage nodes answers")
         if case.model.feeder_count:
             await self._router.wait_for_workers()
+            if batch and case.case_id == format_batch_study_id(batch.batch_id, 0):
+                self._services.background.start(self._prefetch_copies(grid, batch))
         runner = CaseRunner(self._services, owner, inputs, grid, case)
         age_seconds = max(CLUSTER_CLOCK.get_bounds().earliest - case.received_at, 0.0)
         try:
@@ -145,6 +149,11 @@ class StudyCoordinator:
         except TimeoutError:
             await studies.expire_study(grid.id, case.case_id)
         return runner.get_progress()
+
+    async def _prefetch_copies(self, grid: GridRecord, batch: BatchRecord) -> None:
+        manifest = await self._catalog.read_model_manifest(batch.model)
+        models = {format_feeder_key(feeder): feeder.blob for feeder in manifest.feeders}
+        await self._router.prefetch_copies(grid, batch, models)
 
     async def _wait_until_ended(self, claim: Claim) -> None:
         """Return once the watch has shown ``claim``, and then its end or that of its study."""

@@ -46,7 +46,7 @@ class StudyOwner:
         grid = await self.services.catalog.get_grid(self.grid.id)
         directory = await self.router.read_directory(grid, may_reuse=self.attempt_count == 1)
         if self.batch:
-            directory = await self.router.route_batch_study(grid, directory, model, self.batch.study_count)
+            directory = await self.router.route_batch_study(grid, self.batch, model.blobs, directory)
         return tag, directory
 
     def hold_placement(self) -> AbstractContextManager[None]:

@@ -1,29 +1,35 @@
 """Chooses the workers of a study. It follows their inventories, and never changes the placement."""
 
 import asyncio
+import math
+import random
 from collections import defaultdict
 from collections.abc import Hashable, Mapping
 
-from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.records import BatchRecord, GridRecord
+from tdopf.cluster.config.schema import NodeConfig
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
 from tdopf.cluster.coordinator.membership import Membership
-from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement
+from tdopf.cluster.coordinator.replication.placement import Replicas
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
-from tdopf.cluster.coordinator.studies.groups import select_group
-from tdopf.cluster.inputs.loader import LoadedModel
+from tdopf.cluster.coordinator.studies.groups import divide_workers
 from tdopf.cluster.protocol.replication import (
     BORROW_FEEDERS,
+    GET_STUDY_LOAD,
     READ_INVENTORY,
     Assignment,
     GridVersion,
     Replica,
 )
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method, Reply, Request
 from tdopf.results.warm_starts import COLD_START
 
 _QUERY_TIMEOUT_SECONDS = 3.0
 _BORROW_TIMEOUT_SECONDS = 60.0
+_LOAD_TIMEOUT_SECONDS = 0.5
+_OTHER_GROUPS_PER_STUDY = 3  # Comparing all groups gains nothing, and sends simultaneous studies to the same hosts.
 # Feeders move mostly after a publication or a change of the workers, each of which also ends the reuse.
 _MAX_REUSE_SECONDS = 30.0
 _POLL_SECONDS = 0.02
@@ -39,7 +45,6 @@ class StudyRouter:
         self._directory = ReplicaDirectory()
         self._inputs: Hashable = None  # The state of the cluster that _directory was read in.
         self._inputs_changed_at = self._expires_at = 0.0
-        self._group_placement: tuple[Hashable, dict[str, Replicas]] = (None, {})  # With what it was planned from.
         self._incarnations: dict[str, tuple[str | None, float]] = {}  # With the time from which each is used.
 
     async def wait_for_workers(self) -> None:
@@ -68,44 +73,77 @@ class StudyRouter:
         self._directory, self._expires_at = directory, now + min(now - self._inputs_changed_at, _MAX_REUSE_SECONDS)
         return directory
 
+    async def prefetch_copies(self, grid: GridRecord, batch: BatchRecord, models: Mapping[str, BlobRef]) -> None:
+        """Have every group borrow its feeders, so that this overlaps the upload and loading of the first studies."""
+        if len(groups := self._divide_workers(batch)) > 1:
+            holders = await self.read_directory(grid, may_reuse=True)
+            borrowers = [
+                {shard: worker.name for shard, worker in enumerate(group) if self._is_stable(worker.name)}
+                for group in groups
+            ]
+            await asyncio.gather(*(self._borrow_feeders(grid, holders, models, groups, each) for each in borrowers))
+
     async def route_batch_study(
-        self, grid: GridRecord, holders: ReplicaDirectory, model: LoadedModel, study_count: int
+        self, grid: GridRecord, batch: BatchRecord, models: Mapping[str, BlobRef], holders: ReplicaDirectory
     ) -> ReplicaDirectory:
-        """Return a directory whose primaries are in this host's group.
+        """Return a directory with one primary for each shard, or ``holders`` if the cluster is not divided."""
+        if len(groups := self._divide_workers(batch)) == 1:
+            return holders
+        return await self._borrow_feeders(grid, holders, models, groups, await self._choose_workers(groups))
+
+    def _divide_workers(self, batch: BatchRecord) -> list[list[NodeConfig]]:
+        workers = [worker for worker in self._membership.workers.values() if not worker.draining]
+        return divide_workers(workers, batch.model.node_count, batch.study_count)
+
+    async def _choose_workers(self, groups: list[list[NodeConfig]]) -> dict[int, str]:
+        """Return, by shard, the worker on the least loaded host of a sample of groups. This host's group wins a tie."""
+        own_groups = [group for group in groups if any(worker.host == self._host_name for worker in group)]
+        other_groups = [group for group in groups if group not in own_groups]
+        candidates: dict[int, list[NodeConfig]] = defaultdict(list)
+        workers_by_host: dict[str, list[str]] = defaultdict(list)
+        for group in own_groups + random.sample(other_groups, min(len(other_groups), _OTHER_GROUPS_PER_STUDY)):
+            for shard, worker in enumerate(group):
+                if self._is_stable(worker.name):
+                    candidates[shard].append(worker)
+                    workers_by_host[worker.host].append(worker.name)
+        # One worker stands for its host, so that a study takes whole hosts, and needs one request to each relay.
+        probed = {host: random.choice(workers) for host, workers in workers_by_host.items()}
+        loads = await self._call_workers(GET_STUDY_LOAD, dict.fromkeys(probed.values()), _LOAD_TIMEOUT_SECONDS)
+        return {
+            shard: min(workers, key=lambda worker: loads.get(probed[worker.host], math.inf)).name
+            for shard, workers in candidates.items()
+        }
+
+    async def _borrow_feeders(
+        self,
+        grid: GridRecord,
+        holders: ReplicaDirectory,
+        models: Mapping[str, BlobRef],
+        groups: list[list[NodeConfig]],
+        borrowers: Mapping[int, str],
+    ) -> ReplicaDirectory:
+        """Copy each shard's feeders to its worker in ``borrowers``, and return a directory with those as primaries.
 
         A feeder that its worker fails to borrow stays with the ``holders``, which are also the standbys of the copies.
         """
         membership = self._membership
-        placement = self._plan_group_placement(model, study_count) or holders.placement
         if not membership.reachable_workers:
             return holders
+        targets = {worker.name: borrowers.get(shard) for group in groups for shard, worker in enumerate(group)}
         version = GridVersion(grid.name, 0, grid.latest.solve_id if grid.latest else COLD_START)
         requests: dict[str, Assignment] = defaultdict(lambda: Assignment(version, 0, {}, {}))
         directory = ReplicaDirectory()
-        routes = holders.choose_routes(model.blobs, membership.reachable_workers)
-        for (key, blob), route in zip(model.blobs.items(), routes, strict=True):
-            worker = placement[key].primary if key in placement else None
-            directory.placement[key] = Replicas(worker or route.worker, route.worker)
-            if worker and worker != route.worker:
+        routes = holders.choose_routes(models, membership.reachable_workers)
+        for (key, blob), route in zip(models.items(), routes, strict=True):
+            worker = targets.get(route.worker) or route.worker
+            directory.placement[key] = Replicas(worker, route.worker)
+            if worker != route.worker:
                 requests[worker].replicas[key] = Replica(blob, True, route.warm_id)
                 requests[worker].warm_sources[key] = membership.get_address(route.worker)
         copies = await self._call_workers(BORROW_FEEDERS, requests, _BORROW_TIMEOUT_SECONDS)
         for worker in holders.inventories | copies:
             directory.record_inventory(worker, holders.inventories.get(worker, {}) | copies.get(worker, {}))
         return directory
-
-    def _plan_group_placement(self, model: LoadedModel, study_count: int) -> dict[str, Replicas] | None:
-        """Return None if the cluster is not divided. Every coordinator of a group computes the same placement."""
-        workers = [worker for worker in self._membership.workers.values() if not worker.draining]
-        group = select_group(workers, self._host_name, model.version.node_count, study_count)
-        domains = {worker.name: worker.failure_domain for worker in group if self._is_stable(worker.name)}
-        if len(group) == len(workers) or len(domains) < len(group) / 2:
-            return None
-        if self._group_placement[0] != (inputs := (model.version, tuple(domains))):
-            # Starting from the whole group's placement, a lost worker moves few feeders other than its own.
-            whole = plan_placement(model.node_counts, {}, {worker.name: worker.failure_domain for worker in group})
-            self._group_placement = (inputs, plan_placement(model.node_counts, whole, domains))
-        return self._group_placement[1]
 
     def _is_stable(self, worker: str) -> bool:
         """Return whether ``worker`` is reachable, and this process has not seen it restart recently."""
