@@ -2,14 +2,30 @@
 
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from itertools import islice
 
+from tdopf.api.batches import Batch
 from tdopf.api.errors import UnavailableError
 from tdopf.api.gateways import GatewayPool
 from tdopf.api.types import Case, detect_table_media_type
+from tdopf.model.case_status import CaseStatus
 
 _CONCURRENT_UPLOADS = 4  # Those that are in flight when a forecast arrives delay its upload.
+# With fewer studies than this in the queue, the upload limits the cluster's throughput, and so has more concurrency.
+_SHORT_QUEUE_LENGTH = 16
+_SHORT_QUEUE_UPLOADS = 10
+_QUEUE_POLL_SECONDS = 0.5
 _RETRY_SECONDS = 1.0
+
+
+def _choose_concurrency(gateways: GatewayPool, batch_path: str) -> int:
+    with suppress(UnavailableError):
+        status_counts = gateways.request_json("GET", batch_path, Batch).status_counts
+        if status_counts.get(CaseStatus.QUEUED, 0) < _SHORT_QUEUE_LENGTH:
+            return _SHORT_QUEUE_UPLOADS
+    return _CONCURRENT_UPLOADS
 
 
 def upload_studies(
@@ -34,11 +50,21 @@ def upload_studies(
                     raise
             time.sleep(_RETRY_SECONDS)
 
-    with ThreadPoolExecutor(_CONCURRENT_UPLOADS) as executor:
+    indices, uploads = iter(range(len(tables))), set[Future[None]]()
+    uploaded_count, concurrency, polled_at = 0, _SHORT_QUEUE_UPLOADS, time.monotonic()
+    with ThreadPoolExecutor(_SHORT_QUEUE_UPLOADS) as executor:
         try:
-            for uploaded_count, _ in enumerate(executor.map(upload_study, range(len(tables))), 1):
-                if report_progress:
-                    report_progress(uploaded_count, len(tables))
+            while uploaded_count < len(tables):
+                for index in islice(indices, max(concurrency - len(uploads), 0)):
+                    uploads.add(executor.submit(upload_study, index))
+                finished_uploads, uploads = wait(uploads, return_when=FIRST_COMPLETED)
+                for upload in finished_uploads:
+                    upload.result()
+                    uploaded_count += 1
+                    if report_progress:
+                        report_progress(uploaded_count, len(tables))
+                if time.monotonic() >= polled_at + _QUEUE_POLL_SECONDS:
+                    concurrency, polled_at = _choose_concurrency(gateways, batch_path), time.monotonic()
         finally:
             is_stopped = True
             executor.shutdown(cancel_futures=True)
