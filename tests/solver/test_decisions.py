@@ -57,6 +57,12 @@ def test_relaxed_devices_are_rounded_and_never_converge():
     assert list_statuses([create_snapshot()._replace(has_relaxed_devices=True)]) == [Status.READY_TO_ROUND]
 
 
+@pytest.mark.parametrize("residual", ["relative_mismatch", "dual"])
+def test_rounding_waits_for_a_solution_of_the_relaxed_problem(residual):
+    snapshot = create_snapshot(1e-4, **{residual: 0.01})._replace(has_relaxed_devices=True)
+    assert list_statuses([snapshot]) == [Status.PROGRESSING]
+
+
 def test_cycle_leads_to_restorations_and_then_to_failure():
     cycle = [create_snapshot(1e-4, 1000.0, mismatch=1e-3), create_snapshot(1e-4, 990.0, mismatch=1e-2)]
     events = [status for status in list_statuses(cycle * 50) if status != Status.PROGRESSING]

@@ -12,6 +12,7 @@ from tdopf.solver.units import PRICE_SCALE
 
 # A voltage's residual at this curvature counts half: a stationarity tolerance is then a voltage tolerance too.
 _PINNING_CURVATURE = 10 * PRICE_SCALE
+_GRADIENT_WEIGHT = 100.0  # ``worst_dual_tolerance`` then admits an error of 1% of the feeders' voltage gradient.
 
 
 class Residuals(NamedTuple):
@@ -35,6 +36,17 @@ class Residuals(NamedTuple):
         return max(self.dual, self.complementarity)
 
 
+def _compute_gradient_error(point: MasterPoint, models: FeederModels) -> float:
+    """Return the largest relative error of a bus voltage's stationarity, with the multipliers of the feeders' iterates.
+
+    No curvature discounts it: a correction as large as the gradient can release the limit that causes the curvature.
+    """
+    replies, sum_by_bus = models.replies, models.attachment.sum_by_bus
+    step = replies[:, Reply.GRADIENT_V_STEP]
+    scale = PRICE_SCALE * point.dual_scale + _GRADIENT_WEIGHT * sum_by_bus(abs(replies[:, Reply.GRADIENT_V] - step))
+    return compute_max_norm((models.compute_voltage_residuals(point) - sum_by_bus(step)) / scale)
+
+
 def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArray) -> Residuals:
     """``power`` is the master's P and Q of each feeder. Means over the feeders are weighted by their sizes."""
     replies, master, scale = models.replies, point.iterate, point.dual_scale
@@ -42,6 +54,7 @@ def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArra
     # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
     curvature = models.attachment.sum_by_bus(replies[:, Reply.CURVATURE])
     stationarity[1 : master.y.size : 2] /= 1 + abs(curvature) / _PINNING_CURVATURE
+    gradient_error = _compute_gradient_error(point, models)
     price_error = abs(models.price_mismatch).mean(axis=1) / PRICE_SCALE
     feeder_errors = np.array(
         [replies[:, Reply.DUAL_RESIDUAL] / scale, price_error / scale, replies[:, Reply.COMPLEMENTARITY]]
@@ -58,6 +71,6 @@ def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArra
         dual=float(max(master_dual, feeder_dual, price_dual)),
         complementarity=float(max(master_gap, feeder_gap)),
         master_dual=master_dual,
-        worst_dual=max(compute_max_norm(stationarity), compute_max_norm(feeder_errors), master_gap),
+        worst_dual=max(compute_max_norm(stationarity), compute_max_norm(feeder_errors), master_gap, gradient_error),
         relative_mismatch=float((power_mismatch / replies[:, Reply.SIZE].sum()).sum()),
     )
