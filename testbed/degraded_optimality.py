@@ -9,6 +9,7 @@ from tdopf.formats.result.decoding import decode_feeder_tables
 from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.local.solve import solve_grid
 from tdopf.model.emergency_limits import EmergencyLimits
+from tdopf.model.forecast import pack_overrides
 from tdopf.model.result import build_feeder_solution
 from testbed.oracle.excesses import PricedLimits
 from testbed.oracle.feeder import FeederModel
@@ -47,7 +48,7 @@ def apply_limits(forecast, limits):
     feeders = (
         replace(each, columns=each.columns | limits.get(index, {})) for index, each in enumerate(forecast.feeders)
     )
-    return replace(forecast, feeders=tuple(feeders))
+    return replace(forecast, feeders=pack_overrides(feeders))
 
 
 def compare_degraded_with_oracle(directory, seed):

@@ -7,7 +7,7 @@ import numpy as np
 
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.formats.matpower.writer import write_matpower
-from tdopf.model.forecast import FeederOverrides, create_empty_forecast
+from tdopf.model.forecast import FeederOverrides, create_empty_forecast, pack_overrides
 from tdopf.solver.interface import SolveError
 from tdopf.synthetic.feeder_plan import plan_feeders
 from testbed.grids import write_csv, write_grid_directory
@@ -83,7 +83,7 @@ def create_limits_forecast(grid, limits_by_feeder):
         FeederOverrides({column: np.array([value]) for column, value in limits_by_feeder.get(name, {}).items()})
         for name in grid.header.feeder_names
     )
-    return replace(create_empty_forecast(grid.header), feeders=feeders)
+    return replace(create_empty_forecast(grid.header), feeders=pack_overrides(feeders))
 
 
 def choose_infeasible_limits(grid, count, seed):

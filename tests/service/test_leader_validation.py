@@ -5,11 +5,11 @@ from unittest import mock
 import pytest
 
 from tdopf.cluster.catalog.records import GridPolicy, GridRecord, ModelVersion
-from tdopf.cluster.protocol.validation import ValidationReply
+from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ValidationReply
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.transport.method import RemoteError
 from tdopf.model.errors import InputError
-from tdopf.service.leader_validation import validate_on_leader
+from tdopf.service.leader_validation import ingest_priority_table
 
 pytestmark = pytest.mark.anyio
 
@@ -20,9 +20,14 @@ async def validate_table(side_effect, leader_name=b"leader"):
     context = mock.Mock()
     context.etcd.get = mock.AsyncMock(return_value=leader_name and SimpleNamespace(value=leader_name))
     context.config.get_nodes.return_value = [SimpleNamespace(name="leader", address="address")]
-    context.rpc.call = mock.AsyncMock(side_effect=side_effect)
+    context.blobs.put, validate = mock.AsyncMock(side_effect=compute_blob_ref), mock.AsyncMock(side_effect=side_effect)
+    context.rpc.call = lambda _, method, *__, **___: asyncio.ensure_future(
+        validate() if method is VALIDATE_FORECAST else asyncio.Future()
+    )
     inputs = SimpleNamespace(validate_table=mock.AsyncMock(return_value=("gateway",)))
-    return await validate_on_leader(context, inputs, GRID, b"table", "forecast")
+    ref, warnings = await ingest_priority_table(context, inputs, GRID, b"table", "forecast")
+    assert ref == compute_blob_ref(b"table")
+    return warnings
 
 
 async def wait_forever(*_, **__):

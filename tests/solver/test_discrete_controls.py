@@ -11,7 +11,7 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
-from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast
+from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast, pack_overrides
 from tdopf.solver.feeder.excess_pricing import remove_limits
 from tdopf.solver.feeder.trial_problem import minimize_trial_cost
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
@@ -41,7 +41,7 @@ mpc.gencost = [2 0 0 2 30 0];
 
 
 def create_forecast(grid, **columns):
-    return Forecast(create_empty_forecast(grid.header).transmission, (FeederOverrides(columns),))
+    return Forecast(create_empty_forecast(grid.header).transmission, pack_overrides([FeederOverrides(columns)]))
 
 
 def solve_forecast(solver, forecast):

@@ -12,7 +12,7 @@ from tdopf.formats.result.files import decode_table
 from tdopf.formats.result.violations import encode_violations
 from tdopf.local.check import check_grid, list_unchecked_conditions
 from tdopf.local.solve import LocalSolver, solve_grid
-from tdopf.model.forecast import FeederOverrides, create_empty_forecast
+from tdopf.model.forecast import FeederOverrides, create_empty_forecast, pack_overrides
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.certificate import build_certificate
@@ -268,7 +268,7 @@ def test_check_finds_a_small_violation_beside_a_large_one_and_widens_only_those_
 
 def test_failed_case_leaves_the_warm_start_intact(grid):
     overrides = FeederOverrides({"ampacity_scale": np.array([0.1])})
-    infeasible = replace(create_empty_forecast(grid.header), feeders=(overrides,) * len(grid.feeders))
+    infeasible = replace(create_empty_forecast(grid.header), feeders=pack_overrides([overrides] * len(grid.feeders)))
     with LocalSolver(grid, process_count=1) as solver:
         solver.solve_forecast(None)
         expected = json.loads(solver.solve_forecast(None)["summary.json"])

@@ -40,7 +40,7 @@ from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.cluster.worker import replicas, session
 from tdopf.cluster.worker.node import Worker
 from tdopf.formats.codec import decode_value
-from tdopf.model.forecast import FeederOverrides
+from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
 from tdopf.results import lifecycle
 from tdopf.results.warm_starts import COLD_START
@@ -301,7 +301,7 @@ class SimulatedLeader:
     def update_target(self):
         self.replicator.set_target(ReplicationTarget(self.cluster.model, self.published_id, {}))
 
-    async def solve_case(self, iteration_count=8, before_round=None, publishes=True):
+    async def solve_case(self, iteration_count=8, before_round=None, publishes=True, before_confirmation=None):
         """Return the attempts, and each feeder's warm start and final state.
 
         ``before_round(index)`` is awaited before each iteration, and with ``iteration_count`` before finalization.
@@ -315,9 +315,11 @@ class SimulatedLeader:
                 replies = await self._iterate_with_restarts(pool, iteration_count, before_round)
                 if before_round:
                     await before_round(iteration_count)
-                batches = await pool.finalize_feeders(
-                    Finalize(100.0, keeps_warm_start=not pool.attempts[0].tag.is_study), np.ones(len(replies))
-                )
+                task = Finalize(100.0, keeps_warm_start=not pool.attempts[0].tag.is_study)
+                batches = await pool.finalize_feeders(task, np.ones(len(replies)))
+                if before_confirmation:
+                    await before_confirmation()
+                stored = await pool.confirm_storage(task, np.ones(len(replies)), batches)
             self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
             self.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
@@ -329,6 +331,8 @@ class SimulatedLeader:
             pair for batch in batches for pair in zip(batch.feeder_indices, batch.feeders.results, strict=True)
         )
         assert finalized == list(enumerate(replies[:, :2].tolist()))
+        stored_indices = [index for batch in stored if batch.feeders.node_parts for index in batch.feeder_indices]
+        assert sorted(stored_indices) == list(range(len(replies)))
         if publishes:
             self.published_id = pool.attempts[-1].tag.solve_id
             self.update_target()
@@ -343,7 +347,7 @@ class SimulatedLeader:
     async def _create_attempt(self, errors):
         tag, directory = await self._route_attempt()
         model, settings = self.cluster.model, self.cluster.settings
-        overrides = [FeederOverrides()] * len(model.blobs)
+        overrides = OverrideTable(len(model.blobs))
         return Attempt(tag, model, overrides, self.membership, directory, settings, errors)
 
     async def _iterate_with_restarts(self, pool, iteration_count, before_round):

@@ -1,17 +1,19 @@
 """A forecast resolved against a grid, and its effect on a feeder's conditions and on the transmission network."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import compress
 from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
+from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, TransmissionNetwork
 
@@ -38,9 +40,66 @@ class FeederOverrides:
 
 
 @dataclass(frozen=True, slots=True)
+class OverrideTable:
+    """The overrides of many feeders by column, so that passing them on takes no Python object per feeder.
+
+    Only the process that applies a feeder's overrides unpacks them. An empty array is a column that it does not use.
+    """
+
+    feeder_count: int
+    columns: dict[str, PackedArrays] = field(default_factory=dict)
+    limit_rows: dict[int, tuple[LimitRow, ...]] = field(default_factory=dict)  # By feeder index.
+    initial_columns: dict[str, PackedArrays] = field(default_factory=dict)  # Apply where ``columns`` has no value.
+    interval_hours: float = INTERVAL_HOURS
+
+    def __len__(self) -> int:
+        return self.feeder_count
+
+    def __iter__(self) -> Iterator[FeederOverrides]:
+        return map(self.__getitem__, range(self.feeder_count))
+
+    def __getitem__(self, index: int) -> FeederOverrides:
+        index = range(self.feeder_count)[index]
+        columns: dict[str, FloatArray] = {}
+        for name, packed in (*self.columns.items(), *self.initial_columns.items()):
+            if len(values := packed.unpack_array(index)):
+                columns[name] = override_values(values, columns.get(name))
+        if "previous_mva" in columns:
+            columns["previous_mva"] = columns["previous_mva"].reshape(-1, 2)
+        return FeederOverrides(columns, self.limit_rows.get(index, ()), self.interval_hours)
+
+    def select_feeders(self, indices: np.ndarray) -> "OverrideTable":
+        columns, initial_columns = (
+            {name: packed.select_arrays(indices) for name, packed in group.items()}
+            for group in (self.columns, self.initial_columns)
+        )
+        limit_rows = {k: rows for k, index in enumerate(indices.tolist()) if (rows := self.limit_rows.get(index))}
+        return OverrideTable(len(indices), columns, limit_rows, initial_columns, self.interval_hours)
+
+    def get_service_flags(self) -> BoolArray:
+        """Return whether each feeder is in service."""
+        if "in_service" not in self.columns:
+            return np.ones(self.feeder_count, bool)
+        table = OverrideTable(self.feeder_count, {"in_service": self.columns["in_service"]})
+        return np.array([overrides.in_service for overrides in table], bool)
+
+
+def pack_overrides(feeders: Sequence[FeederOverrides]) -> OverrideTable:
+    """Return the table of ``feeders``, which must all have the same ``interval_hours``."""
+    columns = {}
+    for name in dict.fromkeys(name for overrides in feeders for name in overrides.columns):
+        arrays = [np.ravel(overrides.columns.get(name, ())) for overrides in feeders]
+        offsets = np.cumsum([0, *map(len, arrays)])
+        columns[name] = pack_slices(np.concatenate(arrays), offsets[:-1], offsets[1:])
+    limit_rows = {index: overrides.limit_rows for index, overrides in enumerate(feeders) if overrides.limit_rows}
+    (interval_hours,) = {overrides.interval_hours for overrides in feeders} or {INTERVAL_HOURS}
+    return OverrideTable(len(feeders), columns, limit_rows, interval_hours=interval_hours)
+
+
+@dataclass(frozen=True, slots=True)
 class Forecast:
     transmission: TransmissionNetwork
-    feeders: tuple[FeederOverrides, ...]  # In the order of GridHeader.feeder_names.
+    feeders: OverrideTable  # In the order of GridHeader.feeder_names.
     measured_mw: FloatArray | None = None  # Per generator; NaN without a measurement.
     generators_without_ramps: Generators | None = None  # Set once ramp limits narrow those of transmission.
     warnings: tuple[str, ...] = ()  # For the result's summary.
@@ -49,12 +108,12 @@ class Forecast:
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
     network = add_generator_costs(header.transmission, header.settings.secondary_cost_scale)
-    return Forecast(network, (FeederOverrides(),) * len(header.feeder_names))
+    return Forecast(network, OverrideTable(len(header.feeder_names)))
 
 
-def list_connected_buses(header: GridHeader, feeders: Sequence[FeederOverrides]) -> list[int]:
+def list_connected_buses(header: GridHeader, feeders: OverrideTable) -> list[int]:
     """Return the bus number of each feeder that is in service."""
-    return [bus for bus, overrides in zip(header.feeder_bus_numbers, feeders, strict=True) if overrides.in_service]
+    return list(compress(header.feeder_bus_numbers, feeders.get_service_flags().tolist()))
 
 
 def override_values(own: np.ndarray | float, values: FloatArray | None, factor: float = 1.0) -> FloatArray:

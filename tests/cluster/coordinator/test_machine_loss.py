@@ -66,7 +66,7 @@ async def test_silent_domain_is_hedged_before_a_long_round_would_be_late():
     cluster.blobs.put = put_slowly
     second = await leader.solve_case(8, run_at_round(8, lambda: pause_workers(cluster, DOMAIN_0)))
     assert (second.origins == first.states).all()
-    assert second.audits[-1].seconds < 2.5  # Waiting for the median would take more than 4 s.
+    assert sum(audit.seconds for audit in second.audits[-2:]) < 2.5  # Waiting for the median would take more than 4 s.
 
 
 @simulate

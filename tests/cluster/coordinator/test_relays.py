@@ -55,7 +55,10 @@ async def test_only_the_faulty_worker_of_a_machine_is_hedged(fault, round_index)
     (attempt,) = second.attempts
     assert find_hedged_feeders(spy) == set(attempt.home_batches["worker-0"].tolist())
     assert (second.origins == first.states).all()
-    assert all(audit.used_counts == {audit.tag: 48} for audit in second.audits)
+    *rounds, confirmation = second.audits
+    assert all(audit.used_counts == {audit.tag: 48} for audit in rounds)
+    stored_by_hedges = len(attempt.home_batches["worker-0"]) if round_index == 8 else 0
+    assert confirmation.used_counts == {confirmation.tag: 48 - stored_by_hedges}
 
 
 @simulate
@@ -102,7 +105,12 @@ async def test_machine_loses_its_primaries_only_while_most_of_its_workers_are_sl
             previous = outcome
         return sum(replicas.primary in machine for replicas in leader.placement.values())
 
-    assert await solve_cases(2, delay_replies) == (12 if slow_worker_count == 1 else 0)
+    primary_count = await solve_cases(2, delay_replies)
+    if slow_worker_count > 1:
+        # Each case halves the capacity, so two leave it at MIN_PRIMARY_CAPACITY, on either side by jitter.
+        assert list(leader.membership.domain_capacities.values()) == [pytest.approx(0.25, abs=0.04)]
+        primary_count = primary_count and await solve_cases(1, delay_replies)
+    assert primary_count == (12 if slow_worker_count == 1 else 0)
     assert await solve_cases(16, None) == 12
 
 

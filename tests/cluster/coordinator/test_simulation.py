@@ -87,6 +87,27 @@ async def test_standby_continues_without_a_cold_start(fault, round_index, standb
     assert (third.origins == second.states).all()
 
 
+@pytest.mark.parametrize("has_relays", [False, True])
+@simulate
+async def test_standbys_store_the_node_parts_of_a_worker_that_is_lost_after_finalization(has_relays):
+    cluster, leader, _ = await start_warm_cluster(has_relays=has_relays)
+    second = await leader.solve_case(before_confirmation=lambda: cluster.kill_worker("worker-0"))
+    assert {audit.operation for audit in second.audits if audit.hedged_request_count} == {"CONFIRMSTORAGE"}
+    assert ((await leader.solve_case()).origins == second.states).all()
+
+
+@simulate
+async def test_node_parts_of_another_result_than_the_assembled_one_are_refused(monkeypatch):
+    cluster, leader, _ = await start_warm_cluster()
+
+    async def change_results():
+        monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda *_: ([0.0, 0.0], b"other part"))
+        await cluster.kill_worker("worker-0")
+
+    with pytest.raises(FeederStateLostError, match="another result"):
+        await leader.solve_case(before_confirmation=change_results)
+
+
 @simulate
 async def test_checkpoint_alternative_continues_from_a_copied_state(monkeypatch, tmp_path):
     install_checkpoints(tmp_path, step_interval=2, set_attribute=monkeypatch.setattr)
@@ -113,7 +134,7 @@ async def test_late_replies_are_discarded_and_the_primary_resumes():
     assert any(reason.startswith("stale") for audit in outcome.audits for reason in audit.discarded_counts)
     assert all(audit.used_counts == {audit.tag: 24} for audit in outcome.audits)
     assert all(audit.linearized_counts == {audit.tag.barrier: 24} for audit in outcome.audits if audit.tag.barrier)
-    assert outcome.audits[-1].hedged_request_count == 0
+    assert not any(audit.hedged_request_count for audit in outcome.audits[-2:])
 
 
 @simulate
@@ -138,7 +159,8 @@ async def test_paused_worker_with_the_only_new_warm_starts_is_replaced_from_the_
     started = cluster.loop.time()
     third = await leader.solve_case(before_round=run_at_round(3, lambda: cluster.pause_worker("worker-0", 60)))
     assert (third.origins == np.where(is_paused, first.states, second.states)).all()
-    assert cluster.loop.time() - started < 1.0  # Virtual time. A heartbeat times out after 3 s.
+    lost_seconds = cluster.loop.time() - started - sum(audit.seconds or 0.0 for audit in third.audits)
+    assert lost_seconds < 0.44  # Virtual time. A heartbeat times out after 3 s.
 
 
 @simulate

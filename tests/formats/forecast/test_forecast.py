@@ -290,3 +290,12 @@ def test_stored_table_of_version_1_keeps_its_meaning(table):
         parse_forecast(table, index)
     stored, expected = parse_forecast(table, index, table_version=1), parse_lines("element,p_mw", "bus.2,1.25")
     assert encode_value(stored.transmission) == encode_value(expected.transmission)
+
+
+def test_row_groups_on_several_threads_give_the_same_forecast(monkeypatch):
+    expected, index = encode_value(parse_lines(EXAMPLE)), build_grid()[1]
+    monkeypatch.setattr("tdopf.formats.tables.threads._MIN_ROWS_PER_THREAD", 1)
+    frame = pd.read_csv(io.StringIO(EXAMPLE))
+    assert encode_value(parse_forecast(frame.to_parquet(row_group_size=2), index)) == expected
+    with pytest.raises(InputError, match=r"data row 8 .*: duplicate of data row 2"):
+        parse_forecast(pd.concat([frame, frame[1:2]]).to_parquet(row_group_size=1), index)

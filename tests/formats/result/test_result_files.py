@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.matpower.reader import parse_matpower
 from tdopf.formats.matpower.script import evaluate_case
+from tdopf.formats.result import encoding
 from tdopf.formats.result.decoding import decode_feeder_solution, decode_summary
 from tdopf.formats.result.files import RESULT_FILES, decode_table, read_result_directory, write_result_directory
 from tdopf.formats.result.nodes import NodePartEncoder, encode_node_footer
@@ -122,3 +123,14 @@ def test_exported_matpower_case_is_a_solved_power_flow(solved):
         outflow = branch[branch[:, 0] == number, 13:15].sum(axis=0) + branch[branch[:, 1] == number, 15:17].sum(axis=0)
         demand = [load_mw, load_mvar - shunt_mvar * magnitude**2]
         assert gen[gen[:, 0] == number, 1:3].sum(axis=0) - outflow == pytest.approx(demand, abs=1e-6)
+
+
+@pytest.mark.parametrize("changed_row", [0, 40_000, 99_999])
+def test_a_changed_value_in_any_row_group_is_detected(changed_row, monkeypatch):
+    values, encode_table = np.arange(100_000.0), encoding.encode_table
+    arguments = ["a"], [(values.tobytes(),)], {"p_kw": float}
+    assert decode_table(encoding.encode_feeder_rows(*arguments))["p_kw"].to_pylist() == values.tolist()
+    values[changed_row] += 0.5
+    monkeypatch.setattr(encoding, "encode_table", lambda table: encode_table(table.set_column(1, "p_kw", [values])))
+    with pytest.raises(RuntimeError, match="differs from the verified rows"):
+        encoding.encode_feeder_rows(*arguments)

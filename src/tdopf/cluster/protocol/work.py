@@ -10,7 +10,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.versions import qualify_with_build
 from tdopf.model.arrays import FloatArray, IndexArray
-from tdopf.model.forecast import FeederOverrides
+from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
 from tdopf.model.violations import ViolatedLimits
 from tdopf.results.pipeline import FeederResult
@@ -56,7 +56,7 @@ class DescribeViolations(Struct, frozen=True, tag=True):
 
 
 class Finalize(Struct, frozen=True, tag=True):
-    """Encode, verify and store each feeder's result.
+    """Encode and verify each feeder's result, and start to store its node part. Only a hedge waits for that to end.
 
     A row is the final voltage of the feeder's bus, followed by the reply that the master accepted last. The worker
     refuses unless its own state gave that reply, bit for bit.
@@ -67,14 +67,17 @@ class Finalize(Struct, frozen=True, tag=True):
     stores_nodes: bool = True  # If not, the node voltages are only verified.
 
 
-Task = Prepare | Exchange | DescribeViolations | Finalize
+class ConfirmStorage(Finalize, frozen=True, tag=True):
+    """Reply once the node parts are stored. A worker that has not finalized these very feeders does that first."""
+
+
+Task = Prepare | Exchange | DescribeViolations | Finalize | ConfirmStorage
 
 
 class FeederSetup(Struct, frozen=True, array_like=True):
     key: str
     model: BlobRef
     warm_id: int  # Every replica must start from this very warm start, or their iterates would differ.
-    overrides: FeederOverrides
 
 
 class Step(Struct, frozen=True, array_like=True):
@@ -90,6 +93,7 @@ class History(Struct, frozen=True):
 
     settings: GridSettings
     setups: list[FeederSetup]
+    overrides: OverrideTable
     steps: list[Step]  # The last START, and every step after it.
 
 
@@ -104,8 +108,9 @@ class WorkRequest(Struct, frozen=True, array_like=True):
 
 
 class FinalizedFeeders(Struct, frozen=True):
-    node_parts: BlobRef | None  # The feeders' node parts, concatenated, if they are stored.
-    results: list[FeederResult]
+    feeder_count: int
+    node_parts: BlobRef | None  # The feeders' node parts, concatenated, once a majority has stored them.
+    results: list[FeederResult]  # Empty, like cpu_seconds, if the reply to Finalize had them.
     cpu_seconds: list[float]  # The CPU time that each feeder took in the whole solve.
 
 

@@ -33,7 +33,8 @@ def split_request(request: WorkRequest, feeder_counts: Sequence[int]) -> Iterato
     for start, end in pairwise(accumulate(feeder_counts, initial=0)):
         if history := request.history:
             steps = [replace(step, rows=step.rows[start:end]) for step in history.steps]
-            history = History(history.settings, history.setups[start:end], steps)
+            overrides = history.overrides.select_feeders(np.arange(start, end))
+            history = History(history.settings, history.setups[start:end], overrides, steps)
         indices, rows = request.feeder_indices[start:end], request.rows[start:end]
         yield replace(request, feeder_indices=indices, rows=rows, history=history)
 

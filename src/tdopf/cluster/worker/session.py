@@ -13,6 +13,7 @@ from msgspec import structs
 
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
+    ConfirmStorage,
     DescribeViolations,
     Exchange,
     FeederSetup,
@@ -27,12 +28,14 @@ from tdopf.cluster.protocol.work import (
     wrap_feeder_error,
 )
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.cluster.worker.command_log import CommandLog
 from tdopf.cluster.worker.replicas import ReplicaStore
 from tdopf.cluster.worker.scheduler import Priority, Scheduler, get_request_priority
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray
+from tdopf.model.forecast import FeederOverrides
 from tdopf.model.violations import ViolatedLimits
 from tdopf.results.lifecycle import CompiledFeeder, LoadedFeeder
 from tdopf.results.pipeline import FeederResult
@@ -42,8 +45,7 @@ from tdopf.solver.interface import FeederCommand
 T = TypeVar("T")
 
 _NO_ROWS = np.empty((0, 0))
-# A request's node parts are stored as several blobs, so that each upload overlaps the next feeders' verification. Each
-# blob costs the storage nodes two fsyncs. See journal/machine-loss.md.
+# A request's node parts are stored as several blobs, so that each upload overlaps the next feeders' verification.
 _MAX_BLOBS_PER_REQUEST = 3
 _MIN_FEEDERS_PER_BLOB = 16
 
@@ -51,6 +53,7 @@ _MIN_FEEDERS_PER_BLOB = 16
 @dataclass(slots=True)
 class _FeederState:
     setup: FeederSetup
+    overrides: FeederOverrides
     feeder: LoadedFeeder
     log: CommandLog
     reply: FloatArray  # The reply of state_round.
@@ -89,6 +92,8 @@ class Session:
         self._feeders: dict[int, _FeederState] = {}
         self._inherited: dict[int, _FeederState] = {}  # The previous leader's feeders, until they are set up again.
         self._uploads = BackgroundTasks()
+        # By the feeder indices and rows of a Finalize request: the feeder count and the upload of each of its blobs.
+        self._unconfirmed_uploads: dict[bytes, list[tuple[int, asyncio.Future[BlobRef]]]] = {}
         # Each request builds on the one before it, which may still be waiting for a model. Hedged requests concern
         # other feeders than this worker's own, so they queue separately.
         self._queues: dict[Priority, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -122,10 +127,11 @@ class Session:
                     violations = await self._map_feeders(request, priority, _describe_violations)
                     return WorkReply(request.tag, _NO_ROWS, descriptions=tuple(violations))
                 case Finalize() as task:
-                    uploads = await self._finalize_feeders(request, task, priority)
+                    groups = await self._finalize_feeders(request, task, priority)
                 case _:
                     return WorkReply(request.tag, _NO_ROWS)
-        return WorkReply(request.tag, _NO_ROWS, finalized=tuple(await asyncio.gather(*uploads)))
+        finalized = [structs.replace(group, node_parts=await upload) if upload else group for group, upload in groups]
+        return WorkReply(request.tag, _NO_ROWS, finalized=tuple(finalized))
 
     def get_cpu_seconds(self, round_number: int) -> float:
         own_round, started = self._own_round_start
@@ -160,6 +166,7 @@ class Session:
 
     async def _set_up_feeders(self, request: WorkRequest, history: History, priority: Priority) -> None:
         setups = dict(zip(request.feeder_indices.tolist(), history.setups, strict=True))
+        positions = {index: position for position, index in enumerate(setups)}
         new_indices = [index for index in setups if index not in self._feeders]
 
         def begin_case(index: int, model: CompiledFeeder) -> None:
@@ -167,17 +174,22 @@ class Session:
             if index in self._feeders:
                 return
             setup, inherited = setups[index], self._inherited.pop(index, None)
-            if inherited and inherited.feeder.model is model and encode_value(inherited.setup) == encode_value(setup):
+            overrides = history.overrides[positions[index]]
+            if (
+                inherited
+                and inherited.feeder.model is model
+                and encode_value((inherited.setup, inherited.overrides)) == encode_value((setup, overrides))
+            ):
                 inherited.log.rewind()
                 self._feeders[index] = replace(inherited, reply=_NO_ROWS, state_round=0)
                 return
             warm_start = self._replicas.get_warm_start(setup.key, setup.warm_id)
             feeder = LoadedFeeder(model)
             try:
-                feeder.begin_case(setup.overrides, history.settings, warm_start)
+                feeder.begin_case(overrides, history.settings, warm_start)
             except Exception as error:
                 raise wrap_feeder_error(feeder.name, error) from error
-            self._feeders[index] = _FeederState(setup, feeder, CommandLog(feeder.solver), _NO_ROWS)
+            self._feeders[index] = _FeederState(setup, overrides, feeder, CommandLog(feeder.solver), _NO_ROWS)
 
         self.check_open()
         models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)
@@ -228,21 +240,28 @@ class Session:
 
     async def _finalize_feeders(
         self, request: WorkRequest, task: Finalize, priority: Priority
-    ) -> list[asyncio.Future[FinalizedFeeders]]:
-        """Verify the feeders in consecutive groups, and return each group's running upload."""
-
-        async def upload_outputs(outputs: list[tuple[FeederResult, bytes, float]]) -> FinalizedFeeders:
-            results, node_parts, cpu_seconds = zip(*outputs, strict=True)
-            blob = await self._blobs.sharded.put(b"".join(node_parts), self.tag.case_id) if task.stores_nodes else None
-            return FinalizedFeeders(blob, list(results), list(cpu_seconds))
-
-        feeder_count, uploads = len(request.feeder_indices), []
+    ) -> list[tuple[FinalizedFeeders, asyncio.Future[BlobRef] | None]]:
+        """Verify the feeders in consecutive groups. Return each group, with the upload that the reply must wait for."""
+        key, is_confirmation = encode_value((request.feeder_indices, request.rows)), isinstance(task, ConfirmStorage)
+        if is_confirmation and (uploads := self._unconfirmed_uploads.pop(key, None)):
+            return [(FinalizedFeeders(count, None, [], []), upload) for count, upload in uploads]
+        feeder_count, groups, unconfirmed = len(request.feeder_indices), [], []
         blob_count = min(max(feeder_count // _MIN_FEEDERS_PER_BLOB, 1), _MAX_BLOBS_PER_REQUEST)
         for group in np.array_split(np.arange(feeder_count), blob_count):
             part = structs.replace(request, feeder_indices=request.feeder_indices[group], rows=request.rows[group])
             outputs = await self._map_feeders(part, priority, partial(self._finalize_feeder, task))
-            uploads.append(self._uploads.start(upload_outputs(outputs), log_failure=False))
-        return uploads
+            results, node_parts, cpu_seconds = zip(*outputs, strict=True)
+            upload = None
+            if task.stores_nodes:
+                storing = self._blobs.sharded.put(b"".join(node_parts), self.tag.case_id)
+                upload = self._uploads.start(storing, log_failure=False)
+                if not (is_confirmation or request.is_hedge):
+                    unconfirmed.append((len(group), upload))
+                    upload = None
+            groups.append((FinalizedFeeders(len(group), None, list(results), list(cpu_seconds)), upload))
+        if unconfirmed:
+            self._unconfirmed_uploads[key] = unconfirmed
+        return groups
 
     def _finalize_feeder(
         self, task: Finalize, state: _FeederState, row: FloatArray

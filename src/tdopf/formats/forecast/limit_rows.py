@@ -76,13 +76,14 @@ def _check_row(row: LimitRow, *, is_wildcard: bool) -> Iterator[str]:
             yield from check_limit_cell(name, value, class_name)
 
 
-def has_named_rows(overrides: FeederOverrides) -> bool:
-    return not all(row.is_class for row in overrides.limit_rows)
+def has_named_rows(limit_rows: tuple[LimitRow, ...]) -> bool:
+    return not all(row.is_class for row in limit_rows)
 
 
 def list_unchecked_overrides(forecast: Forecast) -> dict[int, FeederOverrides]:
     """Return the overrides that ``check_limit_rows`` must see, by feeder index."""
-    return {index: each for index, each in enumerate(forecast.feeders) if each.limit_rows and has_named_rows(each)}
+    feeders = forecast.feeders
+    return {index: feeders[index] for index, rows in sorted(feeders.limit_rows.items()) if has_named_rows(rows)}
 
 
 def check_limit_rows(feeder: Feeder, overrides: FeederOverrides, settings: GridSettings) -> list[str]:

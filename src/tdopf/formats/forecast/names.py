@@ -1,15 +1,16 @@
 """Resolution of a table's ``feeder`` and ``element`` columns to the targets of a ``GridIndex``."""
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import accumulate
 
 import numpy as np
 import pyarrow as pa
 
 from tdopf.formats.tables.arrow_arrays import get_string_buffers
 from tdopf.formats.tables.problems import ProblemList
+from tdopf.formats.tables.threads import map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import IndexArray, IntegerArray
 from tdopf.model.element_index import GridIndex
@@ -18,7 +19,6 @@ from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_
 from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
 
 _BATCH_ROW_COUNT = 1 << 18
-_THREAD_COUNT = 8
 _QUOTED_LENGTH = 100
 
 
@@ -33,8 +33,8 @@ class ResolvedRows:
     owner: IndexArray  # Per row; NOT_FOUND for an unknown feeder.
     target: IndexArray  # Per row; NOT_FOUND for an unknown element. For feeder "*", one of the matching targets.
     own_row: IndexArray  # Per target: the row that names it under its own feeder, or NOT_FOUND.
-    wildcard_row: IndexArray  # Per target: the row that names it under feeder "*", or NOT_FOUND.
-    first_row: IndexArray  # Per row: the first row with the same names.
+    wildcard_row: IndexArray  # Per target: the row that names it under feeder "*". Empty without such rows.
+    first_row: IndexArray  # Per row: the first row with the same names. Empty if no two rows can have the same.
     extracted_rows: IntegerArray = field(default_factory=lambda: np.empty(0, np.int64))  # See limit_rows.
 
     def describe_row(self, row: int) -> str:
@@ -42,29 +42,28 @@ class ResolvedRows:
 
 
 @compile_cached(nogil=True)
-def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, IndexArray]:
-    own_row, first_row = np.full(target_count, NOT_FOUND, np.int32), np.empty(len(target), np.int32)
-    for row in range(len(target)):
-        first_row[row] = row
+def _invert_targets(target: IndexArray, target_count: int) -> tuple[IndexArray, bool]:
+    """Return the first row of each target, and whether any target has a second one."""
+    own_row, has_duplicates = np.full(target_count, NOT_FOUND, np.int32), False
+    for row in range(len(target) - 1, -1, -1):
         if target[row] != NOT_FOUND:
-            if own_row[target[row]] == NOT_FOUND:
-                own_row[target[row]] = row
-            else:
-                first_row[row] = own_row[target[row]]
-    return own_row, first_row
+            has_duplicates |= own_row[target[row]] != NOT_FOUND
+            own_row[target[row]] = row
+    return own_row, has_duplicates
 
 
 def load_resolution_kernels() -> None:
     _invert_targets(np.empty(0, np.int32), 0)
 
 
-def _hash_cells(cells: pa.Array) -> HashArray:
-    """Hash text cells, a null as an empty string. A dictionary's entries are hashed once."""
+def _hash_cells(cells: pa.Array, convert_hashes: Callable[[HashArray], np.ndarray] = np.asarray) -> np.ndarray:
+    """Hash text cells, a null as an empty string. A dictionary's entries are hashed and converted once."""
     if not pa.types.is_dictionary(cells.type) or len(cells.dictionary) > len(cells):
         cells = cells.cast(pa.string())
-        return hash_strings(*get_string_buffers(cells.fill_null("") if cells.null_count else cells))
-    hashes = _hash_cells(pa.concat_arrays([cells.dictionary, pa.array([""])]))
-    return hashes.take(cells.indices.cast(pa.int64()).fill_null(len(cells.dictionary)).to_numpy())
+        return convert_hashes(hash_strings(*get_string_buffers(cells.fill_null("") if cells.null_count else cells)))
+    entries = _hash_cells(pa.concat_arrays([cells.dictionary, pa.array([""])]), convert_hashes)
+    indices = cells.indices.cast(pa.int32())
+    return entries.take((indices.fill_null(len(cells.dictionary)) if indices.null_count else indices).to_numpy())
 
 
 def _normalize_names(cells: pa.Array, resolve_alias: Callable[[str], str] = str) -> pa.Array:
@@ -88,7 +87,7 @@ def _create_alias_resolver(header: GridHeader) -> Callable[[str], str]:
 
 
 def _find_targets(index: GridIndex, feeders: pa.Array, elements: pa.Array) -> tuple[np.ndarray, ...]:
-    owner, element_hashes = index.owners.find_entries(_hash_cells(feeders)), _hash_cells(elements)
+    owner, element_hashes = _hash_cells(feeders, index.owners.find_entries), _hash_cells(elements)
     return owner, index.targets.find_entries(element_hashes, owner), element_hashes
 
 
@@ -108,12 +107,17 @@ def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
         owner[start : start + len(batch)], target[start : start + len(batch)] = owners, targets
         return hashes[owners == wildcard_owner]
 
-    batches = names.to_batches(_BATCH_ROW_COUNT)
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        batch_hashes = executor.map(resolve_batch, batches, np.cumsum([0, *map(len, batches)]))
-    wildcard_hashes = np.concatenate([np.empty(0, np.uint64), *batch_hashes])
-    own_row, first_row = _invert_targets(target, len(index.target_kind))
-    wildcard_row = np.full(len(own_row), NOT_FOUND, np.int32)
+    def resolve_slice(rows: slice) -> HashArray:
+        batches = names[rows].to_batches(_BATCH_ROW_COUNT)
+        starts = accumulate(map(len, batches), initial=rows.start)
+        return np.concatenate([np.empty(0, np.uint64), *map(resolve_batch, batches, starts)])
+
+    wildcard_hashes = np.concatenate(map_slices(resolve_slice, len(table)))
+    own_row, has_duplicates = _invert_targets(target, len(index.target_kind))
+    first_row = np.empty(0, np.int32)
+    if has_duplicates or len(wildcard_hashes):
+        first_row = np.where(target == NOT_FOUND, np.arange(len(target), dtype=np.int32), own_row[target])
+    wildcard_row = np.full(len(own_row) if len(wildcard_hashes) else 0, NOT_FOUND, np.int32)
     if len(wildcard_hashes):
         rows, wildcards = np.flatnonzero(owner == wildcard_owner), build_name_table(wildcard_hashes)
         first_row[rows] = rows[wildcards.find_entries(wildcard_hashes)]
@@ -144,6 +148,6 @@ def check_names(rows: ResolvedRows, index: GridIndex, problems: ProblemList) -> 
         lambda row: f"{rows.describe_row(row)}: {explanations.get(int(rows.owner[row]), default)}",
     )
     problems.add_where(
-        rows.first_row != np.arange(len(rows.target), dtype=np.int32),
+        rows.first_row != np.arange(len(rows.first_row), dtype=np.int32),
         lambda row: f"{rows.describe_row(row)}: duplicate of data row {rows.first_row[row] + 1}",
     )

@@ -4,6 +4,7 @@ import hashlib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -25,21 +26,22 @@ from tdopf.formats.forecast.rules import (
     VALUE_COLUMNS,
     check_bus_voltage_limits,
     check_cells,
-    check_element_values,
+    check_feeder_values,
     check_generator_capability,
+    check_rating_scales,
     check_restored_elements,
     find_representative_rows,
 )
 from tdopf.formats.forecast.versions import TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
+from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
-from tdopf.model.feeder_limits import LimitRow
 from tdopf.model.forecast import (
-    FeederOverrides,
     Forecast,
+    OverrideTable,
     apply_transmission_overrides,
     list_connected_buses,
     override_values,
@@ -47,11 +49,11 @@ from tdopf.model.forecast import (
 from tdopf.model.grid import Grid
 from tdopf.model.islands import resolve_islands, shut_down_unloaded_islands
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
+from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_packing_kernels, pack_slices
 from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
 
-_THREAD_COUNT = 8
 _LISTED_NAME_COUNT = 8
 _NAME_COLUMNS = (Column("feeder"), Column("element", required=True))
 _VALUE_COLUMNS_BY_VERSION = {
@@ -96,11 +98,11 @@ def parse_forecast(
     The caller must still pass each of ``list_unchecked_overrides`` to ``check_limit_rows``.
     """
     header = index.header
-    pa.set_cpu_count(_THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
+    pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
     table = parse_table(data, source, [*_NAME_COLUMNS, *_VALUE_COLUMNS_BY_VERSION[table_version]])
     warnings = list(table.warnings)
-    values, limit_rows = _resolve_values(table.data, index, source, warnings)
-    network, feeders = _override_network(values, index, source), _split_by_feeder(values, limit_rows, index)
+    values, feeders = _resolve_values(table.data, index, source, warnings)
+    network = _override_network(values, index, source)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
     if "in_service" in values:
         feeder_buses = list_connected_buses(header, feeders)
@@ -110,41 +112,52 @@ def parse_forecast(
     forecast = Forecast(network, feeders, warnings=tuple(warnings))
     if "measured_p_mw" not in values:
         return forecast
-    measured_mw = values["measured_p_mw"][index.list_generator_targets()]
+    measured_mw = values["measured_p_mw"][index.list_generator_targets() - index.transmission_start]
     return apply_ramp_limits(replace(forecast, measured_mw=measured_mw), header, measured_mw)
 
 
-def _describe_feeder_outages(names: tuple[str, ...], feeders: tuple[FeederOverrides, ...]) -> list[str]:
-    names = tuple(name for name, overrides in zip(names, feeders, strict=True) if not overrides.in_service)
+def _describe_feeder_outages(names: tuple[str, ...], feeders: OverrideTable) -> list[str]:
+    names = tuple(compress(names, ~feeders.get_service_flags()))
     listed = ", ".join(names[:_LISTED_NAME_COUNT] + ("...",) * (len(names) > _LISTED_NAME_COUNT))
     return [f"{len(names)} feeders are out of service, and their load is not served: {listed}"] if names else []
 
 
 def _resolve_values(
     table: pa.Table, index: GridIndex, source: str, warnings: list[str]
-) -> tuple[dict[str, FloatArray], dict[int, tuple[LimitRow, ...]]]:
-    """Return each column's value per target of ``index``, and the limit rows by feeder index."""
+) -> tuple[dict[str, FloatArray], OverrideTable]:
+    """Return each column's value per target of the transmission network, and the feeders' overrides."""
     problems = ProblemList(source)
     names = [name for name in VALUE_COLUMNS if name in table.column_names and table[name].null_count < len(table)]
     with ThreadPoolExecutor(1) as executor:
         resolution = executor.submit(resolve_rows, table, index)
         cells, rows = _convert_cells(table.select(names)), resolution.result()
-        rows, limit_rows = extract_limit_rows(names, cells, rows, index, problems)
-        gathering = executor.submit(_gather_values, names, cells, rows, index)
-        check_names(rows, index, problems)
-        check_cells(names, cells, rows, index, problems)
+    rows, limit_rows = extract_limit_rows(names, cells, rows, index, problems)
+    representatives = find_representative_rows(cells, rows.target, index.target_kind)
+    check_names(rows, index, problems)
+    check_cells(names, cells, rows, representatives, index, problems)
     problems.raise_if_any()
 
-    values, selected_rows = gathering.result()
-    warnings += [f"{source}: {text}" for text in check_element_values(values, selected_rows, rows, index, problems)]
+    feeder_rows = [row for row in representatives if rows.target[row] < index.transmission_start]
+    feeder_columns = [name for k, name in enumerate(names) if not np.isnan(cells[feeder_rows, k]).all()]
+    targets = range(len(index.target_kind))
+    gather_values = partial(_gather_values, names, cells, rows, index)
+    feeder_values, selected_rows = gather_values(feeder_columns, targets[: index.transmission_start])
+    warnings += [
+        f"{source}: {text}" for text in check_feeder_values(feeder_values, selected_rows, rows, index, problems)
+    ]
+    values, selected_rows = gather_values(names, targets[index.transmission_start :])
+    if "rating_scale" in values:
+        check_rating_scales(values["rating_scale"], selected_rows["rating"], rows, index, problems)
     problems.raise_if_any()
-    return values, limit_rows
+    columns = {
+        name: _pack_column(name, feeder_values[name], index) for name in _FEEDER_SECTIONS if name in feeder_values
+    }
+    return values, OverrideTable(len(index.sections), columns, limit_rows)
 
 
 def _override_network(values: dict[str, FloatArray], index: GridIndex, source: str) -> TransmissionNetwork:
     header, problems = index.header, ProblemList(source)
-    transmission_values = {name: column[index.transmission_start :] for name, column in values.items()}
-    network = apply_transmission_overrides(header.transmission, transmission_values)
+    network = apply_transmission_overrides(header.transmission, values)
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)
@@ -166,77 +179,71 @@ def _copy_cells(values: FloatArray, validity: np.ndarray, offset: int, cells: Fl
 def _gather_cells(
     cells: FloatArray,
     columns: IntegerArray,
+    copied_columns: IntegerArray,
     candidates: tuple[IndexArray, IndexArray, IndexArray],
+    first_target: int,
     selected_row: IndexArray,
     values: FloatArray,
-    part: int,
+    part: slice,
 ) -> None:
-    """For one part of the targets, select the most specific row with a value in ``columns``, and copy those cells."""
+    """For ``part`` of the targets, select the most specific row with a value in ``columns``, and copy its cells."""
     own_row, wildcard_row, class_target = candidates
-    for k in range(len(own_row) * part // _THREAD_COUNT, len(own_row) * (part + 1) // _THREAD_COUNT):
+    for k in range(part.start, part.stop):
         selected = NOT_FOUND
         for level in range(4):
-            target = k if level < 2 else class_target[k]
-            row = wildcard_row[target] if level % 2 else own_row[target]
+            target = first_target + k if level < 2 else class_target[first_target + k]
+            row = own_row[target] if level % 2 == 0 else wildcard_row[target] if len(wildcard_row) else NOT_FOUND
             if row != NOT_FOUND:
                 for position in range(len(columns)):
                     selected = selected if np.isnan(cells[row, columns[position]]) else row
                 if selected != NOT_FOUND:
                     break
         selected_row[k] = selected
-        for position in range(len(columns)):
-            values[position, k] = np.nan if selected == NOT_FOUND else cells[selected, columns[position]]
+        for position in range(len(copied_columns)):
+            values[position, k] = np.nan if selected == NOT_FOUND else cells[selected, copied_columns[position]]
 
 
 def _convert_cells(table: pa.Table) -> FloatArray:
     """Return [row, column], with NaN for null. Gathering a row in any order then costs one cache miss."""
     cells = np.empty(table.shape)
-    for column_index, column in enumerate(table.columns):
-        start = 0
-        for chunk in filter(len, column.cast(pa.float64()).chunks):
-            validity, values = (memoryview(buffer or b"").toreadonly() for buffer in chunk.buffers())
-            arrays = np.frombuffer(values, float, chunk.offset + len(chunk)), np.frombuffer(validity, np.uint8)
-            _copy_cells(*arrays, chunk.offset, cells[start : start + len(chunk)], column_index)
-            start += len(chunk)
+
+    def convert_slice(rows: slice) -> None:
+        for column_index, column in enumerate(table[rows].columns):
+            start = rows.start
+            for chunk in filter(len, column.cast(pa.float64()).chunks):
+                validity, values = (memoryview(buffer or b"").toreadonly() for buffer in chunk.buffers())
+                arrays = np.frombuffer(values, float, chunk.offset + len(chunk)), np.frombuffer(validity, np.uint8)
+                _copy_cells(*arrays, chunk.offset, cells[start : start + len(chunk)], column_index)
+                start += len(chunk)
+
+    map_slices(convert_slice, len(cells))
     return cells
 
 
 def _gather_values(
-    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex
+    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex, used_names: list[str], targets: range
 ) -> tuple[dict[str, FloatArray], dict[str, IndexArray]]:
-    """Return each column's value per target, and each column group's row per target."""
-    values, selected_rows = {}, {}
-    candidates, target_count, tasks = (rows.own_row, rows.wildcard_row, index.class_target), len(rows.own_row), []
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        for group in dict.fromkeys(VALUE_COLUMNS[name].group for name in names):
-            columns = np.flatnonzero([VALUE_COLUMNS[name].group == group for name in names])
-            selected_rows[group], gathered = np.empty(target_count, np.int32), np.empty((len(columns), target_count))
-            gather_part = partial(_gather_cells, cells, columns, candidates, selected_rows[group], gathered)
-            tasks += [executor.submit(gather_part, part) for part in range(_THREAD_COUNT)]
-            values.update({names[column]: gathered[position] for position, column in enumerate(columns)})
-    for task in tasks:
-        task.result()
+    """Return, for each of ``targets``, its value in each column of ``used_names`` and its row in each column group."""
+    values: dict[str, FloatArray] = {}
+    selected_rows, candidates = {}, (rows.own_row, rows.wildcard_row, index.class_target)
+    for group in dict.fromkeys(VALUE_COLUMNS[name].group for name in used_names):
+        columns = np.flatnonzero([VALUE_COLUMNS[name].group == group for name in names])
+        copied = columns[[names[column] in used_names for column in columns]]
+        selected_rows[group], gathered = np.empty(len(targets), np.int32), np.empty((len(copied), len(targets)))
+        arguments = cells, columns, copied, candidates, targets.start, selected_rows[group], gathered
+        map_slices(partial(_gather_cells, *arguments), len(targets))
+        values.update(zip([names[column] for column in copied], gathered, strict=True))
     if "cost_per_mwh" in values:  # An offer without a quadratic term is linear.
         zeros = np.where(np.isnan(values["cost_per_mwh"]), np.nan, 0.0)
         values["cost_per_mw2h"] = override_values(zeros, values.get("cost_per_mw2h"))
     return values, selected_rows
 
 
-def _split_by_feeder(
-    values: dict[str, FloatArray], limit_rows: dict[int, tuple[LimitRow, ...]], index: GridIndex
-) -> tuple[FeederOverrides, ...]:
-    used = [
-        (name, *sections)
-        for name, sections in _FEEDER_SECTIONS.items()
-        if name in values and not np.isnan(values[name][: index.transmission_start]).all()
-    ]
-    return tuple(
-        FeederOverrides(
-            {name: values[name][starts[first] : starts[last + 1]] for name, first, last in used},
-            limit_rows.get(feeder, ()),
-        )
-        for feeder, starts in enumerate(index.sections.tolist())
-    )
+def _pack_column(name: str, values: FloatArray, index: GridIndex) -> PackedArrays:
+    first, last = _FEEDER_SECTIONS[name]
+    starts, ends = index.sections[:, first], index.sections[:, last + 1]
+    parts = map_slices(lambda part: pack_slices(values, starts[part], ends[part]), len(starts), (ends - starts).sum())
+    return concatenate_packed(parts)
 
 
 def load_forecast_kernels() -> None:
@@ -244,7 +251,8 @@ def load_forecast_kernels() -> None:
     hashes = hash_names(np.empty(0, "S1"))
     build_name_table(hashes).find_entries(hashes)
     load_resolution_kernels()
+    load_packing_kernels()
     cells, columns = _convert_cells(pa.table({"scale": [1.0]})), np.zeros(1, np.int64)
     rows = np.zeros(1, np.int32)
-    _gather_cells(cells, columns, (rows, rows, rows), rows, cells, 0)
+    _gather_cells(cells, columns, columns, (rows, rows, rows), 0, rows, cells, slice(0, 1))
     find_representative_rows(cells, np.zeros(1, np.int32), np.zeros(1, np.uint8))

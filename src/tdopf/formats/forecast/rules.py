@@ -9,6 +9,7 @@ import numpy as np
 from tdopf.formats.forecast.names import ResolvedRows
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import ColumnKind
+from tdopf.formats.tables.threads import map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
@@ -67,7 +68,12 @@ VALUE_COLUMNS = {
 
 
 def check_cells(
-    names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex, problems: ProblemList
+    names: list[str],
+    cells: FloatArray,
+    rows: ResolvedRows,
+    representatives: list[int],
+    index: GridIndex,
+    problems: ProblemList,
 ) -> None:
     """Check each row by itself. ``cells`` is [row, column] for the columns ``names``, with NaN for an empty cell."""
 
@@ -77,25 +83,31 @@ def check_cells(
     def describe_problem(row: int, template: str) -> str:
         return f"{rows.describe_row(row)}: " + template.format(**dict(zip(names, cells[row], strict=True)))
 
-    representatives = find_representative_rows(cells, rows.target, index.target_kind)
     if any(is_invalid.any() for is_invalid, _ in apply_rules(representatives)):
         for is_invalid, template in apply_rules(slice(None)):
             problems.add_where(is_invalid & (rows.target != NOT_FOUND), describe_problem, template)
 
 
-@compile_cached(nogil=True)
 def find_representative_rows(cells: FloatArray, target: IndexArray, target_kind: np.ndarray) -> list[int]:
-    """Return one row for each combination of the properties that ``_apply_rules`` may depend on.
+    """Return at least one row for each combination of the properties that ``_apply_rules`` may depend on.
 
     Those are the kind of target, and whether each cell is empty, negative, zero, positive or too large.
     """
-    kinds = target_kind[target]
+
+    def search_slice(rows: slice) -> list[int]:
+        return [rows.start + row for row in _find_distinct_signatures(cells[rows], target[rows], target_kind)]
+
+    return [row for rows in map_slices(search_slice, len(target)) for row in rows]
+
+
+@compile_cached(nogil=True)
+def _find_distinct_signatures(cells: FloatArray, target: IndexArray, target_kind: np.ndarray) -> list[int]:
     representatives, previous = [], -1
     signatures = {previous}
     for row in range(len(target)):
         if target[row] == NOT_FOUND:
             continue
-        signature = int(np.int64(kinds[row]))
+        signature = int(np.int64(target_kind[target[row]]))
         for column in range(cells.shape[1]):
             value = cells[row, column]
             signature = signature * 8 + (value <= 0) + 2 * (value >= 0) + 4 * (abs(value) > _MAX_MAGNITUDE)
@@ -156,14 +168,14 @@ def round_settings(setting: FloatArray, device_range: FloatArray) -> FloatArray:
     return np.where(np.abs(setting - whole) <= _POSITION_TOLERANCE * step, whole, np.nan)
 
 
-def check_element_values(
+def check_feeder_values(
     values: dict[str, FloatArray],
     selected_rows: dict[str, IndexArray],
     rows: ResolvedRows,
     index: GridIndex,
     problems: ProblemList,
 ) -> list[str]:
-    """Check ``values``, which are per target, against each element's own range, and return the warnings.
+    """Check ``values``, which are per target of the feeders, against each element's own range, and return the warnings.
 
     It rounds ``setting`` and clamps ``stored_kwh`` in place.
     """
@@ -196,15 +208,21 @@ def check_element_values(
         (is_changed | (margin > index.voltage_margin_pu)) & (lowest + 2 * margin >= highest),
         lambda k: f"feeder {feeder_names[k]}: {describe_empty_band(*bands[k])}",
     )
-    if "rating_scale" in values:
-        branches = index.list_branch_targets()
-        branch_rows = selected_rows["rating"][branches]
-        is_named = ~np.isnan(values["rating_scale"][branches]) & (rows.target[branch_rows] == branches)
-        problems.add_where(
-            is_named & np.isinf(index.header.transmission.branches.rating_mva),
-            lambda k: f"{rows.describe_row(int(branch_rows[k]))}: the branch has no rating to scale; give rating_mva",
-        )
     return warnings
+
+
+def check_rating_scales(
+    rating_scale: FloatArray, selected_row: IndexArray, rows: ResolvedRows, index: GridIndex, problems: ProblemList
+) -> None:
+    """Check that each named branch has a rating. The first two arguments are per target of the transmission network."""
+    branches = index.list_branch_targets()
+    positions = branches - index.transmission_start
+    branch_rows = selected_row[positions]
+    is_named = ~np.isnan(rating_scale[positions]) & (rows.target[branch_rows] == branches)
+    problems.add_where(
+        is_named & np.isinf(index.header.transmission.branches.rating_mva),
+        lambda k: f"{rows.describe_row(int(branch_rows[k]))}: the branch has no rating to scale; give rating_mva",
+    )
 
 
 def _clamp_stored_energy(

@@ -8,6 +8,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from tdopf.formats.tables.cells import replace_nan
+from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.model.errors import InputError
 
 MAX_ROW_COUNT = 50_000_000
@@ -26,12 +28,14 @@ class ParquetInput:
     def __init__(self, data: bytes, source: str) -> None:
         self._source = source
         # Never call metadata.row_group(...).column(...): PyArrow aborts the process if that metadata is corrupt.
-        self._open_file = partial(pq.ParquetFile, pa.BufferReader(copy_to_arrow(data)), page_checksum_verification=True)
+        self._open_file = partial(
+            pq.ParquetFile, copy_to_arrow(data), pre_buffer=False, page_checksum_verification=True
+        )
         self._file = self._open_file()
         self.schema = self._file.schema_arrow
 
     def read_columns(self, names: Sequence[str]) -> pa.Table:
-        """Decode the columns ``names``. Text may be dictionary-encoded."""
+        """Decode the columns ``names``. NaN becomes null, and text may be dictionary-encoded."""
         if (row_count := self._file.metadata.num_rows) > MAX_ROW_COUNT:
             raise InputError(f"{self._source}: {row_count} rows exceed the limit of {MAX_ROW_COUNT} rows")
         for name in names:
@@ -40,9 +44,7 @@ class ParquetInput:
                 raise InputError(
                     f"{self._source}: the column {name!r} has type {column_type}; expected one value per row"
                 )
-        table = self._decode_columns(names)
-        table.validate(full=True)  # Kernels index the buffers directly.
-        return table
+        return self._decode_columns(names)
 
     def _decode_columns(self, names: Sequence[str]) -> pa.Table:
         """Decode repetitive text as a dictionary, five times faster. Other text would be nine times slower."""
@@ -51,5 +53,18 @@ class ParquetInput:
             text_names = [field.name for field in sample.schema if field.type in (pa.string(), pa.large_string())]
             repetitive = [name for name in text_names if len(pc.unique(sample[name])) <= _SAMPLE_ROW_COUNT / 2]
             with suppress(OSError):  # PyArrow cannot decode the delta encodings as a dictionary.
-                return self._open_file(read_dictionary=repetitive).read(names)
-        return self._file.read(names)
+                return self._read_row_groups(names, repetitive)
+        return self._read_row_groups(names, [])
+
+    def _read_row_groups(self, names: Sequence[str], dictionary_names: list[str]) -> pa.Table:
+        """Arrow's own threads take a column each, which leaves most of them idle in a narrow table."""
+        metadata = self._file.metadata
+        groups = range(metadata.num_row_groups)
+
+        def read_slice(part: slice) -> pa.Table:
+            file = self._open_file(metadata=metadata, read_dictionary=dictionary_names)
+            table = file.read_row_groups(groups[part], names, use_threads=len(groups) < THREAD_COUNT)
+            table.validate(full=True)  # Kernels index the buffers directly.
+            return pa.Table.from_arrays(list(map(replace_nan, table.columns)), table.column_names)
+
+        return pa.concat_tables(map_slices(read_slice, len(groups), metadata.num_rows))

@@ -27,7 +27,6 @@ from tdopf.formats.tables.cells import (
     convert_numbers,
     convert_text,
     find_decimal_mark,
-    replace_nan,
     trim_text,
 )
 from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
@@ -126,7 +125,7 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> tuple[
     header = file.schema.names
     matched = _match_header(header, source, columns)
     cells = file.read_columns([header[position] for position in matched])
-    return pa.table(list(map(replace_nan, cells.columns)), [column.name for column in matched.values()]), header
+    return pa.table(cells.columns, [column.name for column in matched.values()]), header
 
 
 def _read_csv(

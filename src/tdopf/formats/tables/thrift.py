@@ -63,7 +63,7 @@ def fill_integers(encoded: bytes, values: Sequence[int]) -> bytes:
     return _fill_integers(np.frombuffer(encoded, np.uint8), np.array(values, np.int64)).tobytes()
 
 
-@compile_cached(boundscheck=True)
+@compile_cached(boundscheck=True, nogil=True)
 def _fill_integers(encoded: np.ndarray, values: np.ndarray) -> np.ndarray:
     output, length, run_length, filled_count = np.empty(len(encoded), np.uint8), 0, 0, 0
     for byte in encoded:

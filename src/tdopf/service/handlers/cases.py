@@ -26,12 +26,11 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
-from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
-from tdopf.service.leader_validation import validate_on_leader
+from tdopf.service.leader_validation import ingest_priority_table
 from tdopf.service.limits import iterate_body
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
@@ -277,9 +276,4 @@ async def _validate_and_store(
         if get_work_class() is not WorkClass.PRIORITY:
             warnings = await gateway.inputs.validate_table(grid, table, file_name)
             return await gateway.table_writer.write_table(table), warnings
-        storing = asyncio.create_task(gateway.context.blobs.put(table))
-        try:
-            warnings = await validate_on_leader(gateway.context, gateway.inputs, grid, table, file_name)
-            return await storing, warnings
-        finally:
-            await cancel_tasks([storing])
+        return await ingest_priority_table(gateway.context, gateway.inputs, grid, table, file_name)

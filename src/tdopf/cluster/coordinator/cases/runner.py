@@ -16,15 +16,15 @@ from tdopf.cluster.catalog.errors import (
     LeadershipLostError,
     MetadataBehindError,
 )
-from tdopf.cluster.catalog.manifests import ResultManifest
+from tdopf.cluster.catalog.manifests import ResultManifest, StoredFile
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
-from tdopf.cluster.coordinator.cases.result_storage import store_files
+from tdopf.cluster.coordinator.cases.result_storage import lay_out_nodes, store_files
 from tdopf.cluster.coordinator.replication.placement import update_costs
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
-from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch
+from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, collect_results
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
@@ -35,13 +35,14 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
 from tdopf.formats.codec import encode_value
 from tdopf.formats.forecast.initial_state import InitialState
-from tdopf.formats.result.files import SUMMARY_FILE
+from tdopf.formats.result.files import NODES_FILE, SUMMARY_FILE
 from tdopf.formats.result.violations import count_violations, encode_violations
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast
 from tdopf.model.forecast_time import format_time
 from tdopf.results.lifecycle import Case, CaseIdentity, create_case
+from tdopf.results.pipeline import AssembledResult, TransmissionResult
 from tdopf.solver.interface import FeederStateLostError, InfeasibleError, IterationReport, MasterResult, SolveError
 
 logger = logging.getLogger(__name__)
@@ -104,7 +105,7 @@ class CaseRunner:
             self._progress.mark_finished()
 
     async def _run_phases(self) -> None:
-        case, progress, blobs = self._case, self._progress, self._services.blobs
+        case, progress = self._case, self._progress
         await self._services.priority.pause_case(case)
         model, loaded, warm_state, (state_ref, initial_state) = await asyncio.gather(
             self._inputs.load_model(case.model),
@@ -123,15 +124,23 @@ class CaseRunner:
             progress.start_phase("solve")
             with self._owner.hold_placement():
                 master = await self._solve_case(prepared, warm_state, pool)
+                feeder_seconds = sum(audit.seconds or 0.0 for attempt in pool.attempts for audit in attempt.audits)
                 progress.start_phase("verify")
                 task = Finalize(
                     prepared.forecast.transmission.base_mva,
                     keeps_warm_start=case.kind is CaseKind.FORECAST,
                     stores_nodes=not case.nodes_expired,
                 )
+                bus_voltage_pu = prepared.get_bus_voltages(master)
                 batches, transmission = await asyncio.gather(
-                    pool.finalize_feeders(task, prepared.get_bus_voltages(master)),
+                    pool.finalize_feeders(task, bus_voltage_pu),
                     asyncio.to_thread(prepared.finalize_transmission, master),
+                )
+                progress.start_phase("assemble")
+                stored_batches, (assembled, files, footer), warm_state_ref = await asyncio.gather(
+                    pool.confirm_storage(task, bus_voltage_pu, batches),
+                    self._assemble_and_store(prepared, master, transmission, batches, state_ref),
+                    self._store_warm_state(model, warm_state, master, batches),
                 )
             self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
             self._services.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
@@ -141,25 +150,26 @@ class CaseRunner:
                 self._services.membership.demote_faulty_workers(self._worker_errors.faulty_workers, demotion_seconds)
             self._services.audit_log.append_rounds([audit for attempt in pool.attempts for audit in attempt.audits])
 
-        progress.start_phase("assemble")
-        results = {
-            index: result
-            for batch in batches
-            for index, result in zip(batch.feeder_indices, batch.feeders.results, strict=True)
-        }
-        ordered_results = [results[index] for index in range(len(model.blobs))]
-        assemble = partial(
-            prepared.assemble_result, master, transmission, ordered_results, progress.phase_seconds["solve"]
-        )
-        assembled, warm_state_ref = await asyncio.gather(
-            asyncio.to_thread(assemble), self._store_warm_state(model, warm_state, master, batches)
-        )
-
-        progress.start_phase("store")
-        files = await store_files(blobs, assembled, batches, state_ref)
         progress.start_phase("publish")
-        manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *self._collect_statistics(pool))
+        files[NODES_FILE] = lay_out_nodes(assembled, stored_batches, footer)
+        statistics = self._collect_statistics(pool, feeder_seconds)
+        manifest = ResultManifest(assembled.summary, files, tuple(progress.iterations), *statistics)
         await self._commit_result(manifest, pool.attempts[-1].tag.solve_id, warm_state_ref)
+
+    async def _assemble_and_store(
+        self,
+        case: Case,
+        master: MasterResult,
+        transmission: TransmissionResult,
+        batches: list[FinalizedBatch],
+        initial_state: BlobRef | None,
+    ) -> tuple[AssembledResult, dict[str, StoredFile], BlobRef]:
+        """Return the result and the output of ``store_files``. Meanwhile, the workers store the node parts."""
+        results, solve_seconds = collect_results(batches), self._progress.phase_seconds["solve"]
+        ordered = [results[index] for index in range(len(case.header.feeder_names))]
+        assembled = await asyncio.to_thread(case.assemble_result, master, transmission, ordered, solve_seconds)
+        self._progress.start_phase("store")
+        return assembled, *await store_files(self._services.blobs, assembled, initial_state)
 
     async def _mark_solving(self) -> tuple[BlobRef | None, InitialState | None]:
         """Record the start of the case, and return its initial state."""
@@ -210,10 +220,11 @@ class CaseRunner:
         costs = update_costs(previous.feeder_costs, cpu_seconds, model.node_counts)
         return await self._services.blobs.put(encode_value(WarmState(master.warm_start, costs)))
 
-    def _collect_statistics(self, pool: ClusterFeederPool) -> tuple[dict[str, float], dict[str, int]]:
+    def _collect_statistics(
+        self, pool: ClusterFeederPool, feeder_seconds: float
+    ) -> tuple[dict[str, float], dict[str, int]]:
         """Return the seconds per phase, with the solve split into feeders and master, and the counters."""
         audits = [audit for attempt in pool.attempts for audit in attempt.audits]
-        feeder_seconds = sum(audit.seconds or 0.0 for audit in audits[:-1])
         phases: dict[str, float] = {}
         for phase, seconds in self._progress.phase_seconds.items():
             phases |= (

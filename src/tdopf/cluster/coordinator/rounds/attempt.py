@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -52,13 +52,13 @@ from tdopf.cluster.protocol.work import (
 from tdopf.cluster.transport.method import EncodedRequest, Method, UnavailableError
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
-from tdopf.model.forecast import FeederOverrides
+from tdopf.model.forecast import OverrideTable
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederStateLostError
 from tdopf.solver.protocol import Reply
 
 # The forecasts of about this many feeders are sent while a thread encodes the next ones.
-_SETUPS_PER_BATCH = 512
+_SETUPS_PER_BATCH = 4096
 # A standby would have to replay the solve and then repeat the computation, so up to this much of it is not hedged.
 _MAX_ROUND_CPU_SECONDS = 2.0
 # A late worker counts as stalled if it answers no query within this fraction of RoundRules.timeout_seconds.
@@ -107,7 +107,7 @@ class Attempt:
         self,
         tag: CaseTag,
         model: LoadedModel,
-        overrides: Sequence[FeederOverrides],
+        overrides: OverrideTable,
         membership: Membership,
         directory: ReplicaDirectory,
         settings: CoordinatorSettings,
@@ -129,10 +129,10 @@ class Attempt:
         self.home_batches = group_feeders({index: route.worker for index, route in enumerate(routes)})
         self.cold_feeder_count = sum(route.warm_id == COLD_START for route in routes)
         self._setups = [
-            FeederSetup(key, blob, route.warm_id, feeder_overrides)
-            for (key, blob), route, feeder_overrides in zip(model.blobs.items(), routes, overrides, strict=True)
+            FeederSetup(key, blob, route.warm_id)
+            for (key, blob), route in zip(model.blobs.items(), routes, strict=True)
         ]
-        self._log = RequestLog(model.header.settings, self._setups, self.home_batches)
+        self._log = RequestLog(model.header.settings, self._setups, overrides, self.home_batches)
         get_relay = membership.get_relay if settings.use_relays else lambda worker: None
         self._relay_planner = RelayPlanner(self.home_batches, get_relay, membership.get_address)
         self._round: _ActiveRound | None = None

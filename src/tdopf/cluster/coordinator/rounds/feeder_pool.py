@@ -8,13 +8,16 @@ from itertools import islice
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec import structs
 
 from tdopf.cluster.coordinator.rounds.attempt import Attempt, RoundResult, group_feeders
 from tdopf.cluster.coordinator.rounds.round import RoundRules
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
-from tdopf.cluster.protocol.work import DescribeViolations, Exchange, Finalize, FinalizedFeeders, Task
+from tdopf.cluster.protocol.work import ConfirmStorage, DescribeViolations, Exchange, Finalize, FinalizedFeeders, Task
+from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.violations import ViolatedLimits
+from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 
 logger = logging.getLogger(__name__)
@@ -22,8 +25,9 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _EXCHANGE_RULES = RoundRules(slack_seconds=0.02, timeout_seconds=0.5)
-# Finalization includes an fsync on the storage nodes, whose duration varies more than computation does.
 _FINALIZE_RULES = RoundRules(slack_seconds=0.2, timeout_seconds=1.0, is_divisible=False)
+# This round waits for an fsync on the storage nodes, whose duration varies more than computation does.
+_CONFIRMATION_RULES = replace(_FINALIZE_RULES, slack_seconds=0.4)
 # A study's request queues behind those of other studies, so its delay says nothing about the worker.
 _STUDY_TIMEOUT_SECONDS = 10.0
 # Time for the heartbeats to find out which workers are gone, before the feeders are routed again.
@@ -35,6 +39,16 @@ _MAX_RESTARTS = 5
 class FinalizedBatch:
     feeder_indices: list[int]
     feeders: FinalizedFeeders
+
+
+def collect_results(batches: list[FinalizedBatch]) -> dict[int, FeederResult]:
+    """Return the results that ``batches`` have, by feeder index."""
+    return {
+        index: result
+        for batch in batches
+        if batch.feeders.results
+        for index, result in zip(batch.feeder_indices, batch.feeders.results, strict=True)
+    }
 
 
 class ClusterFeederPool:
@@ -58,13 +72,45 @@ class ClusterFeederPool:
         return self.run_on_loop(self._describe_violations(feeder_indices))
 
     async def finalize_feeders(self, task: Finalize, bus_voltage_pu: FloatArray) -> list[FinalizedBatch]:
-        """Have each feeder's result encoded, verified and stored from the state that gave its last accepted reply."""
+        """Have each feeder's result encoded and verified from the state that gave its last accepted reply."""
+        return await self._run_finalization(task, bus_voltage_pu, self._group_by_provider(), _FINALIZE_RULES)
+
+    async def confirm_storage(
+        self, task: Finalize, bus_voltage_pu: FloatArray, finalized: list[FinalizedBatch]
+    ) -> list[FinalizedBatch]:
+        """Given the arguments and result of ``finalize_feeders``, return batches whose node parts are stored."""
+        stored = [batch for batch in finalized if batch.feeders.node_parts or not task.stores_nodes]
+        if len(stored) == len(finalized):
+            return stored
+        is_stored = np.isin(
+            np.arange(len(bus_voltage_pu)), [index for batch in stored for index in batch.feeder_indices]
+        )
+        batches = (
+            {
+                worker: indices[~flags] if flags.any() else indices
+                for worker, indices in self._group_by_provider().items()
+                if not (flags := is_stored[indices]).all()
+            }
+            if stored
+            else self._group_by_provider()
+        )
+        confirmation = ConfirmStorage(*structs.astuple(task))
+        confirmed = await self._run_finalization(confirmation, bus_voltage_pu, batches, _CONFIRMATION_RULES)
+        if recomputed := collect_results(confirmed):
+            expected = collect_results(finalized)
+            if any(encode_value(result) != encode_value(expected[index]) for index, result in recomputed.items()):
+                raise FeederStateLostError("a standby stored node voltages of another result than the verified one")
+        return stored + confirmed
+
+    async def _run_finalization(
+        self, task: Finalize, bus_voltage_pu: FloatArray, requested: Mapping[str, IndexArray], rules: RoundRules
+    ) -> list[FinalizedBatch]:
         rows = np.column_stack([bus_voltage_pu, self._state_round.rows])
-        accepted, _ = await self._run_round(task, rows, self._group_by_provider(), _FINALIZE_RULES)
+        accepted, _ = await self._run_round(task, rows, requested, rules)
         batches = []
         for request, reply, _ in accepted:
             indices = iter(request.feeder_indices.tolist())
-            batches += [FinalizedBatch(list(islice(indices, len(group.results))), group) for group in reply.finalized]
+            batches += [FinalizedBatch(list(islice(indices, group.feeder_count)), group) for group in reply.finalized]
         return batches
 
     def check_open(self) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from tdopf.cluster.protocol.tags import RoundTag
 from tdopf.cluster.protocol.work import Exchange, FeederSetup, History, Step, Task, WorkRequest
 from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
 from tdopf.solver.interface import Operation
 
@@ -24,10 +25,12 @@ class RequestLog:
         self,
         settings: GridSettings,
         setups: Sequence[FeederSetup],
+        overrides: OverrideTable,
         home_batches: Mapping[str, IndexArray],
     ) -> None:
         self._settings = settings
         self._setups = setups
+        self._overrides = overrides
         self.steps: list[Step] = []  # The completed exchanges, from the last START on.
         # Every worker is sent the setups and each step of its home batch. These may have missed one.
         self.outdated_workers: set[str] = set()
@@ -44,6 +47,7 @@ class RequestLog:
             history = History(
                 self._settings,
                 [self._setups[index] for index in indices.tolist()],
+                self._overrides.select_feeders(indices),
                 [Step(step.round_number, step.command, step.rows[indices]) for step in steps],
             )
         state_round = steps[-1].round_number if steps else None
