@@ -29,6 +29,8 @@ class _KernelCache(FunctionCache):
         digest = self._cache_file._source_stamp = _compute_source_digest(function.__module__)
         # Numba saves the index first. With the same file name, it would name the previous source's code for a moment.
         self._cache_file._data_name_pattern = f"{digest.hex()[:16]}.{self._cache_file._data_name_pattern}"
+        # Numba unpickles an index before it compares the stamp, which fails if an argument's class has been renamed.
+        self._cache_file._index_path = str(Path(self.cache_path, f"{digest.hex()[:16]}.{self._cache_file._index_name}"))
 
     def save_overload(self, signature: Any, data: Any) -> None:
         # Unlocked, two processes can store different specializations under one file name.

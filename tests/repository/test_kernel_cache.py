@@ -66,3 +66,13 @@ def test_new_index_never_names_the_code_of_an_earlier_source(tmp_path):
     assert run_kernel("1") == "1"
     assert run_kernel("2", setup="kernel.run._cache._cache_file._save_data = lambda *_: None") == "2"
     assert run_kernel("2") == "2"
+
+
+def test_upgrade_may_rename_the_class_of_a_kernel_argument(tmp_path):
+    for name in ("Before", "After"):
+        (tmp_path / "kernel.py").write_text(
+            "from collections import namedtuple\nfrom tdopf.solver.linalg.compilation import compile_kernel\n"
+            f"{name} = namedtuple('{name}', 'value')\n@compile_kernel\ndef run(argument): return argument.value"
+        )
+        command = [sys.executable, "-B", "-c", f"import kernel; print(kernel.run(kernel.{name}(7)))"]
+        assert subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True).stdout == "7\n"
