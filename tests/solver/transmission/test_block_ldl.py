@@ -2,12 +2,13 @@ import numpy as np
 import pytest
 from scipy import sparse
 
+from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.symbolic import PARALLEL_VERTEX_COUNT_MIN, PARTITION_COUNT, analyze_graph
 
 
-def create_solver(vertex_count, edges, rng, dominance=0.0):
-    solver = BlockLDL(vertex_count, edges)
+def create_solver(vertex_count, edges, rng, dominance=0.0, thread_count=1):
+    solver = BlockLDL(vertex_count, edges, TaskRunner(thread_count, 0.01))
     blocks = rng.normal(size=solver.diagonal.shape)
     solver.diagonal[:] = blocks + blocks.transpose(0, 2, 1) + dominance * np.diag([1, 1, -1, -1])
     solver.off_diagonal[:] = rng.normal(size=solver.off_diagonal.shape)
@@ -48,10 +49,11 @@ def test_parallel_factorization_is_accurate_and_deterministic(row_count, min_par
     lattice = np.arange(PARALLEL_VERTEX_COUNT_MIN).reshape(row_count, -1)
     edges = np.concatenate([np.column_stack([grid[:-1].ravel(), grid[1:].ravel()]) for grid in (lattice, lattice.T)])
     assert np.count_nonzero(np.diff(analyze_graph(lattice.size, edges).partition_start)) >= min_partition_count
-    solver, right_hand_side = create_solver(lattice.size, edges, rng, dominance=30), rng.normal(size=(lattice.size, 4))
+    right_hand_side = rng.normal(size=(lattice.size, 4))
 
     solutions = set()
-    for _ in range(5):
+    for thread_count in (1, 2, 3, 8, 8):
+        solver = create_solver(lattice.size, edges, np.random.default_rng(1), 30, thread_count)
         assert solver.factor_matrix() == 2 * lattice.size
         solutions.add(solver.solve_system(right_hand_side).tobytes())
 

@@ -43,12 +43,11 @@ def test_omitted_limit_that_binds_at_the_optimum_is_added(network, monkeypatch):
     assert statistics.objective == pytest.approx(expected.statistics.objective, rel=1e-7)
 
 
-def test_branches_divided_among_tasks_give_the_same_iterations(network, monkeypatch):
-    expected = solve_network(network).statistics
-    monkeypatch.setattr(problem, "_BRANCHES_PER_TASK", 10)
-    statistics = solve_network(network).statistics
-    assert statistics.master_iterations == expected.master_iterations
-    assert statistics.objective == pytest.approx(expected.objective, rel=1e-10)
+def test_result_is_independent_of_the_thread_count(network, monkeypatch):
+    expected = solve_network(network)
+    monkeypatch.setattr(problem, "_BUSES_PER_THREAD", 1)
+    result = solve_network(network)
+    assert (result.statistics, result.warm_start) == (expected.statistics, expected.warm_start)
 
 
 def test_constraint_curvature_equals_the_second_difference_of_the_residuals(network):

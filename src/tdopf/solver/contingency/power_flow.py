@@ -10,6 +10,7 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 from tdopf.solver.contingency.jacobian import ANCHOR_STIFFNESS, compute_branch_flows, update_jacobian
+from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.options import ContingencyOptions
 from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.equations import evaluate_balance
@@ -40,8 +41,8 @@ class PowerFlowSolver:
 
     def __init__(self, model: Formulation, x: FloatArray, options: ContingencyOptions) -> None:
         """``x`` holds the initial (angle, voltage) of each bus."""
-        self._initial_x, self._options = x, options
-        self._matrix = BlockLDL(len(model.load), model.terminal_bus.reshape(-1, 2))
+        self._initial_x, self._options, self._runner = x, options, TaskRunner()
+        self._matrix = BlockLDL(len(model.load), model.terminal_bus.reshape(-1, 2), self._runner)
         self._matrix.diagonal[:] = self._matrix.off_diagonal[:] = 0
         self._has_factors = False
 
@@ -56,7 +57,7 @@ class PowerFlowSolver:
         slack, previous_error, has_newton_steps = 0.0, np.inf, False
         linearization: tuple[FloatArray, ComplexArray] | None = None
         for _ in range(options.iteration_limit):
-            evaluate_balance(case.model, x, mutual, balance)
+            evaluate_balance(self._runner, case.model, x, mutual, balance)
             p_error = (balance.real - slack * case.participation) * case.is_energised
             q_error = controls.compute_errors(x[1::2], balance.imag)
             error = max(np.abs(p_error).max(), np.abs(q_error).max())
@@ -95,7 +96,7 @@ class PowerFlowSolver:
         """
         mutual, signs = np.empty(len(case.model.terminal_bus), complex), []
         for x in (solved_x, self._initial_x):
-            evaluate_balance(case.model, x, mutual, np.empty_like(case.model.load))
+            evaluate_balance(self._runner, case.model, x, mutual, np.empty_like(case.model.load))
             if not self._factor_jacobian(case, holds_voltage, x, mutual):
                 return True
             signs.append(np.sign(np.linalg.det(self._matrix.invert_pivots()[:, :2, 2:])).prod())

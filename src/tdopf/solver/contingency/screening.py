@@ -11,6 +11,7 @@ from tdopf.solver.contingency.jacobian import compute_branch_flows
 from tdopf.solver.contingency.power_flow import PowerFlowCase, PowerFlowSolution, PowerFlowSolver
 from tdopf.solver.contingency.sources import list_sources
 from tdopf.solver.contingency.topology import AffectedIsland, Topology
+from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS, ContingencyOptions
 from tdopf.solver.transmission.equations import evaluate_balance
 from tdopf.solver.transmission.formulation import build_formulation
@@ -27,7 +28,7 @@ class OutageScreener:
         self._base_voltage_pu = point.solution.voltage_pu
         x = np.column_stack([np.radians(point.solution.angle_deg), self._base_voltage_pu]).ravel()
         mutual = np.empty(len(model.terminal_bus), complex)
-        evaluate_balance(self._model, x, mutual, np.empty_like(model.load))
+        evaluate_balance(TaskRunner(), self._model, x, mutual, np.empty_like(model.load))
         self._base_flow_mva = compute_branch_flows(self._model, x, mutual) * self._network.base_mva
         self._solver = PowerFlowSolver(self._model, x, options)
 

@@ -240,6 +240,7 @@ def _define_elementwise(symbol: Callable[..., Any], instruction: str) -> None:
 
 _define_elementwise(operator.add, "fadd")
 _define_elementwise(operator.sub, "fsub")
+_define_elementwise(operator.mul, "fmul")
 
 
 def _spill_rows(builder: Any, rows: Sequence[Any]) -> list[Any]:

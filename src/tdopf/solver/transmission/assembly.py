@@ -6,7 +6,10 @@
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
+from tdopf.solver.linalg.compilation import compile_inline, compile_kernel, keep_loop_rolled
+from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative
+from tdopf.solver.linalg.static_blocks import ONE, VECTOR, load_static, store_static
+from tdopf.solver.linalg.tasks import compile_tasks, select_range
 from tdopf.solver.transmission.equations import compute_inner_product, compute_terminal_power, scale_complex
 from tdopf.solver.transmission.formulation import Formulation
 
@@ -31,8 +34,9 @@ def compute_inequality_weights(
     return weight, shift
 
 
-@compile_kernel
-def assemble_network(
+@compile_tasks
+def assemble_branches(
+    task: int,
     model: Formulation,
     x: FloatArray,
     y: FloatArray,
@@ -41,22 +45,17 @@ def assemble_network(
     weight: FloatArray,
     off_diagonal: FloatArray,
     diagonal: FloatArray,
-    start: int,
-    stop: int,
 ) -> None:
-    """Fill ``off_diagonal[branch]``, block (from, to), and add to ``diagonal[bus]``, for a range of terminals.
+    """Fill ``off_diagonal[branch]``, block (from, to), and ``diagonal[terminal]``, its share of its bus's block.
 
-    The first range also adds the shunts. ``diagonal`` holds only the upper triangle of each block's first two rows;
-    these terms add nothing to the others.
+    ``diagonal`` holds only the upper triangle of each block's first two rows; these terms add nothing to the others.
     """
-    for bus in range(0 if start else len(y)):
-        diagonal[bus, 1, 1] += 2 * compute_inner_product(complex(y[bus, 0], y[bus, 1]), model.shunt[bus])
-        diagonal[bus, 1, 2] += 2 * x[2 * bus + 1] * model.shunt[bus].real
-        diagonal[bus, 1, 3] += 2 * x[2 * bus + 1] * model.shunt[bus].imag
-
+    branches = select_range(task, len(mutual) // 2)
+    start, stop = 2 * branches.start, 2 * branches.stop
     angle_row, flow_row = np.searchsorted(model.angle_terminal, start), np.searchsorted(model.flow_terminal, start)
-    for terminal, bus in enumerate(model.terminal_bus[start:stop], start):
-        far_bus = model.terminal_bus[terminal ^ 1]
+    for terminal in range(mark_nonnegative(start), stop):
+        opposite = terminal ^ 1
+        bus, far_bus = model.terminal_bus[terminal], model.terminal_bus[opposite]
         near, far = x[2 * bus + 1], x[2 * far_bus + 1]
         admittance, transfer = model.self_admittance[terminal], mutual[terminal]
         power, (by_angle, by_near, by_far) = compute_terminal_power(admittance, transfer, near, far)
@@ -81,16 +80,18 @@ def assemble_network(
         near_near = _evaluate_bilinear_form(hessian, by_near, by_near) + 2 * compute_inner_product(price, admittance)
         near_far = _evaluate_bilinear_form(hessian, by_near, by_far) + priced.real
 
-        diagonal[bus, 0, 0] += angle_angle
-        diagonal[bus, 0, 1] += angle_near
-        diagonal[bus, 0, 2] += by_angle.real
-        diagonal[bus, 0, 3] += by_angle.imag
-        diagonal[bus, 1, 1] += near_near
-        diagonal[bus, 1, 2] += by_near.real
-        diagonal[bus, 1, 3] += by_near.imag
-        diagonal[far_bus, 0, 0] += angle_angle
-        diagonal[far_bus, 0, 1] -= angle_far
-        diagonal[far_bus, 1, 1] += _evaluate_bilinear_form(hessian, by_far, by_far)
+        if terminal < opposite:
+            clear_range(diagonal, 8 * terminal, 16)
+        diagonal[terminal, 0, 0] += angle_angle
+        diagonal[terminal, 0, 1] += angle_near
+        diagonal[terminal, 0, 2] += by_angle.real
+        diagonal[terminal, 0, 3] += by_angle.imag
+        diagonal[terminal, 1, 1] += near_near
+        diagonal[terminal, 1, 2] += by_near.real
+        diagonal[terminal, 1, 3] += by_near.imag
+        diagonal[opposite, 0, 0] += angle_angle
+        diagonal[opposite, 0, 1] -= angle_far
+        diagonal[opposite, 1, 1] += _evaluate_bilinear_form(hessian, by_far, by_far)
 
         far_angle_column = (-angle_angle, -angle_near, -by_angle.real, -by_angle.imag)
         far_voltage_column = (angle_far, near_far, by_far.real, by_far.imag)
@@ -106,8 +107,26 @@ def assemble_network(
                 off_diagonal[branch, row, 2] = off_diagonal[branch, row, 3] = 0.0
 
 
-@compile_kernel
+@compile_tasks
+def sum_network_diagonal(
+    task: int, model: Formulation, x: FloatArray, y: FloatArray, shares: FloatArray, diagonal: FloatArray
+) -> None:
+    """Fill ``diagonal[bus]`` with the sum of its terminals' ``shares`` and of its shunt's terms."""
+    for bus in select_range(task, len(diagonal)):
+        clear_range(diagonal, 8 * bus, 8)
+        total = load_static(diagonal, 8 * bus, 0, ONE, VECTOR)
+        for entry in range(model.terminal_start[bus], model.terminal_start[bus + 1]):
+            keep_loop_rolled()
+            total = total + load_static(shares, 8 * model.bus_terminals[entry], 0, ONE, VECTOR)
+        store_static(diagonal, 8 * bus, 0, total)
+        diagonal[bus, 1, 1] += 2 * compute_inner_product(complex(y[bus, 0], y[bus, 1]), model.shunt[bus])
+        diagonal[bus, 1, 2] += 2 * x[2 * bus + 1] * model.shunt[bus].real
+        diagonal[bus, 1, 3] += 2 * x[2 * bus + 1] * model.shunt[bus].imag
+
+
+@compile_tasks
 def complete_diagonal(
+    task: int,
     network_diagonal: FloatArray,
     curvature: FloatArray,
     slope: FloatArray,
@@ -116,7 +135,7 @@ def complete_diagonal(
     diagonal: FloatArray,
 ) -> None:
     """Fill ``diagonal`` with the upper triangles of ``network_diagonal`` plus the terms local to a bus, symmetrized."""
-    for bus in range(len(diagonal)):
+    for bus in select_range(task, len(diagonal)):
         for row in range(2):
             for column in range(row, 4):
                 diagonal[bus, row, column] = diagonal[bus, column, row] = network_diagonal[bus, row, column]

@@ -9,22 +9,42 @@ Pivoting stays inside each diagonal block. With ``S`` the Schur complement befor
 An explicit inverse of ``S[k, k]`` would be less stable, because barrier terms make that block ill-conditioned.
 """
 
-from functools import partial
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.solver.linalg.compilation import compile_kernel, compile_subroutine
-from tdopf.solver.linalg.tasks import TaskRunner
-from tdopf.solver.transmission.block_arrays import allocate_blocks, get_block, get_vector, set_block, set_vector
+from tdopf.solver.linalg.compilation import (
+    compile_in_place,
+    compile_inline,
+    compile_kernel,
+    compile_subroutine,
+    keep_loop_rolled,
+)
+from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative, prefetch_element
+from tdopf.solver.linalg.static_blocks import Block
+from tdopf.solver.linalg.tasks import TaskRunner, compile_tasks, select_range
+from tdopf.solver.transmission.block_arrays import (
+    allocate_blocks,
+    get_block,
+    get_vector,
+    multiply_blocks,
+    multiply_vector,
+    scale_columns,
+    set_block,
+    set_vector,
+    subtract_product,
+    sum_rows,
+    transpose_block,
+)
 from tdopf.solver.transmission.formulation import UnsignedArray
 from tdopf.solver.transmission.pivot import SINGULAR, factor_pivot
 from tdopf.solver.transmission.symbolic import PARTITION_COUNT, FactorPattern, analyze_graph
 
 ROW_BATCH_SIZE = 128  # Rows are loaded in batches so that their cache misses overlap.
-_VERTICES_PER_THREAD = 9000  # With fewer, waking a thread costs a solve more than it saves.
+_PANEL_ROW_COUNT = 16  # Of the separator. Only the updates within a panel are serial.
+_PREFETCH_DISTANCE = 24  # In blocks.
+_BLOCKS_PER_PAGE = 32
 _ZERO_BLOCK = np.zeros((4, 4))
 
 
@@ -34,27 +54,46 @@ class Factor(NamedTuple):
     inverse: FloatArray
 
 
+class _Factorization(NamedTuple):
+    pattern: FactorPattern
+    diagonal: FloatArray
+    off_diagonal: FloatArray
+    factor: Factor
+    # Each task's scratch block. They are a page apart, because a core prefetches the lines next to those it writes.
+    pivots: FloatArray
+    block_of_column: UnsignedArray  # In each task's present row.
+
+
 class BlockLDL:
     """The caller fills ``diagonal[vertex]`` and ``off_diagonal[edge]``, block (first, second), then factors."""
 
-    def __init__(self, vertex_count: int, edges: UnsignedArray) -> None:
-        self._pattern = analyze_graph(vertex_count, edges)
+    def __init__(self, vertex_count: int, edges: UnsignedArray, runner: TaskRunner) -> None:
+        self._pattern, self._runner = analyze_graph(vertex_count, edges), runner
         # One allocation is large enough for NumPy to request huge pages.
         ends = np.cumsum([vertex_count, len(edges), len(self._pattern.block_column), vertex_count, vertex_count])
         self.diagonal, self.off_diagonal, *factor = np.split(allocate_blocks(ends[-1]), ends[:-1])
         self._factor = Factor(*factor)
-        starts = self._pattern.partition_start.tolist()
-        self._partitions = [(start, stop) for start, stop in pairwise(starts) if start < stop]
-        self._separator = (starts[-1], vertex_count)
-        self._factor_runner = TaskRunner(len(self._partitions))
-        self._solve_runner = TaskRunner(min(vertex_count // _VERTICES_PER_THREAD, PARTITION_COUNT))
+        pivots = allocate_blocks(_BLOCKS_PER_PAGE * PARTITION_COUNT).reshape(PARTITION_COUNT, -1, 4)
+        columns = np.empty((PARTITION_COUNT, vertex_count), np.uint32)
+        self._arrays = _Factorization(self._pattern, self.diagonal, self.off_diagonal, self._factor, pivots, columns)
+        self._separator = range(self._pattern.partition_start[-1], vertex_count)
+        # One vector per row, and then each partition's terms of the separator's rows.
+        self._work = np.empty((vertex_count + PARTITION_COUNT * len(self._separator), 4))
 
     def factor_matrix(self) -> int | None:
         """Return the number of negative eigenvalues, or ``None`` if a pivot block is singular."""
-        factor_rows = partial(_factor_rows, self._pattern, self.diagonal, self.off_diagonal, self._factor)
-        counts = self._factor_runner.run_tasks([partial(factor_rows, *rows) for rows in self._partitions])
-        counts.append(factor_rows(*self._separator))
-        return None if SINGULAR in counts else sum(counts)
+        counts = np.empty(PARTITION_COUNT, np.int64)
+        self._runner.run_tasks(_factor_partition, self._arrays, counts)
+        if SINGULAR in counts:
+            return None
+        negative_count = int(counts.sum())
+        for start in self._separator[::_PANEL_ROW_COUNT]:
+            stop = min(start + _PANEL_ROW_COUNT, self._separator.stop)
+            self._runner.run_tasks(_update_panel, self._arrays, start, stop)
+            if (count := _factor_rows(self._arrays, 0, start, stop, start)) == SINGULAR:
+                return None
+            negative_count += count
+        return negative_count
 
     def refactor_matrix(self, is_changed: BoolArray) -> bool:
         """Update the factors on this thread; return False if a pivot block is singular.
@@ -64,7 +103,7 @@ class BlockLDL:
         """
         is_stale = _mark_stale_rows(self._pattern, is_changed)
         runs = np.flatnonzero(np.diff(is_stale, prepend=False, append=False)).reshape(-1, 2)
-        return _factor_runs(self._pattern, self.diagonal, self.off_diagonal, self._factor, runs)
+        return _factor_runs(self._arrays, runs)
 
     def invert_pivots(self) -> FloatArray:
         """Return the inverse of each ``S[k, k]``, in the order of elimination."""
@@ -72,69 +111,82 @@ class BlockLDL:
 
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
-        work, solution = np.zeros(right_hand_side.shape), np.empty(right_hand_side.shape)
-        forward = partial(_substitute_forward, self._pattern, self._factor, np.ascontiguousarray(right_hand_side), work)
-        backward = partial(_substitute_backward, self._pattern, self._factor, work, solution)
-        separator = work[self._separator[0] :]
-        updates = np.zeros((len(self._partitions), *separator.shape))
-        self._solve_runner.run_tasks(
-            [partial(forward, terms, *rows) for terms, rows in zip(updates, self._partitions, strict=True)]
-        )
-        separator[:] = updates.sum(axis=0)
-        forward(work[:0], *self._separator)
-        backward(*self._separator)
-        self._solve_runner.run_tasks([partial(backward, *rows) for rows in self._partitions[::-1]])
+        arguments, solution = (self._pattern, self._factor, self._work), np.empty(right_hand_side.shape)
+        right_hand_side = np.ascontiguousarray(right_hand_side)
+        self._runner.run_tasks(_reduce_partition, *arguments, right_hand_side)
+        _solve_separator(*arguments, right_hand_side, solution)
+        self._runner.run_tasks(_solve_partition, *arguments, solution)
         return solution
 
 
 @compile_subroutine
-def _load_rows(
-    pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, start: int, stop: int
-) -> None:
+def _load_rows(arrays: _Factorization, start: int, stop: int) -> None:
     """Copy matrix rows into ``factor.upper`` and their diagonal blocks into ``factor.inverse``."""
-    upper, _, inverse = factor
-    for row in range(start, stop):
+    pattern, diagonal, off_diagonal, (upper, _, inverse), _, _ = arrays
+    for row in range(mark_nonnegative(start), stop):
         set_block(inverse, row, get_block(diagonal, pattern.order[row]))
     for block in range(pattern.row_start[start], pattern.row_start[stop]):
         set_block(upper, block, get_block(_ZERO_BLOCK, 0))
     for entry in range(pattern.edge_start[start], pattern.edge_start[stop]):
         terminal, block = pattern.edge_terminal[entry], pattern.edge_block[entry]
         value = get_block(off_diagonal, terminal >> 1)
-        set_block(upper, block, get_block(upper, block) + (value.T if terminal & 1 else value))
+        set_block(upper, block, get_block(upper, block) + (transpose_block(value) if terminal & 1 else value))
 
 
-@compile_kernel
-def _factor_rows(
-    pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, start: int, stop: int
-) -> int:
-    """Compute the rows left-looking: each reads its descendants and writes only itself."""
-    upper, transform, inverse = factor
-    block_of_column = np.empty(len(diagonal), np.uint32)
-    scratch = np.zeros((4, 4))
-    negative_count = 0
-    for row in range(start, stop):
-        if (row - start) % ROW_BATCH_SIZE == 0:
-            _load_rows(pattern, diagonal, off_diagonal, factor, row, min(row + ROW_BATCH_SIZE, stop))
-        row_blocks = range(pattern.row_start[row], pattern.row_start[row + 1])
-        for block in row_blocks:
-            block_of_column[pattern.block_column[block]] = block
-
-        pivot = get_block(inverse, row)
-        for entry in range(pattern.column_start[row], pattern.column_start[row + 1]):
-            source, first = pattern.column_row[entry], pattern.column_block[entry]
-            multiplier = get_block(upper, first).T @ get_block(inverse, source)
-            pivot = pivot - multiplier @ get_block(upper, first)
+@compile_inline
+def _update_row(arrays: _Factorization, task: int, row: int, source_start: int, source_stop: int) -> Block:
+    """Subtract the terms of the factored rows in a range from ``row``, and return its diagonal block."""
+    pattern, (upper, _, inverse), block_of_column = arrays.pattern, arrays.factor, arrays.block_of_column[task]
+    for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
+        keep_loop_rolled()
+        block_of_column[pattern.block_column[block]] = block
+    pivot = get_block(inverse, row)
+    for entry in range(pattern.column_start[row], pattern.column_start[row + 1]):
+        source, first = pattern.column_row[entry], pattern.column_block[entry]
+        if source_start <= source < source_stop:
+            multiplier = multiply_blocks(transpose_block(get_block(upper, first)), get_block(inverse, source))
+            pivot = subtract_product(pivot, multiplier, upper, first)
             for block in range(np.uint32(first + 1), pattern.row_start[source + 1]):
+                keep_loop_rolled()
                 target = block_of_column[pattern.block_column[block]]
-                set_block(upper, target, get_block(upper, target) - multiplier @ get_block(upper, block))
+                set_block(upper, target, subtract_product(get_block(upper, target), multiplier, upper, block))
+    return pivot
 
-        count = factor_pivot(pivot, scratch, transform, inverse, row)
+
+@compile_in_place
+def _factor_rows(arrays: _Factorization, task: int, start: int, stop: int, source_start: int) -> int:
+    """Compute the rows left-looking: each reads its descendants and writes only itself.
+
+    Unless ``source_start`` is 0, the rows are loaded already, and have the terms of the rows before it.
+    """
+    pattern, (upper, transform, inverse), negative_count = arrays.pattern, arrays.factor, 0
+    for row in range(mark_nonnegative(start), stop):
+        if not source_start and (row - start) % ROW_BATCH_SIZE == 0:
+            _load_rows(arrays, row, min(row + ROW_BATCH_SIZE, stop))
+        pivot = _update_row(arrays, task, row, source_start, row)
+        count = factor_pivot(pivot, arrays.pivots[task], transform, inverse, row)
         if count == SINGULAR:
             return SINGULAR
         negative_count += count
-        for block in row_blocks:
-            set_block(upper, block, get_block(transform, row) @ get_block(upper, block))
+        row_transform = get_block(transform, row)
+        for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
+            keep_loop_rolled()
+            set_block(upper, block, multiply_blocks(row_transform, get_block(upper, block)))
     return negative_count
+
+
+@compile_tasks
+def _factor_partition(task: int, arrays: _Factorization, counts: IntegerArray) -> None:
+    starts = arrays.pattern.partition_start
+    counts[task] = _factor_rows(arrays, task, starts[task] + 0, starts[task + 1] + 0, mark_nonnegative(0))
+
+
+@compile_tasks
+def _update_panel(task: int, arrays: _Factorization, start: int, stop: int) -> None:
+    for offset in select_range(task, stop - start):
+        row = mark_nonnegative(start + offset)
+        _load_rows(arrays, row, row + 1)
+        set_block(arrays.factor.inverse, row, _update_row(arrays, task, row, mark_nonnegative(0), start))
 
 
 @compile_kernel
@@ -148,53 +200,92 @@ def _mark_stale_rows(pattern: FactorPattern, is_changed: BoolArray) -> BoolArray
     return is_stale
 
 
-@compile_kernel
-def _factor_runs(
-    pattern: FactorPattern, diagonal: FloatArray, off_diagonal: FloatArray, factor: Factor, runs: IntegerArray
-) -> bool:
-    for run in range(len(runs)):
-        if _factor_rows(pattern, diagonal, off_diagonal, factor, runs[run, 0], runs[run, 1]) == SINGULAR:
+@compile_in_place
+def _factor_runs(arrays: _Factorization, runs: IntegerArray) -> bool:
+    zero = mark_nonnegative(0)  # A literal would compile another specialization.
+    for run in range(len(runs)):  # noqa: SIM110 - Numba has no generator expressions.
+        if _factor_rows(arrays, zero, runs[run, 0], runs[run, 1], zero) == SINGULAR:
             return False
     return True
 
 
-@compile_kernel
+@compile_subroutine
 def _substitute_forward(
     pattern: FactorPattern,
     factor: Factor,
-    right_hand_side: FloatArray,
     work: FloatArray,
-    updates: FloatArray,
+    right_hand_side: FloatArray,
     start: int,
     stop: int,
+    offset: int,
 ) -> None:
-    """The rows from ``stop`` get their terms in ``updates``. The vectors are rows, so products appear transposed."""
+    """The rows from ``stop`` get their terms ``offset`` rows later in ``work``."""
     upper, transform, inverse = factor
-    first_updated = len(work) - len(updates)
-    for row in range(start, stop):
-        reduced = (get_vector(work, row) + get_vector(right_hand_side, pattern.order[row])) @ get_block(
-            transform, row
-        ).T
-        scaled = reduced @ get_block(inverse, row)
+    for row in range(mark_nonnegative(start), stop):
+        set_vector(work, row, get_vector(work, row) + get_vector(right_hand_side, pattern.order[row]))
+    for row in range(mark_nonnegative(start), stop):
+        reduced = multiply_vector(get_vector(work, row), transpose_block(get_block(transform, row)))
+        scaled = multiply_vector(reduced, get_block(inverse, row))
         set_vector(work, row, reduced)
         for block in range(pattern.row_start[row], pattern.row_start[row + 1]):
-            column, term = pattern.block_column[block] + 0, scaled @ get_block(upper, block)
-            if column < stop:
-                set_vector(work, column, get_vector(work, column) - term)
-            else:
-                set_vector(updates, column - first_updated, get_vector(updates, column - first_updated) - term)
+            keep_loop_rolled()
+            _prefetch_block(upper, block + _PREFETCH_DISTANCE)
+            column = pattern.block_column[block] + 0
+            column += offset * (column >= stop)
+            set_vector(work, column, get_vector(work, column) - multiply_vector(scaled, get_block(upper, block)))
 
 
-@compile_kernel
+@compile_subroutine
 def _substitute_backward(
     pattern: FactorPattern, factor: Factor, work: FloatArray, solution: FloatArray, start: int, stop: int
 ) -> None:
     upper, transform, inverse = factor
-    for row in range(stop - 1, start - 1, -1):
-        reduced = get_vector(work, row)
-        # Descending blocks within descending rows form one stream for the hardware prefetcher.
-        for block in range(np.int64(pattern.row_start[row + 1]) - 1, np.int64(pattern.row_start[row]) - 1, -1):
-            reduced = reduced - get_vector(work, pattern.block_column[block]) @ get_block(upper, block).T
-        value = reduced @ get_block(inverse, row) @ get_block(transform, row)
+    for position in range(stop - 1, start - 1, -1):
+        row, terms = mark_nonnegative(position), get_block(_ZERO_BLOCK, 0)
+        for block in range(pattern.row_start[row + 1] - 1, pattern.row_start[row] - 1, -1):
+            keep_loop_rolled()
+            _prefetch_block(upper, block - _PREFETCH_DISTANCE)
+            column = pattern.block_column[mark_nonnegative(block)]
+            terms = terms + scale_columns(get_block(upper, block), get_vector(work, column))
+        reduced = get_vector(work, row) - sum_rows(transpose_block(terms))
+        value = multiply_vector(multiply_vector(reduced, get_block(inverse, row)), get_block(transform, row))
         set_vector(work, row, value)
         set_vector(solution, pattern.order[row], value)
+
+
+@compile_inline
+def _prefetch_block(blocks: FloatArray, index: int) -> None:
+    prefetch_element(blocks, 16 * index)
+    prefetch_element(blocks, 16 * index + 8)
+
+
+@compile_tasks
+def _reduce_partition(
+    task: int, pattern: FactorPattern, factor: Factor, work: FloatArray, right_hand_side: FloatArray
+) -> None:
+    start, stop = pattern.partition_start[task] + 0, pattern.partition_start[task + 1] + 0
+    row_count = len(pattern.order)
+    separator_count = row_count - pattern.partition_start[PARTITION_COUNT]
+    clear_range(work, 4 * start, 4 * (stop - start))
+    clear_range(work, 4 * (row_count + task * separator_count), 4 * separator_count)
+    _substitute_forward(pattern, factor, work, right_hand_side, start, stop, (task + 1) * separator_count)
+
+
+@compile_in_place
+def _solve_separator(
+    pattern: FactorPattern, factor: Factor, work: FloatArray, right_hand_side: FloatArray, solution: FloatArray
+) -> None:
+    start, stop = pattern.partition_start[PARTITION_COUNT] + 0, len(pattern.order)
+    for row in range(start, stop):
+        total = get_vector(_ZERO_BLOCK, 0)
+        for partition in range(PARTITION_COUNT):
+            total = total + get_vector(work, row + (partition + 1) * (stop - start))
+        set_vector(work, row, total)
+    _substitute_forward(pattern, factor, work, right_hand_side, start, stop, mark_nonnegative(0))
+    _substitute_backward(pattern, factor, work, solution, start, stop)
+
+
+@compile_tasks
+def _solve_partition(task: int, pattern: FactorPattern, factor: Factor, work: FloatArray, solution: FloatArray) -> None:
+    start, stop = pattern.partition_start[task] + 0, pattern.partition_start[task + 1] + 0
+    _substitute_backward(pattern, factor, work, solution, start, stop)

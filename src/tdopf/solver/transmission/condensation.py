@@ -14,7 +14,9 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_kernel
+from tdopf.solver.linalg.primitives import get_complex, set_complex
+from tdopf.solver.linalg.tasks import compile_tasks, select_range
 from tdopf.solver.transmission.formulation import Formulation
 
 # For a generator with a linear cost and no bounds. It changes the matrix but not the residuals.
@@ -68,7 +70,7 @@ def factor_generators(model: Formulation, curvature: FloatArray, weight: FloatAr
     return GeneratorFactors(mean_slope, q_response, compliance)
 
 
-@compile_kernel
+@compile_in_place
 def subtract_generator_compliance(
     model: Formulation, factors: GeneratorFactors, diagonal: FloatArray, off_diagonal: FloatArray
 ) -> None:
@@ -89,51 +91,57 @@ def subtract_generator_compliance(
         off_diagonal[edge, 2, 2] = -compliance * model.dc_gain[line]
 
 
-@compile_kernel
-def build_right_hand_side(
-    model: Formulation, factors: GeneratorFactors, gradient: FloatArray, balance: FloatArray
-) -> FloatArray:
-    """Return the right-hand side of the condensed system, [bus, (angle, voltage, P price, Q price)]."""
-    result = np.empty((len(balance), 4))
-    for bus in range(len(balance)):
-        for axis in range(2):
-            result[bus, axis] = -gradient[2 * bus + axis]
-            result[bus, 2 + axis] = -balance[bus, axis]
+@compile_tasks
+def fill_right_hand_side(task: int, gradient: FloatArray, balance: FloatArray, result: FloatArray) -> None:
+    """Write the buses' terms of the condensed right-hand side, [bus, (angle, voltage, P price, Q price)]."""
+    for bus in select_range(task, len(balance)):
+        set_complex(result, 4 * bus, -get_complex(gradient, 2 * bus))
+        set_complex(result, 4 * bus + 2, -get_complex(balance, 2 * bus))
+
+
+@compile_in_place
+def add_generator_terms(
+    model: Formulation, factors: GeneratorFactors, gradient: FloatArray, result: FloatArray
+) -> None:
+    """Complete the ``result`` of ``fill_right_hand_side``."""
     for generator, bus in enumerate(model.generator_bus):
-        p_gradient, q_gradient = _reduce_gradient(factors, gradient, balance.size, generator)
+        p_gradient, q_gradient = _reduce_gradient(factors, gradient, 2 * len(result), generator)
         p_step = -factors.compliance[generator, 0] * p_gradient
         q_gain = factors.q_response[generator] + model.q_per_p[generator]
         result[bus, 2] += p_step
         result[bus, 3] += q_gain * p_step - factors.compliance[generator, 1] * q_gradient
     for line, bus in enumerate(model.dc_to_bus):
         generator = model.dc_generator[line]
-        p_gradient = _reduce_gradient(factors, gradient, balance.size, generator)[0]
+        p_gradient = _reduce_gradient(factors, gradient, 2 * len(result), generator)[0]
         result[bus, 2] -= model.dc_gain[line] * factors.compliance[generator, 0] * p_gradient
-    return result
 
 
-@compile_kernel
+@compile_tasks
 def expand_solution(
-    model: Formulation, factors: GeneratorFactors, gradient: FloatArray, solution: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return dx and dy, given the ``solution`` of the condensed system."""
-    dx, dy = np.empty(len(gradient)), np.empty((len(solution), 2))
-    for bus in range(len(solution)):
-        for axis in range(2):
-            dx[2 * bus + axis] = solution[bus, axis]
-            dy[bus, axis] = solution[bus, 2 + axis]
-    remote_price_step = np.zeros(len(model.generator_bus))
-    for line, bus in enumerate(model.dc_to_bus):
-        remote_price_step[model.dc_generator[line]] = model.dc_gain[line] * dy[bus, 0]
-    for generator, bus in enumerate(model.generator_bus):
+    task: int,
+    model: Formulation,
+    factors: GeneratorFactors,
+    gradient: FloatArray,
+    solution: FloatArray,
+    dx: FloatArray,
+    dy: FloatArray,
+) -> None:
+    """Fill ``dx`` and ``dy``, given the ``solution`` of the condensed system."""
+    for bus in select_range(task, len(solution)):
+        dx[2 * bus] = solution[bus, 0] * model.is_free[2 * bus]
+        dx[2 * bus + 1] = solution[bus, 1] * model.is_free[2 * bus + 1]
+        set_complex(dy, 2 * bus, get_complex(solution, 4 * bus + 2))
+    for generator in select_range(task, len(model.generator_bus)):
         p_gradient, q_gradient = _reduce_gradient(factors, gradient, dy.size, generator)
-        start, response = dy.size + 3 * generator, factors.q_response[generator]
-        price_step = dy[bus, 0] + (response + model.q_per_p[generator]) * dy[bus, 1] + remote_price_step[generator]
+        bus, start, response = model.generator_bus[generator], dy.size + 3 * generator, factors.q_response[generator]
+        price_step = solution[bus, 2] + (response + model.q_per_p[generator]) * solution[bus, 3]
+        line = np.searchsorted(model.dc_generator, generator)
+        if line < len(model.dc_generator) and model.dc_generator[line] == generator:
+            price_step += model.dc_gain[line] * solution[model.dc_to_bus[line], 2]
         dx[start] = factors.compliance[generator, 0] * (price_step - p_gradient)
-        dx[start + 1] = factors.compliance[generator, 1] * (dy[bus, 1] - q_gradient) + response * dx[start]
+        dx[start + 1] = factors.compliance[generator, 1] * (solution[bus, 3] - q_gradient) + response * dx[start]
         cost_step = factors.mean_slope[generator, 0] * dx[start] + factors.mean_slope[generator, 1] * dx[start + 1]
         dx[start + 2] = cost_step - factors.compliance[generator, 2] * gradient[start + 2]
-    return dx, dy
 
 
 @compile_inline

@@ -4,13 +4,15 @@ With ``near`` and ``far`` the voltage magnitudes at a terminal and its opposite,
 
     self_admittance * near^2 + near * far * mutual,   mutual = mutual_admittance * exp(j * angle difference).
 
-Terminal derivatives are with respect to (angle difference, near, far).
+Terminal derivatives are with respect to (angle difference, near, far). A task writes only its own terminals,
+and a second kernel sums them by bus.
 """
 
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
-from tdopf.solver.linalg.compilation import compile_inline, compile_kernel
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, compile_kernel, keep_loop_rolled
+from tdopf.solver.linalg.tasks import TaskRunner, compile_tasks, select_range
 from tdopf.solver.transmission.formulation import Formulation
 
 
@@ -58,18 +60,37 @@ def evaluate_costs(polynomial: FloatArray, generation: FloatArray, axis: int) ->
     return result
 
 
-@compile_kernel
-def evaluate_balance(model: Formulation, x: FloatArray, mutual: ComplexArray, balance: ComplexArray) -> None:
-    """Fill ``mutual`` per terminal and ``balance``, consumption minus generation, per bus."""
-    balance[:] = 0
-    add_bus_injections(model, x, balance)
-    add_branch_flows(model, x, mutual, balance, 0, len(mutual))
+@compile_inline
+def _sum_terminals(model: Formulation, values: ComplexArray, bus: int) -> complex:
+    total = 0j
+    for entry in range(model.terminal_start[bus], model.terminal_start[bus + 1]):
+        keep_loop_rolled()
+        total += values[model.bus_terminals[entry]]
+    return total
 
 
-@compile_kernel
-def add_bus_injections(model: Formulation, x: FloatArray, balance: ComplexArray) -> None:
-    for bus in range(len(balance)):
-        balance[bus] += model.load[bus] + scale_complex(x[2 * bus + 1] * x[2 * bus + 1], model.shunt[bus])
+def evaluate_balance(
+    runner: TaskRunner, model: Formulation, x: FloatArray, mutual: ComplexArray, balance: ComplexArray
+) -> ComplexArray:
+    """Fill ``mutual``, and ``balance`` with each bus's consumption minus generation; return each terminal's power."""
+    power = np.empty_like(mutual)
+    runner.run_tasks(_evaluate_flows, model, x, mutual, power)
+    runner.run_tasks(_sum_consumption, model, x, power, 1.0, balance)
+    _subtract_generation(model, x, balance)
+    return power
+
+
+@compile_tasks
+def _sum_consumption(
+    task: int, model: Formulation, x: FloatArray, power: ComplexArray, load_weight: float, balance: ComplexArray
+) -> None:
+    for bus in select_range(task, len(balance)):
+        local = scale_complex(load_weight, model.load[bus]) + scale_complex(x[2 * bus + 1] ** 2, model.shunt[bus])
+        balance[bus] = _sum_terminals(model, power, bus) + local
+
+
+@compile_in_place
+def _subtract_generation(model: Formulation, x: FloatArray, balance: ComplexArray) -> None:
     generation = x[2 * len(balance) :]
     for generator, bus in enumerate(model.generator_bus):
         active = generation[3 * generator]
@@ -78,63 +99,73 @@ def add_bus_injections(model: Formulation, x: FloatArray, balance: ComplexArray)
         balance[bus] -= model.dc_gain[line] * generation[3 * model.dc_generator[line]]
 
 
-@compile_kernel
-def add_branch_flows(
-    model: Formulation, x: FloatArray, mutual: ComplexArray, balance: ComplexArray, start: int, stop: int
-) -> None:
-    """Fill ``mutual`` for the terminals from ``start`` to ``stop``, and add their powers to ``balance``."""
-    for terminal in range(start, stop, 2):
-        difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal + 1]]
-        rotation = complex(np.cos(difference), np.sin(difference))
-        mutual[terminal] = model.mutual_admittance[terminal] * rotation
-        mutual[terminal + 1] = model.mutual_admittance[terminal + 1] * rotation.conjugate()
-    for terminal, bus in enumerate(model.terminal_bus[start:stop], start):
-        near, far = x[2 * bus + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
-        balance[bus] += compute_terminal_power(model.self_admittance[terminal], mutual[terminal], near, far)[0]
+@compile_inline
+def _compute_rotation(model: Formulation, x: FloatArray, branch: int) -> complex:
+    difference = x[2 * model.terminal_bus[2 * branch]] - x[2 * model.terminal_bus[2 * branch + 1]]
+    return complex(np.cos(difference), np.sin(difference))
 
 
-@compile_kernel
-def add_second_differences(
+@compile_tasks
+def _evaluate_flows(task: int, model: Formulation, x: FloatArray, mutual: ComplexArray, power: ComplexArray) -> None:
+    for branch in select_range(task, len(mutual) // 2):
+        rotation = _compute_rotation(model, x, branch)
+        for terminal in range(2 * branch, 2 * branch + 2):
+            near, far = x[2 * model.terminal_bus[terminal] + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
+            mutual[terminal] = transfer = model.mutual_admittance[terminal] * rotation
+            power[terminal] = compute_terminal_power(model.self_admittance[terminal], transfer, near, far)[0]
+            rotation = rotation.conjugate()
+
+
+def compute_second_differences(
+    runner: TaskRunner, model: Formulation, x: FloatArray, mutual: ComplexArray, dx: FloatArray
+) -> tuple[FloatArray, ComplexArray]:
+    """Return ``(f(x + dx) + f(x - dx)) / 2 - f(x)`` of each terminal's squared power, and of the balances."""
+    power, squared_power, balance = np.empty_like(mutual), np.empty(len(mutual)), np.empty_like(model.load)
+    runner.run_tasks(_evaluate_second_differences, model, x, mutual, dx, power, squared_power)
+    runner.run_tasks(_sum_consumption, model, dx, power, 0.0, balance)
+    return squared_power, balance
+
+
+@compile_tasks
+def _evaluate_second_differences(
+    task: int,
     model: Formulation,
     x: FloatArray,
     mutual: ComplexArray,
     dx: FloatArray,
+    terminal_power: ComplexArray,
     squared_power: FloatArray,
-    balance: ComplexArray,
-    start: int,
-    stop: int,
 ) -> None:
-    """Compute ``(f(x + dx) + f(x - dx)) / 2 - f(x)`` of each terminal's squared power, and of the balances."""
-    for bus in range(0 if start else len(balance)):
-        balance[bus] += scale_complex(dx[2 * bus + 1] ** 2, model.shunt[bus])
-    for first in range(start, stop, 2):
-        difference = dx[2 * model.terminal_bus[first]] - dx[2 * model.terminal_bus[first + 1]]
-        rotation = complex(np.cos(difference), np.sin(difference))
-        for terminal in range(first, first + 2):
+    for branch in select_range(task, len(mutual) // 2):
+        rotation = _compute_rotation(model, dx, branch)
+        for terminal in range(2 * branch, 2 * branch + 2):
             near, far = 2 * model.terminal_bus[terminal] + 1, 2 * model.terminal_bus[terminal ^ 1] + 1
             own, transfer, inverse = model.self_admittance[terminal], mutual[terminal], rotation.conjugate()
             power = compute_terminal_power(own, transfer, x[near], x[far])[0]
             ahead = compute_terminal_power(own, transfer * rotation, x[near] + dx[near], x[far] + dx[far])[0]
             behind = compute_terminal_power(own, transfer * inverse, x[near] - dx[near], x[far] - dx[far])[0]
-            balance[model.terminal_bus[terminal]] += scale_complex(0.5, ahead + behind) - power
+            terminal_power[terminal] = scale_complex(0.5, ahead + behind) - power
             mean_square = (compute_inner_product(ahead, ahead) + compute_inner_product(behind, behind)) / 2
             squared_power[terminal], rotation = mean_square - compute_inner_product(power, power), inverse
 
 
-@compile_kernel
+@compile_tasks
 def evaluate_inequalities(
-    model: Formulation, x: FloatArray, mutual: ComplexArray, values: FloatArray, flow_gradient: FloatArray
+    task: int, model: Formulation, x: FloatArray, mutual: ComplexArray, values: FloatArray, flow_gradient: FloatArray
 ) -> None:
     """Fill ``values`` with g(x) and ``flow_gradient`` with the terminal derivatives of its flow rows."""
-    for row, variable in enumerate(model.bound_variable):
+    for row in select_range(task, len(model.bound_variable)):
+        variable = model.bound_variable[row]
         values[row] = model.bound_sign[row] * (x[variable] - model.bound_limit[row])
     generation = x[2 * len(model.load) :]
-    for row in range(len(model.segment_generator)):
+    for row in select_range(task, len(model.segment_generator)):
         values[model.segment_start + row] = _multiply_segment(model, row, generation) - model.segment_intercept[row]
-    for row, terminal in enumerate(model.angle_terminal):
+    for row in select_range(task, len(model.angle_terminal)):
+        terminal = model.angle_terminal[row]
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal ^ 1]]
         values[model.angle_start + row] = model.angle_limit[row] - difference
-    for row, terminal in enumerate(model.flow_terminal):
+    for row in select_range(task, len(model.flow_terminal)):
+        terminal = model.flow_terminal[row]
         near, far = x[2 * model.terminal_bus[terminal] + 1], x[2 * model.terminal_bus[terminal ^ 1] + 1]
         power, derivatives = compute_terminal_power(model.self_admittance[terminal], mutual[terminal], near, far)
         values[model.flow_start + row] = 1 - model.flow_weight[row] * compute_inner_product(power, power)
@@ -142,32 +173,58 @@ def evaluate_inequalities(
             flow_gradient[row, axis] = -2 * model.flow_weight[row] * compute_inner_product(power, derivatives[axis])
 
 
-@compile_kernel
-def add_balance_gradient(
-    model: Formulation, x: FloatArray, mutual: ComplexArray, y: FloatArray, result: FloatArray
+def compute_balance_gradient(
+    runner: TaskRunner, model: Formulation, x: FloatArray, mutual: ComplexArray, y: FloatArray
+) -> FloatArray:
+    """Return the gradient of ``y . balance(x)``."""
+    terms, gradient = np.empty_like(mutual), np.empty_like(x)
+    runner.run_tasks(_differentiate_flows, model, x, mutual, y, terms)
+    runner.run_tasks(_sum_balance_gradient, model, x, y, terms, gradient)
+    gradient[y.size + 3 * model.dc_generator] -= model.dc_gain * y[model.dc_to_bus, 0]
+    return gradient
+
+
+@compile_inline
+def _differentiate_terminal(
+    model: Formulation, x: FloatArray, mutual: ComplexArray, y: FloatArray, terminal: int
+) -> tuple[complex, complex]:
+    """Return the priced power's derivatives by ``angle + 1j * voltage`` of the terminal, and of the opposite one."""
+    bus, far_bus = model.terminal_bus[terminal], model.terminal_bus[terminal ^ 1]
+    price = complex(y[bus, 0], y[bus, 1])
+    _, (by_angle, by_near, by_far) = compute_terminal_power(
+        model.self_admittance[terminal], mutual[terminal], x[2 * bus + 1], x[2 * far_bus + 1]
+    )
+    angle_term = compute_inner_product(price, by_angle)
+    return complex(angle_term, compute_inner_product(price, by_near)), complex(
+        -angle_term, compute_inner_product(price, by_far)
+    )
+
+
+@compile_tasks
+def _differentiate_flows(
+    task: int, model: Formulation, x: FloatArray, mutual: ComplexArray, y: FloatArray, terms: ComplexArray
 ) -> None:
-    """Add the gradient of ``y . balance(x)`` to ``result``."""
-    for bus in range(len(y)):
-        price = complex(y[bus, 0], y[bus, 1])
-        result[2 * bus + 1] += 2 * x[2 * bus + 1] * compute_inner_product(price, model.shunt[bus])
-    for generator, bus in enumerate(model.generator_bus):
-        result[y.size + 3 * generator] -= y[bus, 0] + model.q_per_p[generator] * y[bus, 1]
-        result[y.size + 3 * generator + 1] -= y[bus, 1]
-    for line, bus in enumerate(model.dc_to_bus):
-        result[y.size + 3 * model.dc_generator[line]] -= model.dc_gain[line] * y[bus, 0]
-    for terminal, bus in enumerate(model.terminal_bus):
-        near, far = 2 * bus, 2 * model.terminal_bus[terminal ^ 1]
-        price = complex(y[bus, 0], y[bus, 1])
-        _, (by_angle, by_near, by_far) = compute_terminal_power(
-            model.self_admittance[terminal], mutual[terminal], x[near + 1], x[far + 1]
-        )
-        result[near] += compute_inner_product(price, by_angle)
-        result[far] -= compute_inner_product(price, by_angle)
-        result[near + 1] += compute_inner_product(price, by_near)
-        result[far + 1] += compute_inner_product(price, by_far)
+    for branch in select_range(task, len(mutual) // 2):
+        from_near, from_far = _differentiate_terminal(model, x, mutual, y, 2 * branch)
+        to_near, to_far = _differentiate_terminal(model, x, mutual, y, 2 * branch + 1)
+        terms[2 * branch], terms[2 * branch + 1] = from_near + to_far, to_near + from_far
 
 
-@compile_kernel
+@compile_tasks
+def _sum_balance_gradient(
+    task: int, model: Formulation, x: FloatArray, y: FloatArray, terms: ComplexArray, result: FloatArray
+) -> None:
+    for bus in select_range(task, len(y)):
+        total, price = _sum_terminals(model, terms, bus), complex(y[bus, 0], y[bus, 1])
+        result[2 * bus] = total.real
+        result[2 * bus + 1] = total.imag + 2 * x[2 * bus + 1] * compute_inner_product(price, model.shunt[bus])
+    for generator in select_range(task, len(model.generator_bus)):
+        bus, start = model.generator_bus[generator], y.size + 3 * generator
+        result[start] = -y[bus, 0] - model.q_per_p[generator] * y[bus, 1]
+        result[start + 1], result[start + 2] = -y[bus, 1], 0.0
+
+
+@compile_in_place
 def subtract_inequality_gradient(
     model: Formulation, flow_gradient: FloatArray, weights: FloatArray, result: FloatArray
 ) -> None:
@@ -193,20 +250,23 @@ def subtract_inequality_gradient(
         result[far + 1] -= weight * flow_gradient[row, 2]
 
 
-@compile_kernel
+@compile_tasks
 def multiply_inequality_jacobian(
-    model: Formulation, flow_gradient: FloatArray, dx: FloatArray, result: FloatArray
+    task: int, model: Formulation, flow_gradient: FloatArray, dx: FloatArray, result: FloatArray
 ) -> None:
     """Fill ``result`` with the derivative of g along ``dx``."""
-    for row, variable in enumerate(model.bound_variable):
+    for row in select_range(task, len(model.bound_variable)):
+        variable = model.bound_variable[row]
         result[row] = model.bound_sign[row] * dx[variable]
     generation = dx[2 * len(model.load) :]
-    for row in range(len(model.segment_generator)):
+    for row in select_range(task, len(model.segment_generator)):
         result[model.segment_start + row] = _multiply_segment(model, row, generation)
-    for row, terminal in enumerate(model.angle_terminal):
+    for row in select_range(task, len(model.angle_terminal)):
+        terminal = model.angle_terminal[row]
         near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]
         result[model.angle_start + row] = dx[far] - dx[near]
-    for row, terminal in enumerate(model.flow_terminal):
+    for row in select_range(task, len(model.flow_terminal)):
+        terminal = model.flow_terminal[row]
         near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]
         result[model.flow_start + row] = (
             flow_gradient[row, 0] * (dx[near] - dx[far])

@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import sparse
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.transmission import Branches, Buses, TransmissionNetwork
@@ -48,6 +49,8 @@ class Formulation(NamedTuple):
     dc_to_bus: UnsignedArray
     dc_gain: FloatArray
     terminal_bus: UnsignedArray
+    bus_terminals: UnsignedArray  # The terminals sorted by bus.
+    terminal_start: UnsignedArray  # Each bus's first index in ``bus_terminals``.
     self_admittance: ComplexArray  # Per terminal, conjugated; zero when out of service.
     mutual_admittance: ComplexArray
     bound_variable: UnsignedArray
@@ -87,6 +90,9 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     rating = np.repeat(branches.rating_mva / base_mva, 2)
     flow_terminal = np.flatnonzero(terminal_in_service & np.isfinite(rating))
     self_admittance, mutual_admittance = _compute_terminal_admittances(branches)
+    terminal_bus = _interleave_columns(branches.from_index, branches.to_index)
+    entries = (np.ones(len(terminal_bus), np.bool_), terminal_bus, np.arange(len(terminal_bus) + 1))
+    incidence = sparse.csc_array(entries, (len(buses.number), len(terminal_bus))).tocsr()
 
     group_ends = np.cumsum([len(bounds), len(segments.generator), len(angle_terminal), len(flow_terminal)]).tolist()
     return Formulation(
@@ -103,7 +109,9 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
         dc_generator=dc_generator,
         dc_to_bus=rows.bus_index[dc_generator + len(dc_gain)].astype(np.uint32),
         dc_gain=dc_gain,
-        terminal_bus=_interleave_columns(branches.from_index, branches.to_index).astype(np.uint32),
+        terminal_bus=terminal_bus.astype(np.uint32),
+        bus_terminals=incidence.indices.astype(np.uint32),
+        terminal_start=incidence.indptr.astype(np.uint32),
         self_admittance=self_admittance,
         mutual_admittance=mutual_admittance,
         bound_variable=(bounds >> 1).astype(np.uint32),

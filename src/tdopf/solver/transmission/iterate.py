@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.linalg.compilation import compile_kernel
+from tdopf.solver.linalg.primitives import select_larger
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,8 +43,8 @@ def compute_step_lengths(iterate: MasterIterate, direction: MasterIterate, fract
 
 @compile_kernel
 def _compute_step_length(values: FloatArray, steps: FloatArray, fraction: float) -> float:
-    length = 1.0
+    decrease = fraction
     for row in range(len(values)):
-        if length * steps[row] < -fraction * values[row]:
-            length = -fraction * values[row] / steps[row]
-    return length
+        ratio = -steps[row] / values[row]
+        decrease = select_larger(decrease, ratio if ratio > fraction else fraction)  # Ignores NaN.
+    return fraction / decrease

@@ -7,11 +7,10 @@ from tdopf.model.transmission import TransmissionNetwork
 
 
 class SecondaryCosts:
-    """The cost in $/h is ``constant + curvature @ (x - center)**2 / 2``, for the whole vector ``x`` in per unit."""
+    """The cost in $/h is ``constant + curvature @ (x - center)**2 / 2``, for the generators' ``x`` in per unit."""
 
     def __init__(self, network: TransmissionNetwork, variable_count: int) -> None:
-        start, costs = 2 * len(network.buses.number), network.secondary_costs
-        generators = slice(start, start + 3 * len(network.generators.bus_index))
+        generators, costs = slice(3 * len(network.generators.bus_index)), network.secondary_costs
         self.curvature, self._center = np.zeros((2, variable_count))
         self._constant = 0.0
         if costs is None:

@@ -9,9 +9,10 @@ from scipy.sparse.linalg import splu
 
 from tdopf.model.arrays import IndexArray, IntegerArray
 from tdopf.solver.linalg.compilation import compile_kernel
+from tdopf.solver.linalg.tasks import TASK_COUNT
 from tdopf.solver.transmission.formulation import UnsignedArray
 
-PARTITION_COUNT = 8  # One thread each.
+PARTITION_COUNT = TASK_COUNT
 PARALLEL_VERTEX_COUNT_MIN = 3000  # Below this, waking threads costs more than it saves.
 ROW_OVERHEAD = 60  # The cost of one pivot block, in block updates.
 
@@ -92,7 +93,7 @@ def _partition_tree(parent: IntegerArray, block_keys: IntegerArray) -> IntegerAr
     Subtrees below a cost threshold are assigned greedily. The threshold that gives the shortest critical path is used.
     """
     row_count = len(parent)
-    best_partition = np.full(row_count, PARTITION_COUNT)
+    best_partition = np.full(row_count, 0)
     if row_count < PARALLEL_VERTEX_COUNT_MIN:
         return best_partition
     block_count = np.bincount(block_keys // row_count, minlength=row_count)
