@@ -7,10 +7,10 @@ each feeder's draw and voltage gradient as linear functions of its bus's voltage
 from collections.abc import Sequence
 
 import numpy as np
-from scipy import sparse
 
 from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.solver.linalg.compilation import compile_kernel
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
@@ -22,13 +22,21 @@ class Attachment:
     def __init__(self, network: TransmissionNetwork, names: Sequence[str], bus_numbers: Sequence[int]) -> None:
         self.feeder_names = names
         self.bus_index = find_bus_indices(network.buses, bus_numbers)
-        count = len(bus_numbers)
-        entries = (np.full(count, 1 / network.base_mva), (self.bus_index, np.arange(count)))
-        self._incidence = sparse.csc_array(entries, shape=(len(network.buses.number), count))
+        self._bus_count, self._scale = len(network.buses.number), 1 / network.base_mva
 
     def sum_by_bus(self, values: FloatArray) -> FloatArray:
         """Sum in feeder order, and convert from the feeders' units to per unit."""
-        return self._incidence @ values
+        columns = np.ascontiguousarray(np.atleast_2d(values.T), np.float64)
+        return _sum_columns(self.bus_index, columns, self._scale, self._bus_count).reshape(-1, *values.shape[1:])
+
+
+@compile_kernel
+def _sum_columns(bus_index: np.ndarray, columns: FloatArray, scale: float, bus_count: int) -> FloatArray:
+    sums = np.zeros((bus_count, len(columns)))
+    for column in range(len(columns)):
+        for feeder, bus in enumerate(bus_index):
+            sums[bus, column] += scale * columns[column, feeder]
+    return sums
 
 
 class FeederModels:
@@ -43,15 +51,16 @@ class FeederModels:
         self._slope = replies[:, Reply.SLOPE_P : Reply.SLOPE_Q + 1]
         self.voltage_mismatch = iterate.voltage[attachment.bus_index] - replies[:, Reply.ANCHOR_V]
         # The master's stationarity residual in the feeders' P and Q.
-        self.price_mismatch = (
-            iterate.y.take(attachment.bus_index, 0) + replies[:, Reply.GRADIENT_P : Reply.GRADIENT_Q + 1]
-        )
+        self.price_mismatch = self._gather_prices(iterate) + replies[:, Reply.GRADIENT_P : Reply.GRADIENT_Q + 1]
+
+    def _gather_prices(self, iterate: MasterIterate) -> FloatArray:
+        return np.asfortranarray(iterate.y.take(self.attachment.bus_index, 0))
 
     def compute_matrix_terms(self) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the curvature, slope and compliance that ``NewtonSystem`` takes."""
         replies, sum_by_bus = self.replies, self.attachment.sum_by_bus
         (first, second), ratio = self._compliance.T, replies[:, Reply.Q_PER_P]
-        entries = np.column_stack([first, ratio * first, ratio * first, ratio**2 * first + second])
+        entries = np.array([first, ratio * first, ratio * first, ratio**2 * first + second]).T
         return sum_by_bus(replies[:, Reply.CURVATURE]), sum_by_bus(self._slope), sum_by_bus(entries).reshape(-1, 2, 2)
 
     def describe_step(self, direction: MasterIterate | None) -> tuple[FloatArray, FloatArray]:
@@ -59,14 +68,14 @@ class FeederModels:
         bus_index = self.attachment.bus_index
         if direction is None:
             return self._voltage[bus_index], self.price_mismatch
-        return self._voltage[bus_index] + direction.voltage[bus_index], self.price_mismatch + direction.y.take(
-            bus_index, 0
+        return self._voltage[bus_index] + direction.voltage[bus_index], self.price_mismatch + self._gather_prices(
+            direction
         )
 
     def _compute_responses(self, marginal_step: FloatArray) -> FloatArray:
         """Return [feeder, (u, w)]; see ``Reply``."""
         p_price, q_price = marginal_step.T
-        return -self._compliance * np.column_stack([p_price + self.replies[:, Reply.Q_PER_P] * q_price, q_price])
+        return -self._compliance * np.array([p_price + self.replies[:, Reply.Q_PER_P] * q_price, q_price]).T
 
     def predict_power(self, direction: MasterIterate | None, barrier: float) -> FloatArray:
         """Return each feeder's boundary P and Q after the full step ``direction``."""
