@@ -22,13 +22,11 @@ from tdopf.cluster.transport.tasks import BackgroundTasks
 async def run_writer(directory, writer_index, blob_bytes, start_times):
     durations, tasks = [], BackgroundTasks()
     async with ClusterContext(directory) as context:
-        sharded = getattr(context.blobs, "sharded", None)  # The release to compare with may lack it.
-        if sharded:
-            tasks.start(sharded.keep_connected(writer_index))
+        tasks.start(context.blobs.keep_connected(writer_index))
         for start_time in start_times:
             data = os.urandom(blob_bytes)
             await asyncio.sleep(start_time - time.time())
-            await (sharded.put(data, str(start_time)) if sharded else context.blobs.put(data))
+            await context.blobs.put_stripe(data, str(start_time))
             durations.append(time.time() - start_time)
         await asyncio.sleep(1.0)  # For the replicas outside the majority.
         await tasks.cancel_all()

@@ -16,7 +16,9 @@ import click
 
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.digest import compute_blob_ref
+from tdopf.cluster.storage.lookup import BlobLookup
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.reader import BlobReader
 from tdopf.cluster.storage.replica_group import ReplicaGroup
 from tdopf.cluster.storage.sweep import DigestSet
 from tdopf.cluster.supervisor.local_cluster import run_with_context
@@ -33,6 +35,7 @@ class GroupLoad:
     def __init__(self, context, number):
         self.number = number
         self.group = ReplicaGroup(lambda: context.config.get_storage_addresses(number), context.rpc)
+        self.reader, self.addresses = BlobReader(context.rpc), context.config.get_storage_addresses(number)
         self.saved, self.pending = set(), set()
         self.counts = Counter(lost=0)
 
@@ -57,7 +60,7 @@ class GroupLoad:
 
     async def _release_blob(self, ref):
         try:
-            await self.group.get(ref)
+            await self.reader.read_range(BlobLookup(self.addresses), ref, 0, ref.size)
             self.counts["verified"] += 1
         except BlobNotFoundError:
             self.counts["lost"] += 1

@@ -136,11 +136,7 @@ class MemoryBlobs(dict):
         self[compute_blob_ref(data)] = data
         return compute_blob_ref(data)
 
-    @property
-    def sharded(self):
-        return self
-
-    async def put(self, data, placement_key=None):
+    async def put_stripe(self, data, placement_key):
         return self.add_blob(data)
 
     async def get_many(self, refs):

@@ -106,7 +106,7 @@ def scale_cluster(data_directory: Path, worker_count: int, host_names: tuple[str
 @data_directory_option
 @json_option
 def add_storage_group(host_names: tuple[str, ...], data_directory: Path, as_json: bool) -> None:
-    """Add a replica group for the node voltages of new results, while serving.
+    """Add a storage group, which takes an equal share of new data, while serving.
 
     Name one HOST per replica, or none for the hosts with the fewest storage nodes. A group cannot be removed.
     """

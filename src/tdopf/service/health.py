@@ -10,7 +10,7 @@ from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.collection.report import read_collection_status
-from tdopf.cluster.config.schema import PRIMARY_GROUP, ClusterConfig, Role, compute_majority
+from tdopf.cluster.config.schema import ClusterConfig, Role, compute_majority
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
@@ -33,13 +33,13 @@ class HealthProbe:
 
     async def _find_readiness_problem(self) -> str | None:
         try:
-            await asyncio.gather(self._catalog.store.read_all_grids(), self._catalog.store.refresh_marks())
+            await asyncio.gather(self._catalog.store.read_all_grids(), self._catalog.store.get_marks())
         except UNAVAILABLE_ERRORS:
-            return "this gateway cannot reach a majority of the etcd members and of the storage nodes"
+            return "this gateway cannot reach a majority of the etcd members and of a storage group"
         try:
             await self._context.blobs.check_writable()
         except UNAVAILABLE_ERRORS:
-            return "no majority of the storage nodes has free disk space, so forecasts are refused"
+            return "no storage group has a reachable majority with free disk space, so forecasts are refused"
         return None
 
     async def _read_health(self) -> ClusterHealth:
@@ -106,7 +106,7 @@ def _find_unwritable_groups(config: ClusterConfig, nodes: tuple[NodeHealth, ...]
     unwritable_names = {node.name for node in nodes if node.details.get("is_full", True)}
     for group, replicas in config.storage_groups.items():
         names = [replica.name for replica in replicas]
-        if group != PRIMARY_GROUP and len(set(names) - unwritable_names) < compute_majority(len(names)):
+        if len(config.storage_groups) > 1 and len(set(names) - unwritable_names) < compute_majority(len(names)):
             yield f"storage group {group} ({', '.join(names)}) has no writable majority, so other groups take its share"
 
 

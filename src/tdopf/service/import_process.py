@@ -20,7 +20,7 @@ from tdopf.cluster.catalog.manifests import FeederEntry, ModelManifest
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cluster.storage.messages import StorageError
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.grid.bundle import unpack_grid_bundle
@@ -76,6 +76,7 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
     header_blob = encode_header(header)
     index_blob = encode_value([feeders[name][1] for name in header.feeder_names])
     header_ref, index_ref = await context.blobs.put_many([header_blob, index_blob])
+    await context.blobs.wait_for_mirrors()
     model_digest = compute_model_digest(hashlib.sha256(header_blob).hexdigest(), (entry.digest for entry in entries))
     bus_count = len(header.transmission.buses.number)
     manifest = ModelManifest(grid, model_digest, header_ref, index_ref, bus_count, entries, MODEL_FORMAT_VERSION)
@@ -90,7 +91,7 @@ async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str
         if manifest.blob_format_version != MODEL_FORMAT_VERSION:
             return {}
         indexes = decode_value(await context.blobs.get(manifest.index), tuple[FeederIndex, ...])
-    except (NotFoundError, MetadataBehindError, BlobNotFoundError):
+    except (NotFoundError, MetadataBehindError, StorageError):
         return {}
     missing = set(await context.blobs.retain(entry.blob for entry in manifest.feeders))
     feeders = zip(manifest.feeders, indexes, strict=True)

@@ -57,13 +57,13 @@ async def test_only_a_whole_domain_of_a_minority_is_silent_and_only_until_it_ans
 @simulate
 async def test_silent_domain_is_hedged_before_a_long_round_would_be_late():
     cluster, leader, first = await start_warm_cluster()
-    put = cluster.blobs.put
+    put = cluster.blobs.put_stripe
 
     async def put_slowly(data, placement_key):
         await asyncio.sleep(2)
-        return await put(data)
+        return await put(data, placement_key)
 
-    cluster.blobs.put = put_slowly
+    cluster.blobs.put_stripe = put_slowly
     second = await leader.solve_case(8, run_at_round(8, lambda: pause_workers(cluster, DOMAIN_0)))
     assert (second.origins == first.states).all()
     assert sum(audit.seconds for audit in second.audits[-2:]) < 2.5  # Waiting for the median would take more than 4 s.
@@ -112,10 +112,10 @@ async def test_workers_repeat_no_work_for_a_new_leader_unless_its_commands_diffe
 async def test_new_leader_with_another_warm_start_inherits_nothing():
     cluster, old_leader, _ = await start_warm_cluster()
     old_leader.generator = random.Random(1)
-    cluster.blobs.put = lambda data, placement_key: asyncio.sleep(1000)
+    cluster.blobs.put_stripe = lambda data, placement_key: asyncio.sleep(1000)
     old_leader.tasks.start(old_leader.solve_case())
     await asyncio.sleep(1)
-    del cluster.blobs.put
+    del cluster.blobs.put_stripe
     # The interrupted solve has proposed its warm starts, and this leader finds it published.
     new_leader = SimulatedLeader(cluster, epoch=2, published_id=old_leader.published_id + 1)
     new_leader.generator = random.Random(1)

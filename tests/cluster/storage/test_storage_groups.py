@@ -2,6 +2,7 @@ import asyncio
 import os
 from collections import Counter
 from contextlib import asynccontextmanager
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,8 @@ from tdopf.cluster.config import layout
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import BULK_CHANNEL, CHECK_WRITABLE, BlobNotFoundError, StorageUnavailableError
-from tdopf.cluster.storage.sharding import rank_groups
 from tdopf.cluster.storage.sweep import DigestSet
+from tdopf.cluster.storage.writer import rank_groups
 from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.operations import add_storage_group
 from tdopf.cluster.transport.tasks import cancel_tasks
@@ -34,7 +35,7 @@ def shared_cluster(tmp_path_factory):
 
 @pytest.fixture
 def without_hedging(monkeypatch):
-    monkeypatch.setattr("tdopf.cluster.storage.sharding._HEDGE_SECONDS", 60.0)
+    monkeypatch.setattr("tdopf.cluster.storage.writer._HEDGE_SECONDS", 60.0)
 
 
 def list_holding_groups(cluster, ref):
@@ -45,17 +46,21 @@ def list_holding_groups(cluster, ref):
 
 @asynccontextmanager
 async def connect_writer(blobs, writer_index):
-    task = asyncio.create_task(blobs.sharded.keep_connected(writer_index))
+    task = asyncio.create_task(blobs.keep_connected(writer_index))
     await asyncio.sleep(0)
     try:
-        yield blobs.sharded
+        yield blobs
     finally:
         await cancel_tasks([task])
 
 
 async def put_as_writer(context, writer_index, data, config=None):
     async with connect_writer(BlobClient(lambda: config or context.config, context.rpc), writer_index) as blobs:
-        return await blobs.put(data, "case")
+        return await blobs.put_stripe(data, "case")
+
+
+def list_names(context, *numbers):
+    return [node.name for number in numbers for node in context.config.storage_groups[number]]
 
 
 def plan_hosts(host_count):
@@ -96,7 +101,7 @@ def test_first_group_requires_every_host_to_confirm_its_release(tmp_path):
 
 
 async def test_writer_connects_to_its_own_group_before_any_write(context):
-    async with connect_writer(context.blobs, 1):
+    async with connect_writer(context.blobs, 2):
         channels = await wait_until_async(lambda: context.rpc._current_channels)
         assert set(channels) == {(address, BULK_CHANNEL) for address in context.config.get_storage_addresses(2)}
 
@@ -104,15 +109,15 @@ async def test_writer_connects_to_its_own_group_before_any_write(context):
 @pytest.mark.usefixtures("without_hedging")
 async def test_blobs_are_striped_read_repaired_and_collected_within_their_groups(cluster, context):
     blobs = [os.urandom(1000) for _ in range(3)]
-    refs = [await context.blobs.put(blobs[0])] + [await put_as_writer(context, i, blobs[i + 1]) for i in range(2)]
+    refs = [await put_as_writer(context, index, data) for index, data in enumerate(blobs)]
     for node in context.config.get_nodes(Role.STORAGE):  # A write that arrives after the cutoff is spared.
         await context.rpc.call(node.address, CHECK_WRITABLE, None, timeout=60, channel=BULK_CHANNEL)
     cluster.stop_node("storage-4")
     cluster.erase_disk("storage-4")
     cluster.start_node("storage-4")
     await wait_until_async(lambda: [list_holding_groups(cluster, ref) for ref in refs] == [[0] * 3, [1] * 3, [2] * 3])
-    assert await context.blobs.sharded.get_many(refs * 2) == blobs * 2
-    assert await context.blobs.sharded.get_range(refs[2], 5, 10) == blobs[2][5:15]
+    assert await context.blobs.get_many(refs * 2) == blobs * 2
+    assert await context.blobs.get_range(refs[2], 5, 10) == blobs[2][5:15]
 
     sweep, live_digests = await context.blobs.begin_sweep(0), DigestSet()
     live_digests.add_blobs(refs[:2])
@@ -121,7 +126,7 @@ async def test_blobs_are_striped_read_repaired_and_collected_within_their_groups
     live_digests.add_blobs(refs)
     assert await sweep.find_missing_digests(live_digests) == {refs[2].digest}
     with pytest.raises(BlobNotFoundError):
-        await context.blobs.sharded.get(refs[2])
+        await context.blobs.get(refs[2])
 
 
 @pytest.mark.usefixtures("without_hedging")
@@ -136,19 +141,98 @@ async def test_write_moves_on_from_groups_without_a_majority(cluster, context, f
     for name in ("storage-3", "storage-4", "storage-6", "storage-7"):
         getattr(cluster, fault)(name)
     data = os.urandom(100)
-    ref = await put_as_writer(context, 0, data)
+    ref = await put_as_writer(context, 1, data)
     assert list_holding_groups(cluster, ref).count(0) >= 2
-    assert await context.blobs.sharded.get(ref) == data
+    assert await context.blobs.get(ref) == data
 
 
 @pytest.mark.usefixtures("without_hedging")
 async def test_blob_in_an_unknown_or_unreachable_group_is_unavailable_but_not_lost(cluster, context):
-    ref = await put_as_writer(context, 1, os.urandom(100))
+    ref = await put_as_writer(context, 2, os.urandom(100))
     names = [node.name for node in context.config.storage_groups[2]]
     stale_config = layout.remove_nodes(context.config, names)
     with pytest.raises(StorageUnavailableError, match="lacks a newer storage group"):
-        await BlobClient(lambda: stale_config, context.rpc).sharded.get(ref)
+        await BlobClient(lambda: stale_config, context.rpc).get(ref)
     for name in names:
         cluster.stop_node(name)
     with pytest.raises(StorageUnavailableError):
-        await context.blobs.sharded.get(ref)
+        await context.blobs.get(ref)
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_reader_that_knows_a_single_group_does_not_take_a_blob_of_another_for_lost(context):
+    ref = await put_as_writer(context, 1, os.urandom(100))
+    stale_config = layout.remove_nodes(context.config, list_names(context, 1, 2))
+    with pytest.raises(StorageUnavailableError, match="lacks a newer storage group"):
+        await BlobClient(lambda: stale_config, context.rpc).get(ref)
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_blobs_are_spread_over_pairs_of_groups_and_survive_the_loss_of_any_one(cluster, context):
+    blobs = [f"blob {index}".encode() for index in range(30)] + [os.urandom(5_000_000)]
+    refs = await context.blobs.put_many(blobs)
+    await context.blobs.put_many(blobs)
+    await context.blobs.wait_for_mirrors()
+    assert {tuple(sorted(set(list_holding_groups(cluster, ref)))) for ref in refs} == {(0, 1), (0, 2), (1, 2)}
+    for name in list_names(context, 0):
+        cluster.pause_node(name)
+    assert await context.blobs.get_many(refs) == blobs
+    assert await context.blobs.retain(refs) == []
+    await context.blobs.check_writable()
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_missing_mirror_is_repaired_from_a_single_surviving_node(cluster, context):
+    ref = await put_as_writer(context, 0, os.urandom(100))
+    await wait_until_async(lambda: list_holding_groups(cluster, ref) == [0] * 3)
+    for name in list_names(context, 0)[:2]:
+        cluster.stop_node(name)
+    assert await context.blobs.retain([ref]) == [ref]
+    assert [await context.blobs.repair_mirrors([ref], mock.AsyncMock()) for _ in range(3)] == [False, False, True]
+    assert set(list_holding_groups(cluster, ref)) == {0, 1, 2}
+
+
+@pytest.mark.usefixtures("without_hedging")
+async def test_writer_returns_to_its_group_after_an_outage(cluster, context, monkeypatch):
+    async def find_used_groups():
+        return set(list_holding_groups(cluster, await context.blobs.put_stripe(os.urandom(100), "case")))
+
+    async def is_group_used():
+        return await find_used_groups() == {number}
+
+    monkeypatch.setattr("tdopf.cluster.storage.writer._RETRY_INTERVAL_SECONDS", 0.1)
+    [number] = await find_used_groups()
+    for name in list_names(context, number):
+        cluster.stop_node(name)
+    assert not await is_group_used()
+    for name in list_names(context, number):
+        cluster.start_node(name, wait=False)
+    await wait_until_async(is_group_used)
+
+
+async def test_group_that_missed_a_mark_does_not_answer_until_it_has_heard_from_another(cluster, context):
+    def switch_groups(stopped, started):
+        for name in list_names(context, *stopped):
+            cluster.stop_node(name)
+        for name in list_names(context, *started):
+            cluster.start_node(name, wait=False)
+
+    async def is_first_group_serving():
+        return all((await context.get_node_statuses(context.config.storage_groups[0])).values())
+
+    switch_groups(stopped=[0, 1], started=[])
+    await context.blobs.advance_mark("missed", 7)
+    cluster.kill_node("storage-8")
+    cluster.wait_until_ready("storage-8")
+    assert (await context.blobs.read_marks())["missed"] == 7
+
+    switch_groups(stopped=[2], started=[0])
+    await wait_until_async(is_first_group_serving)
+    await asyncio.sleep(0.5)
+    with pytest.raises(StorageUnavailableError, match="not yet merged"):
+        await context.blobs.read_marks()
+
+    switch_groups(stopped=[], started=[2])
+    cluster.wait_until_ready(*list_names(context, 0))
+    switch_groups(stopped=[2], started=[])
+    assert (await context.blobs.read_marks())["missed"] == 7

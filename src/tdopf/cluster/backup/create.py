@@ -75,7 +75,7 @@ class _BlobCopier:
     async def _read_blob(self, ref: BlobRef) -> bytes:
         if (data := await asyncio.to_thread(self._directory.read_blob, ref)) is None:
             try:
-                data = await self._blobs.sharded.get(ref)
+                data = await self._blobs.get(ref)
             except StorageUnavailableError as error:
                 if ref in self._unavailable:
                     raise

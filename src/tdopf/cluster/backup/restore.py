@@ -94,7 +94,7 @@ async def restore_backup(
     async def write_blob(ref: BlobRef) -> None:
         with suppress(BlobNotFoundError):
             data = await read_blob(ref)
-            await (context.blobs.put(data) if ref in primary_refs else context.blobs.sharded.put(data, ref.digest))
+            await (context.blobs.put(data) if ref in mirrored_refs else context.blobs.put_stripe(data, ref.digest))
         report_progress(next(counter), len(refs))
 
     store = GridStore(context.etcd, context.blobs)
@@ -107,8 +107,9 @@ async def restore_backup(
         await restoration.commit_step([])
         revoked_scopes = await apply_revocations(context, _list_revocations(directory, number, snapshot))
         refs = await list_blobs(snapshot.grids, read_blob)
-        primary_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
+        mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
+        await context.blobs.wait_for_mirrors()
         grids = tuple(
             _adapt_grid(grid, unused, damaged) for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )

@@ -18,7 +18,7 @@ from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import KeyValue
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cluster.storage.messages import StorageError
 
 T = TypeVar("T")
 
@@ -111,7 +111,7 @@ class CaseArchive:
         while True:
             try:
                 return await query(await self.read_index(root.index))
-            except BlobNotFoundError:
+            except StorageError:
                 # A collection deletes the pages that it has replaced.
                 previous, root = root, decode_root(await self._etcd.get(keys.ARCHIVES + grid))
                 if root == previous:

@@ -10,7 +10,6 @@ from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest, Store
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.sharding import ShardedBlobs
 from tdopf.formats.result.files import NODES_FILE
 
 
@@ -42,8 +41,8 @@ class ManifestReader:
     async def read_result_file(self, case: CaseRecord, file_name: str) -> bytes:
         stored = await self._find_file(case, file_name)
         if len(stored.extents) == 1:
-            return await _read_extent(self._blobs.sharded if file_name == NODES_FILE else self._blobs, stored, 0)
-        views = [memoryview(data) for data in await self._blobs.sharded.get_many(stored.blobs)]
+            return await _read_extent(self._blobs, stored, 0)
+        views = [memoryview(data) for data in await self._blobs.get_many(stored.blobs)]
         parts = [views[blob_index][offset : offset + length] for blob_index, offset, length in stored.extents]
         return await asyncio.to_thread(b"".join, parts)
 
@@ -53,7 +52,7 @@ class ManifestReader:
 
     async def read_node_part(self, case: CaseRecord, feeder_index: int) -> bytes:
         """Return the Parquet file of one feeder's node voltages."""
-        return await _read_extent(self._blobs.sharded, await self._find_file(case, NODES_FILE), feeder_index)
+        return await _read_extent(self._blobs, await self._find_file(case, NODES_FILE), feeder_index)
 
     async def _find_file(self, case: CaseRecord, file_name: str) -> StoredFile:
         files = (await self.read_result_manifest(case)).files
@@ -67,6 +66,6 @@ class ManifestReader:
         return files[file_name]
 
 
-async def _read_extent(blobs: BlobClient | ShardedBlobs, stored: StoredFile, extent_index: int) -> bytes:
+async def _read_extent(blobs: BlobClient, stored: StoredFile, extent_index: int) -> bytes:
     blob_index, offset, length = stored.extents[extent_index]
     return await blobs.get_range(stored.blobs[blob_index], offset, length)

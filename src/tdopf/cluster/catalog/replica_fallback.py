@@ -22,7 +22,7 @@ from tdopf.cluster.catalog.grid_store import decode_grid, decode_tombstone
 from tdopf.cluster.catalog.marks import Mark, merge_stored_marks
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import apply_retention
-from tdopf.cluster.config.schema import PRIMARY_GROUP, NodeConfig, Role
+from tdopf.cluster.config.schema import NodeConfig, Role
 from tdopf.cluster.etcd.messages import EtcdError, EtcdOverloadedError, EtcdUnavailableError, Get
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
@@ -112,7 +112,7 @@ class CaseFinder:
                 self._marks = merge_stored_marks(self._marks, stored)
 
         async def read_each_node() -> dict[str, Mark]:
-            await asyncio.gather(*map(read_local_marks, self._context.config.storage_groups[PRIMARY_GROUP]))
+            await asyncio.gather(*map(read_local_marks, self._context.config.get_nodes(Role.STORAGE)))
             return self._marks
 
         reads = (self._catalog.store.refresh_marks(), read_each_node())

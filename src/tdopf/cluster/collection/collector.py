@@ -43,6 +43,7 @@ class _Collector:
         context = self._context
         sweep = await context.blobs.begin_sweep(grace_seconds)
         await self._sweep_cases()
+        await context.blobs.wait_for_mirrors()
         grids, walker, live_digests = await self._find_live_blobs()
         resume_time, error = None, None
         if walker.lost_archive_blobs:

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import (
-    PRIMARY_GROUP,
+    FIRST_GROUP,
     Address,
     ClusterConfig,
     HostConfig,
@@ -162,8 +162,8 @@ def add_host(config: ClusterConfig, host: HostConfig, worker_count: int) -> Clus
 def add_storage_group(
     config: ClusterConfig, host_names: Sequence[str] = (), is_port_free: PortFilter = accept_any_port
 ) -> ClusterConfig:
-    """Add a group of the primary one's size on ``host_names``, by default in the domains with the fewest replicas."""
-    replica_count, group = len(config.storage_groups[PRIMARY_GROUP]), max(config.storage_groups) + 1
+    """Add a group of the first one's size on ``host_names``, by default in the domains with the fewest replicas."""
+    replica_count, group = len(config.storage_groups[FIRST_GROUP]), max(config.storage_groups) + 1
     if host_names and not len(host_names) == len(set(host_names)) == replica_count:
         raise InputError(f"a storage group requires {replica_count} different hosts, got {', '.join(host_names)}")
     domain_hosts: dict[str, str] = {}

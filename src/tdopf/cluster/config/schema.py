@@ -2,6 +2,7 @@
 
 import ipaddress
 from collections import Counter
+from collections.abc import Set
 from enum import StrEnum
 from functools import cached_property
 from typing import Annotated, Any, NamedTuple, TypeVar
@@ -17,7 +18,7 @@ Hostname = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._:-]+\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 # The storage group that every cluster has. It holds everything except the node voltages in added groups.
-PRIMARY_GROUP = 0
+FIRST_GROUP = 0
 
 
 class Role(StrEnum):
@@ -62,7 +63,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     peer_port: Port | None = None  # etcd members only.
     https: bool = False  # Makes a gateway use HTTPS on loopback too, as it always does elsewhere.
     draining: bool = False  # A draining worker is assigned no feeders.
-    storage_group: Annotated[int, msgspec.Meta(ge=0)] = PRIMARY_GROUP  # The nodes of one group hold the same blobs.
+    storage_group: Annotated[int, msgspec.Meta(ge=0)] = FIRST_GROUP  # The nodes of one group hold the same blobs.
 
     @property
     def address(self) -> Address:
@@ -81,13 +82,21 @@ class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, 
 
     @cached_property
     def storage_groups(self) -> dict[int, list[NodeConfig]]:
-        groups: dict[int, list[NodeConfig]] = {PRIMARY_GROUP: []}
+        groups: dict[int, list[NodeConfig]] = {FIRST_GROUP: []}
         for node in self.get_nodes(Role.STORAGE):
             groups.setdefault(node.storage_group, []).append(node)
         return groups
 
     def get_storage_addresses(self, group: int) -> list[Address]:
         return [node.address for node in self.storage_groups.get(group, ())]
+
+    def find_majority_groups(self, addresses: Set[Address]) -> set[int]:
+        """Return the storage groups of which a majority is among ``addresses``."""
+        return {
+            group
+            for group, nodes in self.storage_groups.items()
+            if sum(node.address in addresses for node in nodes) >= compute_majority(len(nodes))
+        }
 
     def get_host_nodes(self, host_name: str) -> list[NodeConfig]:
         return [node for node in self.nodes if node.host == host_name]
@@ -144,7 +153,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, 
             if node.role is Role.ETCD and node.peer_port is None:
                 problems.append(f"node {node.name}: an etcd member requires peer_port")
         for group, nodes in self.storage_groups.items():
-            if group != PRIMARY_GROUP and len(nodes) != (expected_count := len(self.storage_groups[PRIMARY_GROUP])):
+            if group != FIRST_GROUP and len(nodes) != (expected_count := len(self.storage_groups[FIRST_GROUP])):
                 problems.append(f"storage group {group} has {len(nodes)} nodes; expected {expected_count}")
         return problems
 

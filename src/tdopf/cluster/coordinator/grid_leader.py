@@ -14,6 +14,7 @@ from tdopf.cluster.catalog.records import CaseRecord, GridId, GridRecord
 from tdopf.cluster.coordinator.cases.forecast_owner import ForecastOwner
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.runner import TRANSIENT_ERRORS, CaseRunner
+from tdopf.cluster.coordinator.mirror_repair import repair_mirrors_forever
 from tdopf.cluster.coordinator.replication.replicator import ReplicationTarget, Replicator
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.screening.runner import ScreeningRunner
@@ -45,6 +46,7 @@ async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInpu
             tasks.create_task(replicator.replicate_forever())
             tasks.create_task(leader.report_health())
             tasks.create_task(leader.run_cases())
+            tasks.create_task(repair_mirrors_forever(services, grid.id))
             tasks.create_task(ScreeningRunner(services, grid.id, leadership, inputs).screen_results())
 
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 from weakref import WeakSet
 
-from tdopf.cluster.config.schema import PRIMARY_GROUP, Address, ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.coordinator.replication.capacities import compute_slowdowns, update_capacities
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import GET_STATUS
@@ -74,7 +74,7 @@ class Membership:
         self.silent_domains: set[str] = set()
         self.silent_workers: frozenset[str] = frozenset()
         self.silence_listeners: dict[Callable[[], None], None] = {}  # An ordered set. Each is called after a change.
-        self.has_storage_majority = True  # False while too many storage nodes have missed their last heartbeat.
+        self.has_storage_majority = True  # Whether a majority of any storage group answered its last heartbeat.
         self._storage_majority_changed = asyncio.Event()
 
     @property
@@ -205,9 +205,9 @@ class Membership:
             self._demote_worker(worker, "cannot load its feeders", _ASSIGNMENT_DEMOTION_SECONDS, _MAX_FAULTY_FRACTION)
 
     def _update_storage_majority(self) -> None:
-        members = [self._members.get(node.name) for node in self.config.storage_groups[PRIMARY_GROUP]]
-        reachable_count = sum(not (member and member.has_missed_heartbeat) for member in members)
-        if self.has_storage_majority != (reachable_count >= compute_majority(len(members))):
+        missing_names = {name for name, member in self._members.items() if member.has_missed_heartbeat}
+        addresses = {node.address for node in self.config.get_nodes(Role.STORAGE) if node.name not in missing_names}
+        if self.has_storage_majority != bool(self.config.find_majority_groups(addresses)):
             self.has_storage_majority = not self.has_storage_majority
             self._storage_majority_changed.set()
             self._storage_majority_changed.clear()

@@ -60,6 +60,8 @@ class ClusterContext:
         return {node.name: status for node, status in zip(nodes, statuses, strict=True)}
 
     async def close(self) -> None:
+        if "blobs" in vars(self):
+            await self.blobs.close()
         if "rpc" in vars(self):
             self.rpc.close()
         if "etcd" in vars(self):

@@ -1,45 +1,139 @@
-"""The cluster's storage. ``put`` and ``get`` use the primary replica group, which also holds the marks."""
+"""The cluster's storage, in which every group has the same role. See journal/symmetric-storage-groups.md."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from functools import cache, partial
 
-from tdopf.cluster.config.schema import PRIMARY_GROUP, Address, ClusterConfig, Role, compute_majority
+from tdopf.cluster.config.schema import Address, ClusterConfig, compute_majority
 from tdopf.cluster.storage import messages
+from tdopf.cluster.storage.digest import BlobRef, Buffer
+from tdopf.cluster.storage.lookup import BlobLookup
 from tdopf.cluster.storage.messages import (
+    QUERY_TIMEOUT_SECONDS,
     REQUEST_TIMEOUT_SECONDS,
+    BlobNotFoundError,
     NodeTime,
+    StorageError,
+    StorageUnavailableError,
 )
-from tdopf.cluster.storage.replica_group import QUERY_TIMEOUT_SECONDS, ReplicaGroup
-from tdopf.cluster.storage.sharding import ShardedBlobs
+from tdopf.cluster.storage.reader import BlobReader
+from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS, ReplicaGroup, gather_majority
 from tdopf.cluster.storage.sweep import BlobSweep
+from tdopf.cluster.storage.writer import BlobWriter
 from tdopf.cluster.transport.client import RpcClient
+from tdopf.cluster.transport.method import Method, Reply, Request
+from tdopf.cluster.transport.tasks import AttemptsFailedError, cancel_tasks, gather_quorum, map_concurrently, run_hedged
+
+# How long a call for the marks waits for a majority of all storage nodes, once that of one group has answered.
+_OTHER_GROUPS_TIMEOUT_SECONDS = 0.5
+_CONCURRENT_MIRROR_REPAIRS = 4
 
 
-class BlobClient(ReplicaGroup):
+class BlobClient:
     def __init__(self, get_config: Callable[[], ClusterConfig], rpc: RpcClient) -> None:
-        super().__init__(lambda: get_config().get_storage_addresses(PRIMARY_GROUP), rpc)
         self._get_config = get_config
-        self.sharded = ShardedBlobs(get_config, rpc, self)
+        self._rpc = rpc
+        self._get_group = cache(lambda number: ReplicaGroup(lambda: get_config().get_storage_addresses(number), rpc))
+        self._reader = BlobReader(rpc)
+        self._writer = BlobWriter(get_config, self._get_group)
+        self.keep_connected = self._writer.keep_connected
+        self.wait_for_mirrors = self._writer.wait_for_mirrors  # A short-lived writer calls this before it exits.
+        self.close = self._writer.close
 
-    async def advance_mark(self, grid: str, value: int, *, timeout: float = REQUEST_TIMEOUT_SECONDS) -> None:
-        """Durably raise the published high-water mark of ``grid`` to at least ``value`` on a majority."""
-        await self._call_majority(messages.ADVANCE_MARKS, {grid: value}, timeout)
+    async def put(self, data: Buffer) -> BlobRef:
+        """Return once a majority of one group has fsynced ``data``. A second group then receives its *mirror*."""
+        return await self._writer.write_blob(data)
 
-    async def read_marks(self, *, timeout: float = QUERY_TIMEOUT_SECONDS) -> dict[str, int]:
+    async def put_using_reserve(self, data: bytes) -> BlobRef:
+        """Like ``put``, for the small blobs that garbage collection must write before it can free a full disk."""
+        return await self._writer.write_blob(data, uses_reserve=True)
+
+    async def put_many(self, blobs: Iterable[Buffer]) -> list[BlobRef]:
+        return await map_concurrently(self.put, blobs, CONCURRENT_TRANSFERS)
+
+    async def put_stripe(self, data: Buffer, placement_key: str) -> BlobRef:
+        """Like ``put`` without a mirror, for node voltages, which no later case needs.
+
+        ``placement_key``, such as a case's ID, selects the group unless ``keep_connected`` has fixed one.
+        """
+        return await self._writer.write_stripe(data, placement_key)
+
+    async def get(self, ref: BlobRef) -> bytes:
+        return await self.get_range(ref, 0, ref.size)
+
+    async def get_many(self, refs: Iterable[BlobRef]) -> list[bytes]:
+        lookup = self._locate_blobs(refs := list(refs))
+        return await map_concurrently(
+            lambda ref: self._read_range(lookup, ref, 0, ref.size), refs, CONCURRENT_TRANSFERS
+        )
+
+    async def get_range(self, ref: BlobRef, offset: int, length: int) -> bytes:
+        """Return ``length`` bytes at ``offset``, verified against the digest, from any node that holds them."""
+        return await self._read_range(self._locate_blobs([ref]), ref, offset, length)
+
+    async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
+        """Restart the garbage collection grace period of ``refs``; return those that must be put again."""
+        missing, errors = list(refs), []
+        numbers = self._get_config().storage_groups
+        tasks = [asyncio.create_task(self._get_group(number).retain(missing)) for number in numbers]
+        try:
+            for task in asyncio.as_completed(tasks):
+                try:
+                    missing = list(filter(set(await task).__contains__, missing))
+                except StorageUnavailableError as error:
+                    errors.append(error)
+                if not missing:
+                    break
+        finally:
+            await cancel_tasks(tasks)
+        if len(errors) == len(tasks):
+            raise errors[0]
+        return missing
+
+    async def repair_mirrors(self, refs: list[BlobRef], wait_for_turn: Callable[[], Awaitable[None]]) -> bool:
+        """Copy each blob that a majority holds in fewer than two groups to one more; return whether none was such.
+
+        ``wait_for_turn`` is awaited before each copy.
+        """
+        config = self._get_config()
+        lookup = BlobLookup.query_nodes(config, self._rpc, refs)
+        await lookup.wait_until_complete()
+        find_groups = cache(config.find_majority_groups)
+
+        async def repair_mirror(ref: BlobRef) -> None:
+            groups = find_groups(frozenset(lookup.holders[ref]))
+            if config.storage_groups.keys() - groups - self._writer.demoted_groups.keys():
+                await wait_for_turn()
+                with suppress(StorageError):
+                    await self._writer.write_mirror(await self._reader.read_range(lookup, ref, 0, ref.size), groups)
+
+        unmirrored = [ref for ref in refs if len(find_groups(frozenset(lookup.holders[ref]))) < 2]
+        await map_concurrently(repair_mirror, unmirrored, _CONCURRENT_MIRROR_REPAIRS)
+        return not unmirrored
+
+    async def advance_mark(self, grid: str, value: int) -> None:
+        """Durably raise the published high-water mark of ``grid`` to at least ``value``."""
+        await self._call_mark_quorum(messages.ADVANCE_MARKS, {grid: value}, REQUEST_TIMEOUT_SECONDS)
+
+    async def read_marks(self) -> dict[str, int]:
         """Return, per grid, a mark at least as high as every acknowledged ``advance_mark``."""
-        replies = await self._call_majority(messages.READ_MARKS, None, timeout)
-        return messages.merge_marks(*replies)
+        return messages.merge_marks(*await self._call_mark_quorum(messages.READ_MARKS, None, QUERY_TIMEOUT_SECONDS))
 
     async def check_writable(self) -> None:
-        """Raise ``StorageUnavailableError`` unless a majority of the replicas has space for another write."""
-        await self._call_majority(messages.CHECK_WRITABLE, None, QUERY_TIMEOUT_SECONDS)
+        """Raise ``StorageUnavailableError`` unless a majority of some group has space for another write."""
+        await self._call_all_groups(messages.CHECK_WRITABLE, None, QUERY_TIMEOUT_SECONDS)
 
     async def measure_uptime(self) -> float:
-        """Return for how many seconds a majority of the primary group has been running."""
-        addresses = self._get_addresses()
-        clocks = await self._read_clocks(addresses)
-        uptimes = sorted((clocks[each].seconds if each in clocks else 0.0 for each in addresses), reverse=True)
-        return uptimes[compute_majority(len(addresses)) - 1]
+        """Return the longest time, in seconds, for which a majority of any group has been running."""
+        clocks = await self._read_clocks()
+
+        def get_group_uptime(number: int) -> float:
+            addresses = self._get_config().get_storage_addresses(number)
+            uptimes = sorted((clocks[each].seconds if each in clocks else 0.0 for each in addresses), reverse=True)
+            return uptimes[compute_majority(len(addresses)) - 1]
+
+        return max(map(get_group_uptime, self._get_config().storage_groups))
 
     async def begin_sweep(self, grace_seconds: float) -> BlobSweep:
         """Fix the cutoff of each node of every group. Call this before listing the references.
@@ -47,15 +141,48 @@ class BlobClient(ReplicaGroup):
         A blob is safe if its reference can be listed within ``grace_seconds`` of its last ``put`` or ``retain``. Each
         cutoff is on the replica's own monotonic clock, so neither clock skew nor a pause of the caller shortens that.
         """
-
-        def get_addresses() -> list[Address]:
-            return [node.address for node in self._get_config().get_nodes(Role.STORAGE)]
-
-        clocks = (await self._read_clocks(get_addresses())).items()
+        clocks = (await self._read_clocks()).items()
         cutoffs = {address: NodeTime(clock.process_id, clock.seconds - grace_seconds) for address, clock in clocks}
-        return BlobSweep(self._rpc, get_addresses, cutoffs)
+        return BlobSweep(self._rpc, self._list_addresses, cutoffs)
 
-    async def _read_clocks(self, addresses: Sequence[Address]) -> dict[Address, NodeTime]:
-        calls = [self._rpc.call(each, messages.READ_CLOCK, None, timeout=QUERY_TIMEOUT_SECONDS) for each in addresses]
-        replies = zip(addresses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
-        return {address: reply for address, reply in replies if isinstance(reply, NodeTime)}
+    def _list_addresses(self) -> list[Address]:
+        return [node.address for nodes in self._get_config().storage_groups.values() for node in nodes]
+
+    def _locate_blobs(self, refs: list[BlobRef]) -> BlobLookup:
+        if len((config := self._get_config()).storage_groups) == 1:
+            return BlobLookup(assumed_holders=self._list_addresses())
+        return BlobLookup.query_nodes(config, self._rpc, refs)
+
+    async def _read_range(self, lookup: BlobLookup, ref: BlobRef, offset: int, length: int) -> bytes:
+        try:
+            return await self._reader.read_range(lookup, ref, offset, length)
+        except BlobNotFoundError:  # Only a query reveals a group that this process's configuration lacks.
+            lookup = BlobLookup.query_nodes(self._get_config(), self._rpc, [ref])
+            return await self._reader.read_range(lookup, ref, offset, length)
+
+    async def _call_all_groups(
+        self, method: Method[Request, Reply], request: Request, timeout: float
+    ) -> list[asyncio.Future[Reply]]:
+        """Return the calls to all storage nodes, once those to a majority of one group have succeeded."""
+        groups = map(self._get_group, self._get_config().storage_groups)
+        calls_by_group = [group.call_all(method, request, timeout) for group in groups]
+        attempts = [partial(gather_majority, calls) for calls in calls_by_group]
+        try:
+            await run_hedged(attempts, 0.0, (StorageUnavailableError,))
+        except AttemptsFailedError as error:
+            raise StorageUnavailableError(str(error)) from error
+        return [call for calls in calls_by_group for call in calls]
+
+    async def _call_mark_quorum(self, method: Method[Request, Reply], request: Request, timeout: float) -> list[Reply]:
+        """Return the replies of a majority of all storage nodes or, without one, of every node that answers in time.
+
+        The latter suffices because a node that starts reads no mark before it has caught up; see ``MarkExchange``.
+        """
+        calls = await self._call_all_groups(method, request, timeout)
+        with suppress(AttemptsFailedError, TimeoutError):
+            async with asyncio.timeout(_OTHER_GROUPS_TIMEOUT_SECONDS):
+                await gather_quorum(calls, compute_majority(len(calls)))
+        return [call.result() for call in calls if call.done() and not call.exception()]
+
+    async def _read_clocks(self) -> dict[Address, NodeTime]:
+        return await self._rpc.gather_replies(self._list_addresses(), messages.READ_CLOCK, None, QUERY_TIMEOUT_SECONDS)

@@ -1,14 +1,23 @@
 """One replica's published high-water marks: evidence, independent of etcd, of how far each grid has advanced."""
 
 import asyncio
+import logging
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.storage.digest import HASH_BYTES
-from tdopf.cluster.storage.messages import Marks, merge_marks
+from tdopf.cluster.storage.messages import GET_LOCAL_MARKS, READ_MARKS, Marks, merge_marks
+from tdopf.cluster.transport.client import RpcClient
 from tdopf.filesystem.durability import create_directory, sync_path, write_durably
+
+logger = logging.getLogger(__name__)
+
+CATCH_UP_RETRY_SECONDS = 0.1
+_TIMEOUT_SECONDS = 1.0
 
 
 class MarkStore:
@@ -36,3 +45,52 @@ class MarkStore:
             create_directory(self._path.parent)
         body = msgspec.json.encode(marks)
         write_durably(self._path, blake3(body).digest(), body)
+
+
+def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
+    """Return how many peers of its own group a starting replica must hear from.
+
+    A replica that lost its disk must hear from a peer in every majority that it may have belonged to.
+    """
+    majority = compute_majority(replica_count)
+    return majority - 1 if has_own_marks else min(replica_count - 1, replica_count - majority + 1)
+
+
+class MarkExchange:
+    """Merges the marks of the storage nodes of every group. A node answers ``READ_MARKS`` only once it ``is_current``.
+
+    Other groups may have published while this node's whole group was down. Besides its own group, it must therefore
+    hear from a majority of all storage nodes, or from one that is already current.
+    """
+
+    def __init__(
+        self, store: MarkStore, rpc: RpcClient, node: NodeConfig, get_config: Callable[[], ClusterConfig]
+    ) -> None:
+        self.store = store
+        self._rpc = rpc
+        self._node = node
+        self._get_config = get_config
+        self.is_current = False
+
+    async def exchange_forever(self, interval_seconds: float) -> None:
+        while True:
+            try:
+                self.is_current |= await self._merge_marks()
+            except OSError as error:
+                logger.error("cannot store the high-water marks", extra={"error": str(error)})
+            await asyncio.sleep(interval_seconds if self.is_current else CATCH_UP_RETRY_SECONDS)
+
+    async def _merge_marks(self) -> bool:
+        """Return whether enough nodes answered for this one to be current."""
+        others = [node for node in self._get_config().get_nodes(Role.STORAGE) if node.name != self._node.name]
+        peers = {node.address for node in others if node.storage_group == self._node.storage_group}
+        addresses = [node.address for node in others]
+        replies = await self._rpc.gather_replies(addresses, GET_LOCAL_MARKS, None, _TIMEOUT_SECONDS)
+        if len(peers & replies.keys()) < count_required_peers(len(peers) + 1, self.store.is_persisted):
+            return False
+        is_current = self.is_current or len(replies) + 1 >= compute_majority(len(others) + 1)
+        if not is_current:
+            current_replies = await self._rpc.gather_replies(list(replies), READ_MARKS, None, _TIMEOUT_SECONDS)
+            replies, is_current = replies | current_replies, bool(current_replies)
+        await self.store.advance_marks(merge_marks(*replies.values()))
+        return is_current

@@ -15,6 +15,7 @@ PART_BYTES = 8 * CHUNK_BYTES
 MAX_WRITE_BYTES = 2 * PART_BYTES  # A larger blob is uploaded in parts.
 BULK_CHANNEL = "bulk"
 REQUEST_TIMEOUT_SECONDS = 10.0
+QUERY_TIMEOUT_SECONDS = 3.0  # For requests that a node answers from memory.
 _MIN_BYTES_PER_SECOND = 2e6
 
 Bucket = Annotated[int, msgspec.Meta(ge=0, lt=BUCKET_COUNT)]
@@ -104,7 +105,7 @@ WRITE_RESERVED_BLOB = Method("storage.write_reserved_blob", WriteRequest, NoneTy
 WRITE_PART = Method("storage.write_part", PartRequest, NoneType)
 COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
-LOCATE_BLOBS = Method("storage.locate_blobs", list[BlobRef], LocateReply)  # Sent only if there are several groups.
+LOCATE_BLOBS = Method("storage.locate_blobs", list[BlobRef], LocateReply)
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
 CHECK_WRITABLE = Method("storage.check_writable", NoneType, NoneType)  # Refused while the disk is full.

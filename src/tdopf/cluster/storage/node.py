@@ -15,7 +15,7 @@ from tdopf.cluster.storage.compaction import run_compaction
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
-from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.marks import MarkExchange, MarkStore
 from tdopf.cluster.storage.repair import Repairer
 from tdopf.cluster.storage.settings import StorageSettings
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
@@ -28,7 +28,7 @@ _MAX_PENDING_WRITE_BYTES = 1 << 30
 
 
 class StorageNode:
-    def __init__(self, store: BlobStore, committer: GroupCommitter, marks: MarkStore, repairer: Repairer) -> None:
+    def __init__(self, store: BlobStore, committer: GroupCommitter, marks: MarkExchange, repairer: Repairer) -> None:
         self._store = store
         self._committer = committer
         self.is_sweep_finished = asyncio.Event()
@@ -52,8 +52,8 @@ class StorageNode:
             messages.CHECK_WRITABLE: self._check_writable,
             messages.GET_BUCKET_CHECKSUMS: lambda _: [each.checksum for each in self._store.log.index.get_summaries()],
             messages.LIST_BUCKET: lambda bucket: asyncio.to_thread(self._store.log.index.list_bucket, bucket),
-            messages.ADVANCE_MARKS: self._marks.advance_marks,
-            messages.GET_LOCAL_MARKS: lambda _: self._marks.marks,
+            messages.ADVANCE_MARKS: self._marks.store.advance_marks,
+            messages.GET_LOCAL_MARKS: lambda _: self._marks.store.marks,
             messages.READ_MARKS: self._read_marks,
             messages.READ_CLOCK: lambda _: messages.NodeTime(self._process_id, time.monotonic() - self._start_time),
             messages.SWEEP_BUCKET: self._sweep_bucket,
@@ -72,9 +72,9 @@ class StorageNode:
             "free_bytes": free_bytes,
             "is_full": is_full,
             "days_until_full": 0.0 if is_full else repairer.growth.estimate_days_until_full(free_bytes),
-            "is_catching_up": not (repairer.has_current_marks and repairer.has_copied_blobs),
+            "is_catching_up": not (self._marks.is_current and repairer.has_copied_blobs),
             # The node already takes part in majorities, and only lacks blobs that its peers hold.
-            "is_copying": repairer.has_current_marks and not repairer.has_copied_blobs,
+            "is_copying": self._marks.is_current and not repairer.has_copied_blobs,
         }
 
     def _check_writable(self, _: None) -> None:
@@ -119,9 +119,9 @@ class StorageNode:
         return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])
 
     def _read_marks(self, _: None) -> messages.Marks:
-        if not self._repairer.has_current_marks:
+        if not self._marks.is_current:
             raise RefusedError("this replica has not yet merged the marks of its peers")
-        return self._marks.marks
+        return self._marks.store.marks
 
     async def _sweep_bucket(self, request: messages.SweepRequest) -> list[str]:
         if request.cutoff.process_id != self._process_id:
@@ -145,14 +145,15 @@ async def run_storage(context: NodeContext) -> None:
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
     repairer = Repairer(store, committer, marks, context.rpc, get_peers)
-    node = StorageNode(store, committer, marks, repairer)
-    handlers = node.get_handlers(lambda: len(context.config.storage_groups))
+    mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config)
+    node = StorageNode(store, committer, mark_exchange, repairer)
+    handlers = node.get_handlers(lambda: len(context.directory.get_config(max_age_seconds=0.0).storage_groups))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(context.serve(handlers, get_details=node.get_details))
         tasks.create_task(committer.commit_batches())
         tasks.create_task(
             run_compaction(store, repairer.gate, node.is_sweep_finished, settings.repair_interval_seconds)
         )
-        tasks.create_task(repairer.run_mark_exchange(settings.repair_interval_seconds))
+        tasks.create_task(mark_exchange.exchange_forever(settings.repair_interval_seconds))
         tasks.create_task(repairer.run_anti_entropy(settings.repair_interval_seconds))
         tasks.create_task(repairer.run_scrub(settings.scrub_interval_seconds, settings.scrub_bytes_per_second))

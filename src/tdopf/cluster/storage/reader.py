@@ -1,12 +1,12 @@
-"""Verified, hedged reads. A large range is read in parts, from all replicas at once."""
+"""Verified, hedged reads. A large range is read in parts, from all of its holders at once."""
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
 from functools import partial
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, align_range, verify_chunks
+from tdopf.cluster.storage.lookup import BlobLookup
 from tdopf.cluster.storage.messages import (
     BULK_CHANNEL,
     PART_BYTES,
@@ -30,50 +30,57 @@ _DEMOTION_SECONDS = 5.0
 
 
 class BlobReader:
-    def __init__(self, get_addresses: Callable[[], Sequence[Address]], rpc: RpcClient) -> None:
-        self._get_addresses = get_addresses
+    def __init__(self, rpc: RpcClient) -> None:
         self._rpc = rpc
         self._demoted_until: dict[Address, float] = {}
         self._pending_bytes = 0
 
-    async def read_range(self, ref: BlobRef, offset: int, length: int) -> bytes:
+    async def read_range(self, lookup: BlobLookup, ref: BlobRef, offset: int, length: int) -> bytes:
         if not 0 <= offset <= offset + length <= ref.size:
             raise ValueError(f"offset {offset} and length {length} are outside a blob of {ref.size} bytes")
         start, end = align_range(ref, offset, length)
         if end - start <= PART_BYTES:
-            chunks = await self._read_part(ReadRequest(ref, start, end), channel="")
+            chunks = await self._read_part(lookup, ReadRequest(ref, start, end), channel="")
             return bytes(chunks[offset - start :][:length])
         requests = [ReadRequest(ref, first, min(end, first + PART_BYTES)) for first in range(start, end, PART_BYTES)]
-        parts = await map_concurrently(partial(self._read_part, channel=BULK_CHANNEL), requests, _CONCURRENT_PARTS)
+        parts = await map_concurrently(
+            partial(self._read_part, lookup, channel=BULK_CHANNEL), requests, _CONCURRENT_PARTS
+        )
         parts[0], parts[-1] = parts[0][offset - start :], parts[-1][: offset + length - requests[-1].start]
         return b"".join(parts)
 
-    async def _read_part(self, request: ReadRequest, channel: str) -> memoryview:
+    async def _read_part(self, lookup: BlobLookup, request: ReadRequest, channel: str) -> memoryview:
         """Return the first reply that matches the digest, and have the replicas whose reply did not repair the blob."""
         damaged: list[Address] = []
-        replicas = self._rank_replicas(request)
-        attempts = [partial(self._read_replica, address, request, channel, damaged) for address in replicas]
+        tried: set[Address] = set()
+
+        async def read_next_holder() -> memoryview:
+            holders = await lookup.wait_for_holders(request.ref, excluded=tried)
+            if not holders:
+                raise BlobNotFoundError
+            tried.add(address := min(holders, key=partial(self._rank_replica, request)))
+            return await self._read_replica(address, request, channel, damaged)
+
+        attempts = [read_next_holder] * lookup.node_count
         self._pending_bytes += request.end - request.start
         try:
             # The client's own backlog lengthens the delay; otherwise hedging would multiply the load that caused it.
             hedge_delay = _HEDGE_SECONDS + self._pending_bytes / _HEDGE_BYTES_PER_SECOND
-            chunks = await run_hedged(attempts, hedge_delay, (RpcError, CorruptBlobError))
+            chunks = await run_hedged(attempts, hedge_delay, (RpcError, CorruptBlobError, BlobNotFoundError))
         except AttemptsFailedError as error:
-            error_type = BlobNotFoundError if len(damaged) == len(replicas) else StorageUnavailableError
-            raise error_type(f"cannot read blob {request.ref.digest}: {error}") from error
+            errors = [each for each in error.errors if not isinstance(each, BlobNotFoundError)] + lookup.errors
+            error_type = BlobNotFoundError if len(errors) == len(damaged) else StorageUnavailableError
+            reason = AttemptsFailedError(errors) if errors else "no storage node has a copy"
+            raise error_type(f"cannot read blob {request.ref.digest}: {reason}") from error
         finally:
             self._pending_bytes -= request.end - request.start
         for address in damaged:
             self._rpc.call(address, REPAIR_BLOB, request.ref, timeout=REQUEST_TIMEOUT_SECONDS)
         return chunks
 
-    def _rank_replicas(self, request: ReadRequest) -> list[Address]:
+    def _rank_replica(self, request: ReadRequest, address: Address) -> tuple[bool, int]:
         """Spread ranges evenly over the replicas, with recently slow replicas last."""
-        now = time.monotonic()
-        return sorted(
-            self._get_addresses(),
-            key=lambda address: (self._demoted_until.get(address, 0.0) > now, hash(f"{address}{request}")),
-        )
+        return self._demoted_until.get(address, 0.0) > time.monotonic(), hash(f"{address}{request}")
 
     async def _read_replica(
         self, address: Address, request: ReadRequest, channel: str, damaged: list[Address]

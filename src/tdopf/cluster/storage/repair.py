@@ -13,41 +13,28 @@ from tdopf.cluster.storage.capacity import GrowthEstimator
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
-from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.lookup import BlobLookup
+from tdopf.cluster.storage.marks import CATCH_UP_RETRY_SECONDS, MarkStore, count_required_peers
 from tdopf.cluster.storage.messages import (
     BUCKET_COUNT,
     GET_BUCKET_CHECKSUMS,
-    GET_LOCAL_MARKS,
     LIST_BUCKET,
     PART_BYTES,
     REQUEST_TIMEOUT_SECONDS,
     BlobNotFoundError,
     StorageError,
-    merge_marks,
 )
-from tdopf.cluster.storage.replica_group import ReplicaGroup
+from tdopf.cluster.storage.reader import BlobReader
 from tdopf.cluster.transport.background_gate import BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import Method, Reply, Request
 from tdopf.cluster.transport.tasks import map_concurrently, wait_for_event
 
 logger = logging.getLogger(__name__)
 
 _CONCURRENT_SMALL_COPIES = 64  # Of at most PART_BYTES. They share their commits.
 _CONCURRENT_LARGE_COPIES = 4
-_MARKS_TIMEOUT_SECONDS = 1.0
-_CATCH_UP_RETRY_SECONDS = 0.1
 # A blob that only a peer holds is usually still in transit from its writer.
 _IN_TRANSIT_SECONDS = 0.5
-
-
-def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
-    """Return how many peers' marks a starting replica merges before it answers reads of the marks.
-
-    A replica that lost its marks must hear from a peer in every majority that it may have belonged to.
-    """
-    majority = compute_majority(replica_count)
-    return majority - 1 if has_own_marks else min(replica_count - 1, replica_count - majority + 1)
 
 
 class Repairer:
@@ -61,10 +48,9 @@ class Repairer:
     ) -> None:
         self._store = store
         self._committer = committer
-        self._marks = marks
         self._rpc = rpc
         self._get_peers = get_peers
-        self._peer_blobs = ReplicaGroup(get_peers, rpc)
+        self._reader = BlobReader(rpc)
         self._had_own_marks = marks.is_persisted
         self._is_requested = asyncio.Event()
         # The state of each bucket in which the peers' additional blobs were all garbage, so it is not listed again.
@@ -72,7 +58,6 @@ class Repairer:
         self.gate = BackgroundGate()
         self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
         self.repaired_count = 0
-        self.has_current_marks = False
         self.has_copied_blobs = False  # Every blob that the peers held at this process's start is stored here.
         self.growth = GrowthEstimator()
 
@@ -80,21 +65,6 @@ class Repairer:
         if ref not in self.suspect_blobs:
             self.suspect_blobs.add(ref)
             self._is_requested.set()
-
-    async def run_mark_exchange(self, interval_seconds: float) -> None:
-        while True:
-            peers = self._get_peers()
-            calls = [self._rpc.call(peer, GET_LOCAL_MARKS, None, timeout=_MARKS_TIMEOUT_SECONDS) for peer in peers]
-            replies = [
-                reply for reply in await asyncio.gather(*calls, return_exceptions=True) if isinstance(reply, dict)
-            ]
-            if len(replies) >= count_required_peers(len(peers) + 1, self._marks.is_persisted):
-                try:
-                    await self._marks.advance_marks(merge_marks(*replies))
-                    self.has_current_marks = True
-                except OSError as error:
-                    logger.error("cannot store the high-water marks", extra={"error": str(error)})
-            await asyncio.sleep(interval_seconds if self.has_current_marks else _CATCH_UP_RETRY_SECONDS)
 
     async def run_anti_entropy(self, interval_seconds: float) -> None:
         while True:
@@ -120,7 +90,7 @@ class Repairer:
                     self.growth.record_size(time.monotonic(), stored_bytes)
             except OSError as error:
                 logger.error("repair pass failed", extra={"error": str(error)})
-            await wait_for_event(self._is_requested, _CATCH_UP_RETRY_SECONDS if needs_more_peers else interval_seconds)
+            await wait_for_event(self._is_requested, CATCH_UP_RETRY_SECONDS if needs_more_peers else interval_seconds)
 
     async def run_scrub(self, interval_seconds: float, bytes_per_second: float) -> None:
         """Verify every stored blob, in random bucket order so that frequent restarts still cover all of them."""
@@ -136,7 +106,7 @@ class Repairer:
 
     async def _find_missing_blobs(self, peers: list[Address]) -> int:
         """Add what only ``peers`` hold to ``suspect_blobs``, and return how many of them answered throughout."""
-        checksums = await self._call_peers(peers, GET_BUCKET_CHECKSUMS, None)
+        checksums = await self._rpc.gather_replies(peers, GET_BUCKET_CHECKSUMS, None, REQUEST_TIMEOUT_SECONDS)
         for bucket, summary in enumerate(self._store.log.index.get_summaries()):
             differing = {
                 peer: values[bucket]
@@ -146,7 +116,7 @@ class Repairer:
             state = (summary.checksum, self._store.sweep_counts[bucket], differing)
             if not differing or self._complete_buckets.get(bucket) == state:
                 continue
-            listings = await self._call_peers(list(differing), LIST_BUCKET, bucket)
+            listings = await self._rpc.gather_replies(list(differing), LIST_BUCKET, bucket, REQUEST_TIMEOUT_SECONDS)
             for peer in differing.keys() - listings.keys():
                 del checksums[peer]
             majority = compute_majority(len(peers) + 1)
@@ -163,19 +133,11 @@ class Repairer:
         tombstones = self._store.list_tombstones(bucket)
         return [ref for ref in absent if ref.digest not in tombstones or holder_counts[ref] >= majority]
 
-    async def _call_peers(
-        self, peers: list[Address], method: Method[Request, Reply], request: Request
-    ) -> dict[Address, Reply]:
-        """Return the replies of those ``peers`` that answer."""
-        calls = [self._rpc.call(peer, method, request, timeout=REQUEST_TIMEOUT_SECONDS) for peer in peers]
-        replies = zip(peers, await asyncio.gather(*calls, return_exceptions=True), strict=True)
-        return {peer: reply for peer, reply in replies if not isinstance(reply, BaseException)}
-
     async def _fetch_blob(self, ref: BlobRef) -> bytes:
         """Fetch one part at a time, so that a pause takes effect within a large blob."""
-        parts = []
+        parts, lookup = [], BlobLookup(assumed_holders=self._get_peers())
         for offset in range(0, max(ref.size, 1), PART_BYTES):
-            parts.append(await self._peer_blobs.get_range(ref, offset, min(PART_BYTES, ref.size - offset)))
+            parts.append(await self._reader.read_range(lookup, ref, offset, min(PART_BYTES, ref.size - offset)))
             await self.gate.wait_until_open()
         return b"".join(parts)
 

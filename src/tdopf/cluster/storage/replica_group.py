@@ -1,4 +1,4 @@
-"""Majority writes and verified, hedged reads of blobs, in one group whose nodes all hold the same ones."""
+"""Majority writes to one storage group, whose nodes all hold the same blobs."""
 
 import asyncio
 import uuid
@@ -16,7 +16,6 @@ from tdopf.cluster.storage.messages import (
     StorageUnavailableError,
     compute_transfer_timeout,
 )
-from tdopf.cluster.storage.reader import BlobReader
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request
 from tdopf.cluster.transport.tasks import (
@@ -28,7 +27,6 @@ from tdopf.cluster.transport.tasks import (
 
 T = TypeVar("T")
 
-QUERY_TIMEOUT_SECONDS = 3.0  # For requests that a node answers from memory.
 _MINORITY_TIMEOUT_SECONDS = 1.0  # For the remaining replies, once a majority has answered.
 CONCURRENT_TRANSFERS = 32
 
@@ -37,64 +35,38 @@ class ReplicaGroup:
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], rpc: RpcClient) -> None:
         self._get_addresses = get_addresses
         self._rpc = rpc
-        self._reader = BlobReader(get_addresses, rpc)
         self._uploads = BackgroundTasks()
 
-    async def put(self, data: Buffer) -> BlobRef:
+    async def put(self, data: Buffer, *, uses_reserve: bool = False) -> BlobRef:
         """Return once a majority has verified and fsynced ``data``. The transfer to the other replicas continues."""
         view = memoryview(data).cast("B")
-        if len(view) <= messages.MAX_WRITE_BYTES:
-            ref = compute_blob_ref(view)
-            request = messages.WRITE_BLOB.encode_bulk_request(messages.WriteRequest(ref, memoryview(b"")), view)
-            await self._call_majority(messages.WRITE_BLOB, request, compute_transfer_timeout(ref.size), BULK_CHANNEL)
+        if uses_reserve or len(view) <= messages.MAX_WRITE_BYTES:
+            ref, method = compute_blob_ref(view), messages.WRITE_RESERVED_BLOB if uses_reserve else messages.WRITE_BLOB
+            request = method.encode_bulk_request(messages.WriteRequest(ref, memoryview(b"")), view)
+            await gather_majority(self.call_all(method, request, compute_transfer_timeout(ref.size), BULK_CHANNEL))
             return ref
         hashing = self._uploads.start(asyncio.to_thread(compute_blob_ref, view))
         uploads = [self._upload_parts(address, view, hashing) for address in self._get_addresses()]
-        await _gather_majority([self._uploads.start(upload, log_failure=False) for upload in uploads])
+        await gather_majority([self._uploads.start(upload, log_failure=False) for upload in uploads])
         return await hashing
-
-    async def put_using_reserve(self, data: bytes) -> BlobRef:
-        """Like ``put``, for the small blobs that garbage collection must write before it can free a full disk."""
-        request = messages.WriteRequest(compute_blob_ref(data), memoryview(data))
-        await self._call_majority(
-            messages.WRITE_RESERVED_BLOB, request, compute_transfer_timeout(len(data)), BULK_CHANNEL
-        )
-        return request.ref
-
-    async def put_many(self, blobs: Iterable[Buffer]) -> list[BlobRef]:
-        return await map_concurrently(self.put, blobs, CONCURRENT_TRANSFERS)
-
-    async def get(self, ref: BlobRef) -> bytes:
-        return await self.get_range(ref, 0, ref.size)
-
-    async def get_many(self, refs: Iterable[BlobRef]) -> list[bytes]:
-        return await map_concurrently(self.get, refs, CONCURRENT_TRANSFERS)
-
-    async def get_range(self, ref: BlobRef, offset: int, length: int) -> bytes:
-        """Return ``length`` bytes at ``offset``, verified against the digest."""
-        return await self._reader.read_range(ref, offset, length)
 
     async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
         """Restart the garbage collection grace period of ``refs``; return those that must be put again."""
         refs = list(refs)
-        calls = self._call_all(messages.RETAIN_BLOBS, refs, REQUEST_TIMEOUT_SECONDS)
-        replies = await _gather_majority(calls)
+        calls = self.call_all(messages.RETAIN_BLOBS, refs, REQUEST_TIMEOUT_SECONDS)
+        replies = await gather_majority(calls)
         if not all(map(all, replies)):
             finished, _ = await asyncio.wait(calls, timeout=_MINORITY_TIMEOUT_SECONDS)
             replies = [call.result() for call in finished if not call.exception()]
         majority = compute_majority(len(calls))
         return [ref for ref, *is_held in zip(refs, *replies, strict=True) if sum(is_held) < majority]
 
-    async def check_writable(self) -> None:
-        """Raise ``StorageUnavailableError`` unless a majority of the replicas has space for another write."""
-        await self._call_majority(messages.CHECK_WRITABLE, None, QUERY_TIMEOUT_SECONDS)
-
     async def probe_replicas(self) -> list[bool]:
         """Open the connections that writes use, and return whether each replica would accept a write."""
-        calls = self._call_all(messages.CHECK_WRITABLE, None, REQUEST_TIMEOUT_SECONDS, BULK_CHANNEL)
+        calls = self.call_all(messages.CHECK_WRITABLE, None, REQUEST_TIMEOUT_SECONDS, BULK_CHANNEL)
         return [error is None for error in await asyncio.gather(*calls, return_exceptions=True)]
 
-    def _call_all(
+    def call_all(
         self,
         method: Method[Request, Reply],
         request: Request | EncodedRequest[Request],
@@ -103,15 +75,6 @@ class ReplicaGroup:
     ) -> list[asyncio.Future[Reply]]:
         addresses = self._get_addresses()
         return [self._rpc.call(address, method, request, timeout=timeout, channel=channel) for address in addresses]
-
-    async def _call_majority(
-        self,
-        method: Method[Request, Reply],
-        request: Request | EncodedRequest[Request],
-        timeout: float,
-        channel: str = "",
-    ) -> list[Reply]:
-        return await _gather_majority(self._call_all(method, request, timeout, channel))
 
     async def _upload_parts(self, address: Address, data: memoryview, ref: asyncio.Future[BlobRef]) -> None:
         """Upload in parts, so that hashing, encryption and the replica's disk writes overlap."""
@@ -128,7 +91,7 @@ class ReplicaGroup:
         await call(messages.COMPLETE_UPLOAD, messages.CompletionRequest(upload_id, await ref))
 
 
-async def _gather_majority(calls: list[asyncio.Future[T]]) -> list[T]:
+async def gather_majority(calls: list[asyncio.Future[T]]) -> list[T]:
     majority = compute_majority(len(calls))
     try:
         return await gather_quorum(calls, majority)

@@ -78,7 +78,7 @@ def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
 
 
 async def _require_upgraded_hosts(context: ClusterContext, config: ClusterConfig) -> None:
-    """A release that lacks ``GET_FORMAT_VERSION`` reads only the primary storage group."""
+    """A release that lacks ``GET_FORMAT_VERSION`` reads only the first storage group."""
     calls = [
         context.rpc.call(host.address, GET_FORMAT_VERSION, None, timeout=_TIMEOUT_SECONDS) for host in config.hosts
     ]

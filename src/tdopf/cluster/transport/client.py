@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import socket
 import ssl
+from collections.abc import Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -145,6 +146,14 @@ class RpcClient:
             current = _Channel(address, self._tls_context, self._open_channels)
             self._current_channels[address, channel] = current
         return current.start_call(method, encoded, timeout)
+
+    async def gather_replies(
+        self, addresses: Sequence[Address], method: Method[Request, Reply], request: Request, timeout: float
+    ) -> dict[Address, Reply]:
+        """Call all ``addresses`` at once, and return the replies of those that succeed."""
+        calls = [self.call(address, method, request, timeout=timeout) for address in addresses]
+        replies = zip(addresses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+        return {address: reply for address, reply in replies if not isinstance(reply, BaseException)}
 
     def close(self) -> None:
         for channel in list(self._open_channels):

@@ -219,5 +219,5 @@ async def run_worker(context: NodeContext) -> None:
     worker_index = [node.name for node in context.config.get_nodes(Role.WORKER)].index(context.node.name)
     await run_until_first_completes(
         context.serve(worker.get_handlers(), get_details=worker.get_details),
-        context.blobs.sharded.keep_connected(worker_index),
+        context.blobs.keep_connected(worker_index),
     )

@@ -253,7 +253,7 @@ class Session:
             results, node_parts, cpu_seconds = zip(*outputs, strict=True)
             upload = None
             if task.stores_nodes:
-                storing = self._blobs.sharded.put(b"".join(node_parts), self.tag.case_id)
+                storing = self._blobs.put_stripe(b"".join(node_parts), self.tag.case_id)
                 upload = self._uploads.start(storing, log_failure=False)
                 if not (is_confirmation or request.is_hedge):
                     unconfirmed.append((len(group), upload))

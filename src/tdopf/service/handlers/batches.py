@@ -16,7 +16,7 @@ from tdopf.api.types import CSV_MEDIA_TYPE, Case
 from tdopf.cluster.catalog.batches import is_past_deadline
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
-from tdopf.cluster.config.schema import PRIMARY_GROUP, Role
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import NODES_FILE
@@ -151,17 +151,19 @@ async def _check_disk_space(gateway: Gateway, grid: GridRecord, request: BatchRe
         return
     files, config = (await gateway.catalog.read_result_manifest(grid.latest.case)).files, gateway.context.config
     table_bytes = grid.latest.case.forecast.size + sum(file.size for name, file in files.items() if name != NODES_FILE)
-    node_bytes = files[NODES_FILE].size / len(config.storage_groups) if request.stores_nodes else 0
+    node_bytes = files[NODES_FILE].size if request.stores_nodes else 0
     statuses = await gateway.context.get_node_statuses(config.get_nodes(Role.STORAGE))
-    for group, nodes in config.storage_groups.items():
-        needed_bytes = request.study_count * (node_bytes + (table_bytes if group == PRIMARY_GROUP else 0))
+    group_free_bytes = []
+    for nodes in config.storage_groups.values():
         details = [status.details for node in nodes if (status := statuses[node.name])]
-        free_bytes = [each["free_bytes"] for each in details if "free_bytes" in each]
-        if free_bytes and needed_bytes > _MAX_FREE_SPACE_FRACTION * median_low(free_bytes):
-            raise ConflictError(
-                f"{request.study_count:,} studies need about {needed_bytes / 1e9:.3g} GB on each storage node of group "
-                f"{group}, which is more than half of its free {median_low(free_bytes) / 1e9:.3g} GB"
-            )
+        if 2 * len(node_free_bytes := [each["free_bytes"] for each in details if "free_bytes" in each]) > len(nodes):
+            group_free_bytes.append(max(median_low(node_free_bytes), 0))
+    needed_bytes = request.study_count * (node_bytes + table_bytes * min(len(group_free_bytes), 2))  # With a mirror.
+    if group_free_bytes and needed_bytes > _MAX_FREE_SPACE_FRACTION * sum(group_free_bytes):
+        raise ConflictError(
+            f"{request.study_count:,} studies need about {needed_bytes / 1e9:.3g} GB of storage, which is more than "
+            f"half of its free {sum(group_free_bytes) / 1e9:.3g} GB"
+        )
 
 
 def _encode_summary(studies: list[StudySummary]) -> bytes:

@@ -1,0 +1,66 @@
+"""Keeps the blobs that a grid's next case needs in two storage groups, so that it survives the loss of either.
+
+A write mirrors its blob itself. This covers those written before a group was added, or while one was unavailable.
+"""
+
+import asyncio
+import logging
+import time
+
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import decode_root
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.errors import CatalogError
+from tdopf.cluster.catalog.records import GridId, GridRecord
+from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import StorageError
+from tdopf.formats.result.files import NODES_FILE
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 1.0
+_RETRY_SECONDS = 5.0
+_INTERVAL_SECONDS = 30.0
+_BLOBS_PER_BATCH = 1000  # Bounds the time for which one lookup occupies the event loops.
+
+
+async def repair_mirrors_forever(services: Services, grid: GridId) -> None:
+    group_count, due_time = 1, 0.0
+    while True:
+        await asyncio.sleep(_POLL_SECONDS)
+        previous_count, group_count = group_count, len(services.membership.config.storage_groups)
+        if group_count > previous_count or (group_count > 1 and time.monotonic() >= due_time):
+            try:
+                is_complete = await _repair_mirrors(services, grid)
+            except (CatalogError, EtcdError, StorageError) as error:
+                logger.warning("cannot repair the mirrors", extra={"grid": grid.name, "error": str(error)})
+                is_complete = False
+            due_time = time.monotonic() + (_INTERVAL_SECONDS if is_complete else _RETRY_SECONDS)
+
+
+async def _repair_mirrors(services: Services, grid: GridId) -> bool:
+    """Return whether every blob already had its mirror."""
+    refs = await list_needed_blobs(services.catalog, services.etcd, await services.catalog.get_grid(grid))
+    is_complete = True
+    for offset in range(0, len(refs), _BLOBS_PER_BATCH):
+        await services.priority.wait_for_forecasts()
+        batch = refs[offset : offset + _BLOBS_PER_BATCH]
+        is_complete &= await services.blobs.repair_mirrors(batch, services.priority.wait_for_forecasts)
+    return is_complete
+
+
+async def list_needed_blobs(catalog: Catalog, etcd: EtcdClient, grid: GridRecord) -> list[BlobRef]:
+    """The archive is among them, because a submission looks in it for a case of the same ID."""
+    refs: list[BlobRef | None] = []
+    if latest := grid.latest:
+        refs += (latest.case.result, latest.case.forecast, latest.warm_state)
+        files = (await catalog.read_result_manifest(latest.case)).files
+        refs += (ref for name, file in files.items() if name != NODES_FILE for ref in file.blobs)
+    model = await catalog.read_model_manifest(grid.model)
+    refs += (grid.model.manifest, model.header, model.index, *(feeder.blob for feeder in model.feeders))
+    index = decode_root(await etcd.get(keys.ARCHIVES + grid.name)).index
+    refs += (index, *(page.blob for page in (await catalog.store.archive.read_index(index)).pages))
+    return list(filter(None, dict.fromkeys(refs)))
