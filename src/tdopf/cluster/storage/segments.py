@@ -246,8 +246,9 @@ class SegmentLog:
         if number == _BLOB_FILES:
             shutil.rmtree(self._blob_file_directory, ignore_errors=True)
         else:
-            self._get_segment_path(number).with_suffix(INDEX_SUFFIX).unlink(missing_ok=True)
+            # In this order, because a segment without its index would be recovered with its deleted records.
             self._get_segment_path(number).unlink(missing_ok=True)
+            self._get_segment_path(number).with_suffix(INDEX_SUFFIX).unlink(missing_ok=True)
         del self._segments[number]
         self._unindexed_numbers.discard(number)
         if number == self._open_number:
