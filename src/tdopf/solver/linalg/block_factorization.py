@@ -1,5 +1,6 @@
 """Inversion and LDL^T factorization of blocks, static or dynamic. A singular block yields non-finite values."""
 
+from itertools import combinations
 from typing import Any
 
 from llvmlite import ir
@@ -161,3 +162,16 @@ def factor_symmetric(matrix: Block, shift: Block | None, right: Block) -> Any:
     """
     eliminate = _eliminate_static if is_static(matrix) else _eliminate_dynamic
     return lambda matrix, shift, right: eliminate(matrix, shift, right)
+
+
+@intrinsic
+def substitute_forward(_: Any, upper: Any, right: Any) -> Any:
+    """Return ``L^-1 right`` for static blocks, given the ``L^T`` of ``factor_symmetric``."""
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        factors, solved = (unpack_rows(builder, argument) for argument in arguments)
+        for k, row in combinations(range(len(solved)), 2):
+            solved[row] = builder.fsub(solved[row], scale_by_lane(builder, solved[k], factors[k], row), flags=FUSED)
+        return pack_rows(builder, solved)
+
+    return right(upper, right), generate

@@ -1,5 +1,6 @@
 """The limit rows' terms of the KKT system, and the ideal source's."""
 
+from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.layout import (
     BLOCK_A,
     BLOCK_D,
@@ -12,8 +13,9 @@ from tdopf.solver.feeder.kernels.layout import (
     CURVATURE,
     INEQUALITIES_PER_CONTROL,
     LIMIT_C,
-    LIMIT_P,
+    LIMIT_C_TRANSPOSED,
     LIMIT_RESIDUALS,
+    LIMIT_W,
     NEWTON,
     RESIDUAL,
     SCRATCH_BLOCK,
@@ -23,9 +25,9 @@ from tdopf.solver.feeder.kernels.layout import (
     compute_stride,
     unpack_arrays,
 )
-from tdopf.solver.feeder.kernels.limits import get_quantity, get_row_coefficient, store_limit_columns
+from tdopf.solver.feeder.kernels.limits import get_quantity, get_row_coefficient, read_row, store_limit_columns
 from tdopf.solver.linalg.blocks import add_row_pair
-from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
+from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled, prevent_inlining
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
     add_complex,
@@ -53,12 +55,13 @@ from tdopf.solver.linalg.static_blocks import (
 
 @compile_inline
 def _add_row_limit(arrays: PackedArrays, row: Record, block: int, index: int, lanes: Size) -> None:
-    """Add the monitored limit ``index`` to the limit block ``block``, whose stride is a multiple of ``lanes``."""
+    """Add the monitored limit ``index`` to its cluster's block and to the limit block ``block``."""
     network, problem, _, _, work = unpack_arrays(arrays)
-    terms, blocks, rows, length = work.terms, work.limit_blocks, work.rows, work.rows.shape[1]
-    cluster, offset = network.clusters[mark_nonnegative(row.cluster)], row.offset + 0
-    count, size, own = cluster.conductor_count + 0, 2 * cluster.conductor_count, 2 * cluster.carried_count
-    stride, area = compute_stride(size), size * compute_stride(size)
+    terms, blocks, limits, rows, length = work.terms, work.blocks, work.limit_blocks, work.rows, work.rows.shape[1]
+    cluster = network.clusters[mark_nonnegative(row.cluster)]
+    offset, first_copy, copy_count, count = read_row(arrays, row, cluster)
+    size, own, at_p = 2 * cluster.conductor_count, 2 * cluster.carried_count, cluster.block + 0
+    stride, area = compute_stride(size), 2 * count * compute_stride(size)
     gradient, scale = get_complex(work.gradients, 3 * index), work.gradients.flat[3 * index + 2]
     at_terms = TERM_COUNT * (INEQUALITIES_PER_CONTROL * len(problem.controls) + index)
     multiplier, radial = terms.flat[at_terms + RESIDUAL], scale_complex(terms.flat[at_terms + CURVATURE], gradient)
@@ -66,50 +69,87 @@ def _add_row_limit(arrays: PackedArrays, row: Record, block: int, index: int, la
     by_imaginary = scale_complex(radial.imag, gradient) + complex(0.0, scale * multiplier)
     # For the voltages and then the currents, two rows hold the second derivatives by them and by the phasor's real
     # and imaginary part. The first two rows are augmented.
-    clear_vectors(rows, 0, 4 * length)
+    for side in range(4):
+        clear_vectors(rows, side * length, max(stride, VECTOR_LENGTH))
     set_complex(rows, size, scale_complex(gradient.real, get_complex(terms, at_terms + NEWTON)))
     set_complex(rows, length + size, scale_complex(gradient.imag, get_complex(terms, at_terms + NEWTON)))
-    for side in range(2):
-        for conductor in range(count):
+
+    def add_derivatives(entry: int, position: int, target: FloatArray, at_residual: int) -> None:
+        value = get_row_coefficient(arrays, offset, entry).conjugate()
+        set_complex(rows, position, multiply_complex(value, by_real))
+        set_complex(rows, position + length, multiply_complex(value, by_imaginary))
+        add_complex(target, at_residual, multiply_complex(value, scale_complex(multiplier, gradient)))
+
+    for entry in range(copy_count + count):
+        keep_loop_rolled()
+        position = _locate_entry(entry, first_copy, copy_count, own)
+        add_derivatives(entry, position, blocks, at_p + BLOCK_RESIDUALS * size * stride + position)
+        if entry >= copy_count:
+            add_derivatives(entry + count, 2 * length + position, limits, block + LIMIT_RESIDUALS * area + position)
+    column = (2 * first_copy if copy_count else own) & -len(lanes)
+    while column < size + 2:
+        first, second = load_static(rows, column, 0, ONE, lanes), load_static(rows, length + column, 0, ONE, lanes)
+        third = load_static(rows, 2 * length + column, 0, ONE, lanes)
+        fourth = load_static(rows, 3 * length + column, 0, ONE, lanes)
+        for entry in range(copy_count + count):
             keep_loop_rolled()
-            value = get_row_coefficient(arrays, offset, side * count + conductor).conjugate()
-            set_complex(rows, 2 * (side * length + conductor), multiply_complex(value, by_real))
-            set_complex(rows, 2 * (side * length + conductor) + length, multiply_complex(value, by_imaginary))
-            at_residual = block + LIMIT_RESIDUALS * area + side * stride + 2 * conductor
-            add_complex(blocks, at_residual, multiply_complex(value, scale_complex(multiplier, gradient)))
-    for side in range(2):
-        for column in range(side * own, size + 2 - 2 * side, len(lanes)):
-            first = load_static(rows, 2 * side * length + column, 0, ONE, lanes)
-            second = load_static(rows, (2 * side + 1) * length + column, 0, ONE, lanes)
-            for entry in range(size):
-                keep_loop_rolled()
-                value = get_row_coefficient(arrays, offset, entry).conjugate()
-                if value:  # It is zero for most carried copies.
-                    target = block + (LIMIT_C if side else LIMIT_P) * area + 2 * entry * stride + column
-                    add_row_pair(blocks, (target, stride), lanes, value, first, second)
+            position = _locate_entry(entry, first_copy, copy_count, own)
+            value = get_row_coefficient(arrays, offset, entry).conjugate()
+            add_row_pair(blocks, (at_p + position * stride + column, stride), lanes, value, first, second)
+            if entry >= copy_count:
+                target = block + (position - own) * stride + column
+                add_row_pair(limits, (target + LIMIT_C * area, stride), lanes, value, third, fourth)
+                value = get_row_coefficient(arrays, offset, entry + count).conjugate()
+                add_row_pair(limits, (target + LIMIT_C_TRANSPOSED * area, stride), lanes, value, first, second)
+                add_row_pair(limits, (target + LIMIT_W * area, stride), lanes, value, third, fourth)
+        column += len(lanes)
+        if column >= 2 * (first_copy + copy_count):
+            column = max(column, own & -len(lanes))
+
+
+@compile_inline
+def _locate_entry(entry: int, first_copy: int, copy_count: int, own: int) -> int:
+    """Return the index of a coefficient's variable among the cluster's voltages and then the bus's currents."""
+    return 2 * (entry + first_copy) if entry < copy_count else own + 2 * (entry - copy_count)
+
+
+@compile_inline
+def _get_monitored_row(arrays: PackedArrays, index: int) -> Record:
+    network, _, iterate, _, _ = unpack_arrays(arrays)
+    quantity = get_quantity(iterate.monitored[mark_nonnegative(index)], len(network.voltage_scale))
+    return network.limit_rows[mark_nonnegative(quantity - len(network.voltage_ports))]
 
 
 @compile_subroutine
-def assemble_row_limits(arrays: PackedArrays) -> None:
-    """Write ``limit_offsets``, and the limit block of each cluster that has a monitored limit row."""
-    network, _, iterate, _, work = unpack_arrays(arrays)
-    offsets, end = work.limit_offsets, 0
-    for index in range(len(offsets)):
-        offsets[index] = -1
-    for index, limit in enumerate(iterate.monitored):
-        position = get_quantity(limit, len(network.voltage_scale)) - len(network.voltage_ports)
-        if position < 0:
-            continue
-        row = network.limit_rows[position]
-        owner = mark_nonnegative(row.cluster)
-        if offsets[owner] < 0:
-            length = compute_limit_block_length(2 * network.clusters[owner].conductor_count)
-            clear_vectors(work.limit_blocks, end, length)
-            offsets[owner], end = end, end + length
-        if network.clusters[owner].conductor_count == 1:
-            _add_row_limit(arrays, row, offsets[owner], index, FOUR)
-        else:
-            _add_row_limit(arrays, row, offsets[owner], index, VECTOR)
+def _assemble_row_limit(arrays: PackedArrays, index: int, used_length: int) -> int:
+    prevent_inlining()
+    network, _, _, _, work = unpack_arrays(arrays)
+    row, offsets = _get_monitored_row(arrays, index), work.limit_offsets
+    owner = mark_nonnegative(row.cluster)
+    size, own = 2 * network.clusters[owner].conductor_count, 2 * network.clusters[owner].carried_count
+    if offsets[owner] < 0:
+        length = compute_limit_block_length(size - own, compute_stride(size))
+        clear_vectors(work.limit_blocks, used_length, length)
+        offsets[owner], used_length = used_length, used_length + length
+    if size == 2:
+        _add_row_limit(arrays, row, offsets[owner], index, FOUR)
+    else:
+        _add_row_limit(arrays, row, offsets[owner], index, VECTOR)
+    return used_length
+
+
+@compile_inline
+def assemble_row_limits(
+    arrays: PackedArrays, first_cluster: int, start: int, end: int, used_length: int
+) -> tuple[int, int]:
+    """Add a chunk's share of the monitored limits from ``start`` to ``end``, which are rows sorted by cluster.
+
+    Return where that share starts, and the new ``used_length`` of ``Workspace.limit_blocks``.
+    """
+    while end > start and _get_monitored_row(arrays, end - 1).cluster >= first_cluster:
+        end -= 1
+        used_length = _assemble_row_limit(arrays, end, used_length)
+    return end, used_length
 
 
 @compile_subroutine
@@ -122,14 +162,15 @@ def recover_row_limits(arrays: PackedArrays) -> None:
         if position < 0:
             continue
         row, gradient = network.limit_rows[position], get_complex(work.gradients, 3 * index)
-        owner, offset = mark_nonnegative(row.cluster), row.offset + 0
-        block = work.limit_offsets[owner]
+        cluster, block = network.clusters[mark_nonnegative(row.cluster)], work.limit_offsets[row.cluster]
+        offset, first_copy, copy_count, count = read_row(arrays, row, cluster)
         total = make_static_diagonal(load_static(blocks, block, 0, ONE, VECTOR), 0.0)
-        for entry in range(2 * network.clusters[owner].conductor_count):
+        for entry in range(copy_count + 2 * count):
             keep_loop_rolled()
             by_entry = get_row_coefficient(arrays, offset, entry).conjugate() * gradient
-            real = load_static(blocks, block + 2 * entry * VECTOR_LENGTH, 0, ONE, VECTOR)
-            imaginary = load_static(blocks, block + (2 * entry + 1) * VECTOR_LENGTH, 0, ONE, VECTOR)
+            at_real = block + _locate_entry(entry, first_copy, copy_count, 2 * cluster.carried_count) * VECTOR_LENGTH
+            real = load_static(blocks, at_real, 0, ONE, VECTOR)
+            imaginary = load_static(blocks, at_real + VECTOR_LENGTH, 0, ONE, VECTOR)
             total = total + (by_entry.real * real + by_entry.imag * imaginary)
         store_limit_columns(arrays, index, total)
 

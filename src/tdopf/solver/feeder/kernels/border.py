@@ -8,9 +8,10 @@ completes the same formulas in 6x6 tiles. With 0 for the bus, and r and c for ti
 
 A copy's balance passes to the parent unchanged, so its current is no variable, and only the bus's rows are stored.
 The bus comes last, so that the right-hand sides follow its columns. A tile is identified by its first row or column.
+Only the tiles of P and D on and below the diagonal are read.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.layout import (
@@ -21,13 +22,15 @@ from tdopf.solver.feeder.kernels.layout import (
     COLUMN_COUNT,
     LIMIT_C_TRANSPOSED,
     MULTIPLIER,
+    SCRATCH_BLOCK,
     TILE_CONDUCTOR_COUNT,
     VOLTAGE,
     Record,
+    RecordArray,
     compute_stride,
     unpack_arrays,
 )
-from tdopf.solver.linalg.block_factorization import factor_symmetric
+from tdopf.solver.linalg.block_factorization import substitute_forward
 from tdopf.solver.linalg.blocks import (
     load_adjoint,
     load_block,
@@ -42,15 +45,15 @@ from tdopf.solver.linalg.blocks import (
 from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.prefetch import prefetch_range
-from tdopf.solver.linalg.primitives import clear_vectors, mark_nonnegative, prefetch_element
-from tdopf.solver.linalg.static_blocks import ONE, VECTOR, VECTOR_LENGTH, Block, make_size
+from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative, prefetch_element
+from tdopf.solver.linalg.static_blocks import ONE, TWO, VECTOR, VECTOR_LENGTH, Block, make_size
 
 _TILE_SIZE, _MATRIX_LENGTH = 2 * TILE_CONDUCTOR_COUNT, TILE_CONDUCTOR_COUNT**2
 _CONDUCTORS, _TILE, _TILE_LENGTH = make_size(TILE_CONDUCTOR_COUNT), make_size(_TILE_SIZE), _TILE_SIZE * VECTOR_LENGTH
-# Workspace.arena holds these intermediate results for each tile. The last five exist only for the bus.
-_FA, _Q, _N, _X_TRANSPOSED, _SCALED_X, _Y, _SCALED_Y, _SOLVED_D, _SCALED_D = range(9)
-_S, _D, _FL, _CURVATURE, _INVERSE_DELTA = range(9, 14)
-_RESULT_COUNT = 14
+# Workspace.arena holds these intermediate results for each tile. Those from _S exist only for the bus.
+_FA, _N, _X_TRANSPOSED, _SCALED_X, _SCALED_Y, _SOLVED_D, _SCALED_D = range(7)
+_S, _FL, _L_TRANSPOSED, _M_TRANSPOSED, _INVERSE_DELTA, _INVERSE_THETA, _TEMPORARY = range(7, 14)
+_RESULT_COUNT = 7
 # Workspace.factors holds G and the bus's rows of Q, A and D for each tile of copies.
 _FACTOR_G, _FACTOR_Q, _FACTOR_A, _FACTOR_D = range(4)
 _FACTOR_COUNT = 4
@@ -98,17 +101,15 @@ def _view_result(arena: FloatArray, tile: int, result: int) -> Block:
 
 
 @compile_inline
-def _load_tile(blocks: FloatArray, offset: int, stride: int, is_augmented: bool) -> Block:
-    if is_augmented:
-        return load_block(blocks, offset, stride, _TILE, VECTOR)
-    return resize_block(load_block(blocks, offset, stride, _TILE, _TILE), VECTOR)
+def _load_tile(blocks: FloatArray, offset: int, stride: int) -> Block:
+    """The last two lanes are the right-hand sides if the tile is in the bus's columns, and arbitrary otherwise."""
+    return load_block(blocks, offset, stride, _TILE, VECTOR)
 
 
 @compile_inline
 def _add_tile(blocks: FloatArray, offset: int, stride: int, addend: Block) -> None:
-    store_block(
-        blocks, offset, stride, load_block(blocks, offset, stride, _TILE, VECTOR) + resize_block(addend, VECTOR)
-    )
+    square = resize_block(resize_block(addend, _TILE), VECTOR)
+    store_block(blocks, offset, stride, _load_tile(blocks, offset, stride) + square)
 
 
 @compile_inline
@@ -117,26 +118,27 @@ def _add_row(blocks: FloatArray, offset: int, addend: Block) -> None:
 
 
 @compile_inline
-def save_products(arena: FloatArray, tile: int, fa: Block, q: Block, n: Block) -> None:
+def save_products(arena: FloatArray, tile: int, fa: Block, s: Block) -> None:
     _save_result(arena, tile, _FA, fa)
-    _save_result(arena, tile, _Q, q)
-    _save_result(arena, tile, _N, n)
+    _save_result(arena, tile, _S, s)
 
 
 @compile_inline
-def save_updates(arena: FloatArray, tile: int, x_transposed: Block, scaled_x: Block, y: Block, scaled_y: Block) -> None:
+def save_updates(arena: FloatArray, tile: int, x_transposed: Block, scaled_x: Block, scaled_y: Block) -> None:
     _save_result(arena, tile, _X_TRANSPOSED, x_transposed)
     _save_result(arena, tile, _SCALED_X, scaled_x)
-    _save_result(arena, tile, _Y, y)
     _save_result(arena, tile, _SCALED_Y, scaled_y)
 
 
 @compile_inline
-def save_pivots(arena: FloatArray, tile: int, d: Block, fl: Block, curvature: Block, inverse_delta: Block) -> None:
-    _save_result(arena, tile, _D, d)
+def save_pivots(
+    arena: FloatArray, tile: int, fl: Block, uppers: tuple[Block, Block], inverses: tuple[Block, Block]
+) -> None:
     _save_result(arena, tile, _FL, fl)
-    _save_result(arena, tile, _CURVATURE, curvature)
-    _save_result(arena, tile, _INVERSE_DELTA, inverse_delta)
+    _save_result(arena, tile, _L_TRANSPOSED, uppers[0])
+    _save_result(arena, tile, _M_TRANSPOSED, uppers[1])
+    _save_result(arena, tile, _INVERSE_DELTA, inverses[0])
+    _save_result(arena, tile, _INVERSE_THETA, inverses[1])
 
 
 @compile_subroutine
@@ -161,7 +163,7 @@ def assemble_border(arrays: PackedArrays, cluster: Record) -> None:
 
 @compile_inline
 def _compute_results(arrays: PackedArrays, index: int, tile: int, at_f: int) -> None:
-    """Compute the intermediate results of a tile of copies from those of the bus."""
+    """Compute the factors and intermediate results of a tile of copies from those of the bus."""
     network, _, _, _, work = unpack_arrays(arrays)
     cluster, blocks, factors, arena = network.clusters[index], work.blocks, work.factors, work.arena
     own, size = 2 * cluster.carried_count, 2 * cluster.conductor_count
@@ -170,144 +172,224 @@ def _compute_results(arrays: PackedArrays, index: int, tile: int, at_f: int) -> 
     z = load_block(network.matrices, cluster.matrix, TILE_CONDUCTOR_COUNT, _CONDUCTORS, _CONDUCTORS)
     q = z.T @ load_block(blocks, cluster.block + BLOCK_P * area + upper, stride, _TILE, _TILE)
     if work.limit_offsets[index] >= 0:
-        at_limit = work.limit_offsets[index] + LIMIT_C_TRANSPOSED * area + upper
+        at_limit = work.limit_offsets[index] + LIMIT_C_TRANSPOSED * _TILE_SIZE * stride + tile
         q = q - load_block(work.limit_blocks, at_limit, stride, _TILE, _TILE)
     a = load_block(blocks, cluster.block + BLOCK_A * area + upper, stride, _TILE, _TILE)
     fa = view_block(factors, at_f, _TILE_SIZE, _TILE) @ a
     n = _view_result(arena, own, _S) @ fa - q
     g = view_block(blocks, cluster.block + BLOCK_A * area + lower, stride, _TILE) @ z
-    save_products(arena, tile, fa, q, n)
+    _save_result(arena, tile, _FA, fa)
+    _save_result(arena, tile, _N, n)
     _store_factor(factors, cluster, tile, _FACTOR_Q, q)
     _store_factor(factors, cluster, tile, _FACTOR_G, g)
     if cluster.has_control:
         d = load_block(blocks, cluster.block + BLOCK_D * area + upper, stride, _TILE, _TILE)
-        _, _, solved_d, scaled_d, _ = factor_symmetric(resize_block(_load_result(arena, own, _D), _TILE), None, d)
+        solved_d = substitute_forward(_load_result(arena, own, _L_TRANSPOSED), d)
+        scaled_d = scale_rows(solved_d, load_block(arena, _locate_result(own, _INVERSE_DELTA), 0, ONE, VECTOR))
         _save_result(arena, tile, _SOLVED_D, solved_d)
         _save_result(arena, tile, _SCALED_D, scaled_d)
-        inverse_theta, _, x_transposed, scaled_x, _ = factor_symmetric(
-            resize_block(_load_result(arena, own, _CURVATURE), _TILE),
-            load_block(arena, _locate_result(own, _INVERSE_DELTA), 0, ONE, _TILE),
-            scaled_d - transpose_block(g @ resize_block(_load_result(arena, own, _FL), _TILE)),
-        )
-        y = _view_result(arena, own, _X_TRANSPOSED) @ n
-        save_updates(arena, tile, x_transposed, scaled_x, y, scale_rows(y, inverse_theta))
+        coupling = _view_factor(factors, cluster, tile, _FACTOR_G) @ resize_block(_load_result(arena, own, _FL), _TILE)
+        x_transposed = substitute_forward(_load_result(arena, own, _M_TRANSPOSED), scaled_d - transpose_block(coupling))
+        inverse_theta = load_block(arena, _locate_result(own, _INVERSE_THETA), 0, ONE, VECTOR)
+        bus_x_transposed = _view_result(arena, own, _X_TRANSPOSED)
+        scaled_x, scaled_y = scale_rows(x_transposed, inverse_theta), scale_rows(bus_x_transposed @ n, inverse_theta)
+        save_updates(arena, tile, x_transposed, scaled_x, scaled_y)
+        _store_factor(factors, cluster, tile, _FACTOR_D, bus_x_transposed.T @ scaled_x)
+        fa = fa - bus_x_transposed.T @ scaled_y
+    _store_factor(factors, cluster, tile, _FACTOR_A, fa)
+
+
+class _Target(NamedTuple):
+    """The block that receives a cluster's result: the parent's if the cluster is tiled, or else the scratch block."""
+
+    block: int
+    size: int
+    stride: int
+    first_transfer: int  # Negative for the scratch block.
 
 
 @compile_inline
-def _add_result(
-    arrays: PackedArrays, cluster: Record, target: int, matrix: int, row: int, column: int, addend: Block
-) -> None:
-    """Add a tile to the block ``target``, or directly to the parent's if it couples copies that move as tiles."""
+def _map_tile(transfers: RecordArray, target: _Target, index: int) -> int:
+    if target.first_transfer < 0:
+        return _TILE_SIZE * index
+    return transfers[mark_nonnegative(target.first_transfer + index)].upstream + 0
+
+
+@compile_inline
+def _locate_target(target: _Target, matrix: int, row: int, column: int) -> int:
+    return target.block + (matrix * target.size + row) * target.stride + column
+
+
+@compile_inline
+def _add_symmetric_pair(blocks: FloatArray, target: _Target, matrix: int, row: int, column: int, addend: Block) -> None:
+    """Add a tile from off the cluster's diagonal, and its transpose, where the target needs them."""
+    if row >= column:
+        _add_tile(blocks, _locate_target(target, matrix, row, column), target.stride, addend)
+    if row <= column or target.first_transfer < 0:
+        transposed = transpose_block(resize_block(addend, _TILE))
+        _add_tile(blocks, _locate_target(target, matrix, column, row), target.stride, transposed)
+
+
+@compile_inline
+def _add_right_sides(blocks: FloatArray, target: _Target, matrix: int, row: int, addend: Block) -> None:
+    offset = _locate_target(target, matrix, row, target.size)
+    store_block(blocks, offset, target.stride, load_block(blocks, offset, target.stride, _TILE, TWO) + addend)
+
+
+@compile_inline
+def _update_copies(arrays: PackedArrays, cluster: Record, target: _Target, matrix: int) -> None:
+    """Add the new tiles of ``matrix`` that couple two copies to the target."""
     network, _, _, _, work = unpack_arrays(arrays)
-    size = 2 * cluster.conductor_count
-    if cluster.is_tiled and max(row, column) < 2 * cluster.carried_count:
-        parent, first = network.clusters[mark_nonnegative(cluster.parent)], cluster.transfer_end - cluster.carried_count
-        target, size = parent.block + 0, 2 * parent.conductor_count
-        row = network.transfers[mark_nonnegative(first + (row >> 1))].upstream + 0
-        column = network.transfers[mark_nonnegative(first + (column >> 1))].upstream + 0
-    stride = compute_stride(size)
-    _add_tile(work.blocks, target + (matrix * size + row) * stride + column, stride, addend)
+    blocks, factors, arena, transfers = work.blocks, work.factors, work.arena, network.transfers
+    size, tile_count = 2 * cluster.conductor_count, cluster.carried_count // TILE_CONDUCTOR_COUNT
+    stride, has_control = compute_stride(size), cluster.has_control
+    source = cluster.block + matrix * size * stride
+    # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
+    for column_index in range(tile_count):
+        column, target_column = _TILE_SIZE * column_index, _map_tile(transfers, target, column_index)
+        if matrix == BLOCK_P:
+            first = _load_tile(factors, _locate_factor(cluster, column, _FACTOR_Q + 0), VECTOR_LENGTH + 0)
+            second = _load_tile(factors, _locate_factor(cluster, column, _FACTOR_A + 0), VECTOR_LENGTH + 0)
+        elif matrix == BLOCK_A:
+            first, second = _load_result(arena, column, _FA), _load_result(arena, column, _SCALED_Y)
+        else:
+            first, second = _load_result(arena, column, _SCALED_D), _load_result(arena, column, _SCALED_X)
+        for row_index in range(0 if matrix == BLOCK_A else column_index, tile_count):
+            keep_loop_rolled()
+            row, target_row = _TILE_SIZE * row_index, _map_tile(transfers, target, row_index)
+            tile = _load_tile(blocks, source + row * stride + column, stride)
+            if matrix == BLOCK_P:
+                tile = tile - _view_result(arena, row, _FA).T @ first + _view_result(arena, row, _N).T @ second
+                tile = symmetrize_block(tile) if row == column else tile
+            elif matrix == BLOCK_A:
+                tile = tile - _view_factor(factors, cluster, row, _FACTOR_G) @ first
+                tile = tile - _view_result(arena, row, _X_TRANSPOSED).T @ second if has_control else tile
+            else:
+                tile = tile - _view_result(arena, row, _SOLVED_D).T @ first
+                tile = tile + _view_result(arena, row, _X_TRANSPOSED).T @ second
+            if matrix == BLOCK_A or row == column:
+                _add_tile(blocks, _locate_target(target, matrix, target_row, target_column), target.stride, tile)
+            else:
+                _add_symmetric_pair(blocks, target, matrix, target_row, target_column, tile)
 
 
 @compile_inline
-def clear_bus_tiles(blocks: FloatArray, block: int, size: int) -> None:
-    """Clear the residuals of a block, and the bus's rows and columns of its matrices."""
-    stride, own = compute_stride(size), size - _TILE_SIZE
-    for row in range(BLOCK_RESIDUALS * size):
+def _update_couplings(
+    arrays: PackedArrays, cluster: Record, target: _Target, index: int, bus: int, bus_factors: tuple[int, int, int, int]
+) -> None:
+    """Add the right-hand sides of a tile of copies to the target, and its couplings to the tile ``bus``, if any."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    blocks, factors, arena, (_, at_q, at_a, _) = work.blocks, work.factors, work.arena, bus_factors
+    own, size, tile = 2 * cluster.carried_count, 2 * cluster.conductor_count, _TILE_SIZE * index
+    stride, row = compute_stride(size), _map_tile(network.transfers, target, index)
+    at_right_sides = _locate_result(own, _TEMPORARY + 0) + _TILE_SIZE
+
+    p = _view_result(arena, tile, _N).T @ _load_tile(factors, at_a, VECTOR_LENGTH + 0)
+    p = p - _view_result(arena, tile, _FA).T @ _load_tile(factors, at_q, VECTOR_LENGTH + 0)
+    _save_result(arena, own, _TEMPORARY, p)
+    if bus >= 0:
+        previous = _load_tile(blocks, cluster.block + (BLOCK_P * size + own) * stride + tile, stride)
+        p = previous + resize_block(transpose_block(resize_block(p, _TILE)), VECTOR)
+        _add_symmetric_pair(blocks, target, BLOCK_P + 0, bus, row, p)
+    right_sides = load_block(blocks, cluster.block + (BLOCK_P * size + tile) * stride + size, stride, _TILE, TWO)
+    right_sides = right_sides + load_block(arena, at_right_sides, VECTOR_LENGTH, _TILE, TWO)
+    _add_right_sides(blocks, target, BLOCK_P + 0, row, right_sides)
+
+    a = _load_tile(blocks, cluster.block + (BLOCK_A * size + tile) * stride + own, stride)
+    a = a - _view_factor(factors, cluster, tile, _FACTOR_G) @ _load_result(arena, own, _FA)
+    if cluster.has_control:
+        a = a - _view_result(arena, tile, _X_TRANSPOSED).T @ _load_result(arena, own, _SCALED_Y)
+    _save_result(arena, own, _TEMPORARY, a)
+    if bus >= 0:
+        _add_tile(blocks, _locate_target(target, BLOCK_A + 0, row, bus), target.stride, a)
+        a = _load_tile(factors, _locate_factor(cluster, tile, _FACTOR_A + 0), VECTOR_LENGTH + 0)
+        _add_tile(blocks, _locate_target(target, BLOCK_A + 0, bus, row), target.stride, a)
+        if cluster.has_control:
+            d = _load_tile(factors, _locate_factor(cluster, tile, _FACTOR_D + 0), VECTOR_LENGTH + 0)
+            _add_symmetric_pair(blocks, target, BLOCK_D + 0, bus, row, d)
+    _add_right_sides(blocks, target, BLOCK_A + 0, row, load_block(arena, at_right_sides, VECTOR_LENGTH, _TILE, TWO))
+    _move_residuals(blocks, cluster.block + BLOCK_RESIDUALS * size * stride + tile, stride, target, row)
+
+
+@compile_inline
+def _move_residuals(blocks: FloatArray, source: int, stride: int, target: _Target, column: int) -> None:
+    for side in range(2):
+        residuals = load_block(blocks, source + side * stride, 0, ONE, _TILE)
+        _add_row(blocks, _locate_target(target, BLOCK_RESIDUALS + 0, side, column), residuals)
+
+
+@compile_inline
+def _move_corner(blocks: FloatArray, cluster: Record, target: _Target, bus: int) -> None:
+    """Add the bus's own result, which the scratch block holds as that of a three-phase cluster, to the target."""
+    for matrix in range(BLOCK_D + cluster.has_control):
         keep_loop_rolled()
-        clear_vectors(blocks, block + row * stride + own, VECTOR_LENGTH)
-    for matrix in range(BLOCK_RESIDUALS):
-        clear_vectors(blocks, block + (matrix * size + own) * stride, (_TILE_SIZE + 2) * stride)
+        source = SCRATCH_BLOCK + matrix * _TILE_LENGTH
+        corner = _load_tile(blocks, source, VECTOR_LENGTH + 0)
+        _add_tile(blocks, _locate_target(target, matrix, bus, bus), target.stride, corner)
+        if matrix != BLOCK_D:
+            _add_right_sides(
+                blocks, target, matrix, bus, load_block(blocks, source + _TILE_SIZE, VECTOR_LENGTH, _TILE, TWO)
+            )
+    _move_residuals(blocks, SCRATCH_BLOCK + BLOCK_RESIDUALS * _TILE_LENGTH, VECTOR_LENGTH + 0, target, bus)
 
 
 @compile_inline
-def _update_curvature(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
-    """Add a tile of the new P, on or above the diagonal, and its transpose to the block ``target``."""
-    work, size = unpack_arrays(arrays)[4], 2 * cluster.conductor_count
-    blocks, arena, stride = work.blocks, work.arena, compute_stride(size)
-    entry = (BLOCK_P * size + row) * stride + column
-    p = _load_tile(blocks, cluster.block + entry, stride, column == 2 * cluster.carried_count)
-    p = p - _view_result(arena, row, _FA).T @ _load_result(arena, column, _Q)
-    p = p + _view_result(arena, row, _N).T @ _load_result(arena, column, _FA)
-    if cluster.has_control:
-        p = p - _view_result(arena, row, _Y).T @ _load_result(arena, column, _SCALED_Y)
-    if row == column:
-        p = symmetrize_block(p)
-    else:
-        _add_result(arrays, cluster, target, BLOCK_P + 0, column, row, transpose_block(resize_block(p, _TILE)))
-    _add_result(arrays, cluster, target, BLOCK_P + 0, row, column, p)
-
-
-@compile_inline
-def _update_admittance(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
-    """Add a tile of the new A to the block ``target``, and store those of the bus's rows in the factors."""
-    work, size, own = unpack_arrays(arrays)[4], 2 * cluster.conductor_count, 2 * cluster.carried_count
-    blocks, factors, arena, stride = work.blocks, work.factors, work.arena, compute_stride(size)
-    at_a = (BLOCK_A * size + row) * stride + column
-    a = _load_result(arena, column, _FA)
-    if row < own:
-        g = _view_factor(factors, cluster, row, _FACTOR_G)
-        a = _load_tile(blocks, cluster.block + at_a, stride, column == own) - g @ a
-    if cluster.has_control:
-        a = a - _view_result(arena, row, _X_TRANSPOSED).T @ _load_result(arena, column, _SCALED_Y)
-    if row == own:
-        _store_factor(factors, cluster, column, _FACTOR_A, a)
-    _add_result(arrays, cluster, target, BLOCK_A + 0, row, column, a)
-
-
-@compile_inline
-def _update_response(arrays: PackedArrays, cluster: Record, row: int, column: int, target: int) -> None:
-    """Do the same for a tile of D, on or below the diagonal, and its transpose."""
-    work, size = unpack_arrays(arrays)[4], 2 * cluster.conductor_count
-    arena, stride = work.arena, compute_stride(size)
-    d = _view_result(arena, row, _X_TRANSPOSED).T @ _load_result(arena, column, _SCALED_X)
-    if row < 2 * cluster.carried_count:
-        previous = _load_tile(work.blocks, cluster.block + (BLOCK_D * size + row) * stride + column, stride, False)
-        d = d + (previous - _view_result(arena, row, _SOLVED_D).T @ _load_result(arena, column, _SCALED_D))
-    else:
-        _store_factor(work.factors, cluster, column, _FACTOR_D, d)
-    if row != column:
-        _add_result(arrays, cluster, target, BLOCK_D + 0, column, row, transpose_block(resize_block(d, _TILE)))
-    _add_result(arrays, cluster, target, BLOCK_D + 0, row, column, d)
+def find_upstream_tile(transfers: RecordArray, cluster: Record) -> int:
+    """Return the parent's tile to which a tiled cluster's branch leads, or -1 if the branch is empty."""
+    last = transfers[mark_nonnegative(cluster.transfer_end - 1)]
+    return last.upstream + 0 if last.own == 2 * cluster.carried_count else -1
 
 
 @compile_subroutine
-def eliminate_border(arrays: PackedArrays, index: int, target: int, at_f: int, s: Block) -> None:
-    """Add the border to the block ``target``, once the bus's results are saved."""
+def eliminate_border(arrays: PackedArrays, index: int, bus_factors: tuple[int, int, int, int]) -> None:
+    """Add the border to its ``_Target``, once the bus's results are saved and its factors are at these offsets."""
     network, _, _, _, work = unpack_arrays(arrays)
-    cluster, entries = network.clusters[index], work.blocks.flat
+    cluster = network.clusters[index]
     own, size = 2 * cluster.carried_count, 2 * cluster.conductor_count
-    stride = compute_stride(size)
-    for row in range(own):
+    block, first_transfer, bus = SCRATCH_BLOCK + 0, -1, own
+    if cluster.is_tiled:
+        parent, bus = network.clusters[mark_nonnegative(cluster.parent)], find_upstream_tile(network.transfers, cluster)
+        block, size, first_transfer = parent.block + 0, 2 * parent.conductor_count, cluster.transfer_start + 0
+    target = _Target(block, size, compute_stride(size), first_transfer)
+    if cluster.is_tiled and bus >= 0:
+        _move_corner(work.blocks, cluster, target, bus)
+    for tile_index in range(own // _TILE_SIZE):
         keep_loop_rolled()
-        entry = BLOCK_RESIDUALS * size * stride + row
-        entries[target + entry] += entries[cluster.block + entry]
-        entries[target + entry + stride] += entries[cluster.block + entry + stride]
-    _save_result(work.arena, own, _S, s)
-    for tile in range(0, own, _TILE_SIZE):
-        keep_loop_rolled()
+        tile = _TILE_SIZE * tile_index
         for line in range(5):  # The next clusters of the sweep up have about as much data per tile.
             prefetch_element(network.matrices, cluster.matrix - 4 * (tile + line + _TILE_SIZE))
-            prefetch_element(network.transfers, cluster.transfer_start - tile - 2 * line)
-        _compute_results(arrays, index, tile, at_f)
-    # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
-    for column in range(0, size, _TILE_SIZE):
-        for row in range(0, size if column < own else own, _TILE_SIZE):
-            keep_loop_rolled()
-            _update_admittance(arrays, cluster, row, column, target)
-            if row >= column and cluster.has_control:
-                _update_response(arrays, cluster, row, column, target)
-            if row <= column:
-                _update_curvature(arrays, cluster, row, column, target)
+        prefetch_range(
+            work.factors, _locate_factor(cluster, tile + 2 * _TILE_SIZE, _FACTOR_G + 0), _FACTOR_COUNT * _TILE_LENGTH
+        )
+        _compute_results(arrays, index, tile, bus_factors[0])
+        _update_couplings(arrays, cluster, target, tile_index, bus, bus_factors)
+    _update_copies(arrays, cluster, target, BLOCK_P + 0)
+    _update_copies(arrays, cluster, target, BLOCK_A + 0)
+    if cluster.has_control:
+        _update_copies(arrays, cluster, target, BLOCK_D + 0)
 
 
 @compile_inline
-def substitute_border(arrays: PackedArrays, index: int, upstream: int) -> tuple[Block, Block]:
+def copy_upstream_tiles(arrays: PackedArrays, cluster: Record, parent: Record) -> None:
+    """Do what ``transfers.transfer_from_parent`` does, for a tiled cluster."""
+    network, _, _, _, work = unpack_arrays(arrays)
+    blocks, size, parent_size = work.blocks, 2 * cluster.conductor_count, 2 * parent.conductor_count
+    for side in range(2):
+        target, source = cluster.block + side * size * VECTOR_LENGTH, parent.block + side * parent_size * VECTOR_LENGTH
+        clear_range(blocks, target + size * VECTOR_LENGTH - _TILE_LENGTH, _TILE_LENGTH)
+        for transfer in network.transfers[cluster.transfer_start : cluster.transfer_end]:
+            keep_loop_rolled()
+            columns = _load_tile(blocks, source + transfer.upstream * VECTOR_LENGTH, VECTOR_LENGTH + 0)
+            store_block(blocks, target + transfer.own * VECTOR_LENGTH, VECTOR_LENGTH, columns)
+
+
+@compile_inline
+def substitute_border(arrays: PackedArrays, index: int) -> tuple[Block, Block]:
     """Write the copies' sensitivity columns; return their terms of the bus's ``i`` and of its ``m - Q v + E i``."""
     network, _, _, linearization, work = unpack_arrays(arrays)
     cluster, blocks, factors = network.clusters[index], work.blocks, work.factors
     own, size = 2 * cluster.carried_count, 2 * cluster.conductor_count
-    length = size * VECTOR_LENGTH
+    length, upstream = size * VECTOR_LENGTH, cluster.block + 0
     zero = make_diagonal(load_block(blocks, upstream, VECTOR_LENGTH, _TILE, VECTOR), 0.0)
     i, by_copies = zero, zero
     for tile in range(0, own, _TILE_SIZE):
@@ -321,11 +403,8 @@ def substitute_border(arrays: PackedArrays, index: int, upstream: int) -> tuple[
             i = i - _view_factor(factors, cluster, tile, _FACTOR_D) @ m
         by_copies = by_copies - _view_factor(factors, cluster, tile, _FACTOR_Q) @ v
         by_copies = by_copies - _view_factor(factors, cluster, tile, _FACTOR_G).T @ m
-        store_block(blocks, cluster.block + entry, VECTOR_LENGTH, v)
-        store_block(blocks, cluster.block + entry + length, VECTOR_LENGTH, m)
         store_block(linearization.currents, COLUMN_COUNT * (cluster.slot + tile), COLUMN_COUNT, zero)
         store_block(linearization.multipliers, COLUMN_COUNT * (cluster.slot + tile), COLUMN_COUNT, m)
         if work.limit_offsets[index] >= 0:
             store_block(work.limit_blocks, work.limit_offsets[index] + entry, VECTOR_LENGTH, v)
-            store_block(work.limit_blocks, work.limit_offsets[index] + entry + length, VECTOR_LENGTH, zero)
     return i, by_copies

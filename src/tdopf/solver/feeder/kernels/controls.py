@@ -74,16 +74,18 @@ def _subtract_lanes(array: FloatArray, offset: int, lanes: Block) -> None:
 
 
 @compile_inline
-def condense_control(work: Workspace, index: int, block: int, size: int) -> None:
-    """Eliminate a control from a cluster. Its couplings to the voltages are augmented by its right-hand sides."""
+def condense_control(work: Workspace, index: int, block: int, size: int, first_row: int) -> None:
+    """Eliminate a control from a cluster. Its couplings are zero before ``first_row``."""
     blocks, couplings, pivots, stride = work.blocks, work.couplings, work.pivots, compute_stride(size)
     at_voltage, at_multiplier = 2 * index * couplings.shape[2], (2 * index + 1) * couplings.shape[2]
     inverse, area = pivots[index, INVERSE_PIVOT], size * stride
     set_complex(couplings, at_voltage + size, complex(pivots[index, NEWTON], pivots[index, BY_BARRIER]))
-    for column in range(0, size + 2 if inverse else 0, len(FOUR)):  # A fixed control has no effect.
+    for column in range(
+        first_row & -len(FOUR), size + 2 if inverse else 0, len(FOUR)
+    ):  # A fixed control has no effect.
         by_voltage = inverse * load_static(couplings, at_voltage + column, 0, ONE, FOUR)
         by_multiplier = -inverse * load_static(couplings, at_multiplier + column, 0, ONE, FOUR)
-        for row in range(size):
+        for row in range(first_row, size):
             keep_loop_rolled()
             entry, factor = block + row * stride + column, couplings.flat[at_multiplier + row]
             _subtract_lanes(blocks, entry + BLOCK_P * area, couplings.flat[at_voltage + row] * by_voltage)
@@ -102,6 +104,15 @@ def recover_control(work: Workspace, index: int, block: int, size: int) -> Block
             columns = load_static(blocks, block + (side * size + row) * VECTOR_LENGTH, VECTOR_LENGTH, TWO, VECTOR)
             total = total + load_static(couplings, (2 * index + side) * couplings.shape[2] + row, 0, ONE, TWO) @ columns
     return -work.pivots[index, INVERSE_PIVOT] * total
+
+
+@compile_inline
+def _find_first_row(ports: RecordArray, start: int, end: int) -> int:
+    first_row = read_port(ports, start).row
+    for port in ports[start:end]:
+        keep_loop_rolled()
+        first_row = min(first_row, port.row + min(port.distance, 0))
+    return first_row
 
 
 @compile_inline
@@ -161,6 +172,7 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
                     add_complex(couplings, entry, value)
                     if port.distance:
                         add_complex(couplings, entry + port.distance, -value)
+        first_row = _find_first_row(ports, offset[der], offset[der + 1]) if first_port.size > VECTOR_LENGTH else 0
         # Eliminate Q, then P. The circle adds isotropic and radial curvature.
         isotropic, radial = -terms[circle, RESIDUAL] * circle_scale, terms[circle, CURVATURE] * circle_scale**2
         for index in (q, p):
@@ -169,7 +181,7 @@ def assemble_ders(arrays: PackedArrays, start: int, end: int, regularization: fl
             dual_error += is_free * abs(pivots[index, RESIDUAL]) * controls[index].scale
             pivots[index, NEWTON] += pivots[index, RESIDUAL]
             pivots[index, INVERSE_PIVOT] = inverse = 1 / (diagonal + radial * control[index] ** 2) if is_free else 0.0
-            condense_control(work, index, first_port.block, first_port.size)
+            condense_control(work, index, first_port.block, first_port.size, first_row)
             pivots[index, P_MULTIPLIER] = factor = radial * control[p] * control[q] * inverse
             if index == q and is_free:
                 radial *= diagonal * inverse

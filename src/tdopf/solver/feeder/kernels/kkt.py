@@ -14,7 +14,7 @@ from tdopf.solver.feeder.kernels.sweeps import KernelAddresses, eliminate_chunk,
 from tdopf.solver.feeder.kernels.transfers import condense_ratio, recover_ratio
 from tdopf.solver.linalg.compilation import compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
-from tdopf.solver.linalg.primitives import clear_range
+from tdopf.solver.linalg.primitives import clear_range, mark_nonnegative
 
 
 @compile_subroutine
@@ -26,10 +26,14 @@ def factor_system(
     Return whether the reduced Hessian is positive definite, the summed balance and dual residuals, the controls'
     cost, and the balances' term of the Lagrangian.
     """
-    network, _, _, _, work = unpack_arrays(arrays)
+    network, _, iterate, _, work = unpack_arrays(arrays)
     lower_end = count_monitored(arrays, len(network.voltage_ports))
     upper_end = count_monitored(arrays, len(network.voltage_scale) + len(network.voltage_ports))
-    assemble_row_limits(arrays)
+    lower_rows, lower_row_end = lower_end, count_monitored(arrays, len(network.voltage_scale))
+    upper_rows, upper_row_end = upper_end, count_monitored(arrays, 2 * len(network.voltage_scale))
+    currents, current_end, length = upper_row_end, len(iterate.monitored), mark_nonnegative(0)
+    for index in range(len(work.limit_offsets)):
+        work.limit_offsets[index] = -1
     clear_range(work.blocks, 0, len(work.blocks))
     negative_count, balance_error, dual_error, der_cost, balance_cost = 0, 0.0, 0.0, 0.0, 0.0
     for index in range(len(network.chunks) - 1, 0, -1):
@@ -37,6 +41,9 @@ def factor_system(
         first = network.clusters[start.cluster]
         lower_end = assemble_port_limits(arrays, 0, start.voltage, lower_end)
         upper_end = assemble_port_limits(arrays, 1, start.voltage, upper_end)
+        lower_row_end, length = assemble_row_limits(arrays, start.cluster, lower_rows, lower_row_end, length)
+        upper_row_end, length = assemble_row_limits(arrays, start.cluster, upper_rows, upper_row_end, length)
+        current_end, length = assemble_row_limits(arrays, start.cluster, currents, current_end, length)
         assemble_loads(arrays, start.load, end.load)
         cost, der_error = assemble_ders(arrays, start.der, end.der, regularization)
         count, balance, network_error, chunk_cost = eliminate_chunk(

@@ -5,6 +5,8 @@ eliminated voltages and the currents. A *limit* index counts the lower limits of
 all quantities. Every linearization screens every limit, so one that is not monitored holds at the iterate.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from tdopf.model.arrays import ComplexArray, FloatArray
@@ -50,17 +52,41 @@ def get_row_coefficient(arrays: PackedArrays, offset: int, index: int) -> comple
     return get_complex(network.row_coefficients, offset + index)
 
 
+class Row(NamedTuple):
+    """A row has coefficients for a range of copies, then for the bus's voltages, and then for the bus's currents."""
+
+    offset: int
+    first_copy: int
+    copy_count: int
+    bus_count: int  # Of conductors.
+
+
+@compile_inline
+def read_row(arrays: PackedArrays, row: Record, cluster: Record) -> Row:
+    """With a border, one further coefficient comes first: ``first_copy + 1j * copy_count``."""
+    offset, bus_count = row.offset + 0, cluster.conductor_count - cluster.carried_count
+    if not cluster.carried_count:
+        return Row(offset, 0, 0, bus_count)
+    copies = get_row_coefficient(arrays, offset, mark_nonnegative(0))
+    return Row(offset - 1 if offset < 0 else offset + 1, int(copies.real), int(copies.imag), bus_count)
+
+
 @compile_inline
 def evaluate_row(arrays: PackedArrays, row: Record) -> complex:
     network, _, iterate, _, _ = unpack_arrays(arrays)
-    cluster, offset, point = network.clusters[mark_nonnegative(row.cluster)], row.offset + 0, iterate.point
-    count, slot, by_voltage, by_current = cluster.conductor_count, cluster.slot, 0j, 0j
-    for conductor in range(count):
+    cluster, point, by_voltage, by_current = network.clusters[mark_nonnegative(row.cluster)], iterate.point, 0j, 0j
+    offset, first_copy, copy_count, count = read_row(arrays, row, cluster)
+    for entry in range(copy_count):
         keep_loop_rolled()
-        voltage = get_complex(point, slot + 2 * conductor)
-        current = get_complex(point, CURRENT * point.shape[1] + slot + 2 * conductor)
-        by_voltage = subtract_product(by_voltage, voltage, get_row_coefficient(arrays, offset, conductor + 0))
-        by_current = subtract_product(by_current, current, get_row_coefficient(arrays, offset, count + conductor))
+        voltage = get_complex(point, cluster.slot + 2 * (first_copy + entry))
+        by_voltage = subtract_product(by_voltage, voltage, get_row_coefficient(arrays, offset, entry))
+    slot = cluster.slot + 2 * (cluster.carried_count - copy_count)
+    for entry in range(copy_count, copy_count + count):
+        keep_loop_rolled()
+        voltage = get_complex(point, slot + 2 * entry)
+        current = get_complex(point, CURRENT * point.shape[1] + slot + 2 * entry)
+        by_voltage = subtract_product(by_voltage, voltage, get_row_coefficient(arrays, offset, entry))
+        by_current = subtract_product(by_current, current, get_row_coefficient(arrays, offset, count + entry))
     return -(by_voltage + by_current)
 
 

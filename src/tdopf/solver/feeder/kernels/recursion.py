@@ -22,9 +22,10 @@ Delta, summed over the clusters. The sweep down is i = A u - D m and l = F'(m - 
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.border import (
     assemble_border,
-    clear_bus_tiles,
     compute_border_length,
+    copy_upstream_tiles,
     eliminate_border,
+    find_upstream_tile,
     save_pivots,
     save_products,
     save_updates,
@@ -39,7 +40,6 @@ from tdopf.solver.feeder.kernels.layout import (
     CURRENT,
     LIMIT_C,
     LIMIT_C_TRANSPOSED,
-    LIMIT_P,
     LIMIT_RESIDUALS,
     LIMIT_W,
     MULTIPLIER,
@@ -149,22 +149,21 @@ def eliminate_clusters(
         _prefetch_cluster(arrays, index, cluster, count, -1)
         for row in (VOLTAGE, CURRENT, MULTIPLIER):
             prefetch_element(point, row * slot_count + slot - _SLOT_DISTANCE)
-        if is_identity:
-            target, upstream = (
-                parent.block,
-                load_block(point, MULTIPLIER * slot_count + parent.slot + own, 0, ONE, size),
-            )
+        target, target_stride, target_area, target_own = SCRATCH_BLOCK + 0, stride, area, own
+        at_upstream = MULTIPLIER * slot_count + parent.slot
+        if has_border is not None and cluster.is_tiled:
+            clear_vectors(blocks, SCRATCH_BLOCK, compute_block_length(count))
+            target_stride, target_area, target_own = compute_stride(count), count * compute_stride(count), 0
+            upstream_tile = find_upstream_tile(network.transfers, cluster)
+            upstream = load_block(point, at_upstream + upstream_tile, 0, ONE, size)
+            upstream = upstream if upstream_tile >= 0 else make_diagonal(upstream, 0.0)
+        elif is_identity:
+            target, upstream = parent.block + 0, load_block(point, at_upstream, 0, ONE, size)
         else:
-            if own and cluster.is_tiled:
-                clear_bus_tiles(blocks, SCRATCH_BLOCK + 0, own + count)
-            else:
-                clear_vectors(blocks, SCRATCH_BLOCK, compute_block_length(own + count))
+            clear_vectors(blocks, SCRATCH_BLOCK, compute_block_length(own + count))
             transfer_multipliers(arrays, cluster, own + count, parent)
-            target, upstream = SCRATCH_BLOCK, load_block(rows, own, 0, ONE, size)
-        limit = limit_offsets[index] + 0
-        if limit >= 0:
-            _add_range(blocks, block + BLOCK_P * area, limits, limit + LIMIT_P * area, area)
-            _add_range(blocks, block + BLOCK_RESIDUALS * area, limits, limit + LIMIT_RESIDUALS * area, stride)
+            upstream = load_block(rows, own, 0, ONE, size)
+        limit, limit_area = limit_offsets[index] + 0, count * stride
 
         z = load_block(matrices, at_z, count // 2, conductors, conductors)
         y = load_block(matrices, at_shunt, count // 2, conductors, conductors)
@@ -186,21 +185,23 @@ def eliminate_clusters(
         balance = balance + voltage @ load_adjoint(matrices, at_shunt, conductors)
         p = load_block(blocks, block + BLOCK_P * area + corner, stride, size, width)
         if limit >= 0:
-            by_current = by_current + load_block(limits, limit + LIMIT_RESIDUALS * area + stride + own, 0, ONE, size)
+            by_current = by_current + load_block(limits, limit + LIMIT_RESIDUALS * limit_area + own, 0, ONE, size)
         by_current = by_current - by_voltage @ z
         q = add_right_side(z.T @ p, make_diagonal(by_current, 0.0) - by_current)
         if limit >= 0:
-            q = q - load_block(limits, limit + LIMIT_C_TRANSPOSED * area + corner, stride, size, width)
+            q = q - load_block(limits, limit + LIMIT_C_TRANSPOSED * limit_area + own, stride, size, width)
         store_block(factors, at_q, count + 2, q)
         s = view_block(factors, at_q, count + 2, size) @ z
         if limit >= 0:
-            c = load_block(limits, limit + LIMIT_C * area + corner, stride, size, size)
-            e = load_block(limits, limit + LIMIT_W * area + corner, stride, size, size) - z.T @ c
-            store_block(limits, limit + LIMIT_W * area + corner, stride, e)
+            c = load_block(limits, limit + LIMIT_C * limit_area + own, stride, size, size)
+            e = load_block(limits, limit + LIMIT_W * limit_area + own, stride, size, size) - z.T @ c
+            store_block(limits, limit + LIMIT_W * limit_area + own, stride, e)
             s = s + e
 
-        _add_rows(blocks, target + residuals, 0, ONE, width, resize_block(by_voltage, width))
-        _add_rows(blocks, target + residuals + stride, 0, ONE, width, resize_block(current, width))
+        at_residuals = target + BLOCK_RESIDUALS * target_area + target_own
+        target += target_own * (target_stride + 1)
+        _add_rows(blocks, at_residuals, 0, ONE, width, resize_block(by_voltage, width))
+        _add_rows(blocks, at_residuals + target_stride, 0, ONE, width, resize_block(current, width))
         store_block(rows, 0, 0, balance)
         store_block(rows, stride, 0, by_current)
         for offset in range(count):
@@ -213,38 +214,39 @@ def eliminate_clusters(
         a = view_block(factors, at_f, count, size) @ add_right_side(a, balance)
         n = s @ a - q
         if has_border is not None:
-            save_products(work.arena, own, a, q, n)
+            save_products(work.arena, own, a, s)
         p = p - resize_block(a, size).T @ q + resize_block(n, size).T @ a
         if has_control:
             d = resize_block(load_block(blocks, block + BLOCK_D * area + corner, stride, size, width), size)
             inverse_delta, upper, _, _, delta_count = factor_symmetric(d, None, d)
             fl = view_block(factors, at_f, count, size) @ transpose_block(upper)
             curvature = fl.T @ (s @ fl)
-            inverse_theta, _, x_transposed, scaled_x, theta_count = factor_symmetric(
+            inverse_theta, m_transposed, x_transposed, scaled_x, theta_count = factor_symmetric(
                 curvature, inverse_delta, transpose_block(fl)
             )
             y_matrix = x_transposed @ n
             scaled_y = scale_rows(y_matrix, inverse_theta)
             if has_border is not None:
-                save_pivots(work.arena, own, d, fl, curvature, inverse_delta)
-                save_updates(work.arena, own, x_transposed, scaled_x, y_matrix, scaled_y)
+                save_pivots(work.arena, own, fl, (upper, m_transposed), (inverse_delta, inverse_theta))
+                save_updates(work.arena, own, x_transposed, scaled_x, scaled_y)
             # As in any Riccati recursion, rounding errors that are not symmetric would grow along the path.
             p = symmetrize_block(p - resize_block(y_matrix, size).T @ scaled_y)
             a, d = a - x_transposed.T @ scaled_y, x_transposed.T @ scaled_x
             negative_count += theta_count - delta_count
             store_block(factors, at_a, count + 2, a)
             store_block(factors, at_d, count, d)
-            _add_rows(blocks, target + BLOCK_D * area + corner, stride, size, width, resize_block(d, width))
+            _add_rows(blocks, target + BLOCK_D * target_area, target_stride, size, width, resize_block(d, width))
         else:
             store_block(factors, at_a, count + 2, a)
-        _add_rows(blocks, target + BLOCK_P * area + corner, stride, size, width, p)
-        _add_rows(blocks, target + BLOCK_A * area + corner, stride, size, width, a)
+        _add_rows(blocks, target + BLOCK_P * target_area, target_stride, size, width, p)
+        _add_rows(blocks, target + BLOCK_A * target_area, target_stride, size, width, a)
         if has_border is not None:
-            eliminate_border(arrays, index, target, at_f, s)
+            eliminate_border(arrays, index, (at_f, at_q, at_a, at_d))
         clear_vectors(blocks, block, compute_block_length(own + count))
         if not is_identity:
             if has_border is not None:
-                transfer_tiles_to_parent(arrays, cluster, parent)
+                if not cluster.is_tiled:
+                    transfer_tiles_to_parent(arrays, cluster, parent)
             elif static_size is None:  # noqa: SIM114 - Numba prunes only a plain test for None.
                 transfer_to_parent(arrays, cluster, count, parent)
             elif count == 2 or parent.conductor_count > TILE_CONDUCTOR_COUNT:
@@ -281,7 +283,9 @@ def substitute_clusters(
             prefetch_element(currents, at_columns + _FACTOR_DISTANCE + offset)
             prefetch_element(multipliers, at_columns + _FACTOR_DISTANCE + offset)
         upstream = parent.block if cluster.is_identity else block
-        if not cluster.is_identity:
+        if has_border is not None and cluster.is_tiled:
+            copy_upstream_tiles(arrays, cluster, parent)
+        elif not cluster.is_identity:
             transfer_from_parent(arrays, cluster, own + count, parent)
         u = load_block(blocks, upstream + at_v, VECTOR_LENGTH, size, VECTOR)
         m = load_block(blocks, upstream + at_m, VECTOR_LENGTH, size, VECTOR)
@@ -289,15 +293,15 @@ def substitute_clusters(
         if cluster.has_control:
             i = i - view_block(factors, at_d, count, size) @ m
         if has_border is not None:
-            current_term, multiplier_term = substitute_border(arrays, index, upstream)
+            current_term, multiplier_term = substitute_border(arrays, index)
             i, m = i + current_term, m + multiplier_term
         v = u - load_block(matrices, cluster.matrix, count // 2, conductors, conductors) @ i
         m = m - multiply_augmented(factors, at_q, size, v)
         if limit_offsets[index] >= 0:
             limit, stride = limit_offsets[index] + 0, compute_stride(own + count)
-            m = m + view_block(limits, limit + (LIMIT_W * (own + count) + own) * stride + own, stride, size) @ i
+            m = m + view_block(limits, limit + LIMIT_W * count * stride + own, stride, size) @ i
             store_block(limits, limit + at_v, VECTOR_LENGTH, v)
-            store_block(limits, limit + at_m, VECTOR_LENGTH, i)
+            store_block(limits, limit + at_v + VECTOR_LENGTH * count, VECTOR_LENGTH, i)
         m = view_block(factors, at_f, count, size).T @ m
         store_block(blocks, block + at_v, VECTOR_LENGTH, v)
         store_block(blocks, block + at_m, VECTOR_LENGTH, m)

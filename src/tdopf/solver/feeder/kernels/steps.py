@@ -9,6 +9,7 @@ from tdopf.solver.feeder.kernels.layout import (
     COLUMN_COUNT,
     CURRENT,
     MULTIPLIER,
+    TILE_CONDUCTOR_COUNT,
     VOLTAGE,
     Record,
     RecordArray,
@@ -19,6 +20,7 @@ from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, co
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
     add_complex,
+    clear_range,
     get_complex,
     mark_nonnegative,
     multiply_complex,
@@ -72,14 +74,25 @@ def _subtract_drop(
 
 
 @compile_inline
+def _copy_tiles(cluster: Record, upstream: int, transfers: RecordArray, point: FloatArray) -> None:
+    """Give the copies their upstream voltages and multipliers, and add the upstream voltages to the bus's."""
+    for entry in list_transfers(cluster):
+        keep_loop_rolled()
+        target, source = cluster.slot + transfers[entry].own, upstream + transfers[entry].upstream
+        for row in range(0, 2 * TILE_CONDUCTOR_COUNT, 2):
+            if target < cluster.slot + 2 * cluster.carried_count:
+                for start in (VOLTAGE * point.shape[1] + row, MULTIPLIER * point.shape[1] + row):
+                    set_complex(point, start + target, get_complex(point, start + source))
+            else:
+                add_complex(point, target + row, get_complex(point, source + row))
+
+
+@compile_inline
 def _copy_carried(cluster: Record, upstream: int, transfers: RecordArray, point: FloatArray) -> None:
-    """Initialize a border's voltages as ``_subtract_drop`` does, and make its multipliers the upstream ones."""
+    """Zero a border's voltages, and make its multipliers the upstream ones."""
     own, multipliers = 2 * cluster.carried_count, MULTIPLIER * point.shape[1]
     for start in (VOLTAGE * point.shape[1], multipliers):
-        for row in range(0, own, 2):
-            keep_loop_rolled()
-            value = get_complex(point, start + upstream + row) if cluster.is_identity else 0j
-            set_complex(point, start + cluster.slot + row, value)
+        clear_range(point, start + cluster.slot, own)
     for transfer in transfers[cluster.transfer_start : cluster.transfer_end]:
         if transfer.own < own:
             value = get_complex(point, multipliers + upstream + transfer.upstream)
@@ -110,9 +123,12 @@ def set_boundary(arrays: PackedArrays, voltage: float, marginal: complex) -> Non
         elif cluster.conductor_count == 3 or own:
             for offset in range(4, 18, 4):
                 prefetch_element(matrices, cluster.matrix + _MATRIX_DISTANCE + offset)
+            _subtract_drop(cluster, own, 3, upstream_slot, matrices, point)
+            if cluster.is_tiled:
+                _copy_tiles(cluster, upstream_slot, transfers, point)
+                continue
             if own:
                 _copy_carried(cluster, upstream_slot, transfers, point)
-            _subtract_drop(cluster, own, 3, upstream_slot, matrices, point)
         else:
             _subtract_drop(cluster, 0, cluster.conductor_count + 0, upstream_slot, matrices, point)
         for entry in list_transfers(cluster):

@@ -253,7 +253,7 @@ def _add_tiles(blocks: FloatArray, cluster: Record, parent: Record, row: Record,
 
 @compile_subroutine
 def transfer_tiles_to_parent(arrays: PackedArrays, cluster: Record, parent: Record) -> None:
-    """Do what ``transfer_to_parent`` does for a cluster with a border, whose copies mostly move as whole tiles."""
+    """Do what ``transfer_to_parent`` does for a border that is not tiled, although most of its copies may be."""
     network, _, _, _, work = unpack_arrays(arrays)
     transfers, size, ratio_change = network.transfers, 2 * cluster.conductor_count, get_ratio_change(arrays, cluster)
     start, end = mark_nonnegative(cluster.transfer_start) + 0, cluster.transfer_end + 0
@@ -264,10 +264,10 @@ def transfer_tiles_to_parent(arrays: PackedArrays, cluster: Record, parent: Reco
         _transfer_right_sides(work.blocks, size, parent, row, get_coefficient(row, ratio_change))
         run_lengths[index - start] = TILE_CONDUCTOR_COUNT if _starts_unit_tile(transfers, index, end) else 1
     # The inner loop is over rows, because the vector stores to a tile overlap the next tile of its row.
-    column_index, first_added = start, end - cluster.carried_count * cluster.is_tiled  # See border._add_result.
+    column_index = start
     while column_index < end:
         row_index, column_end = start, column_index + int(run_lengths[column_index - start])
-        while row_index < (end if column_index < first_added else first_added):
+        while row_index < end:
             row_end = row_index + int(run_lengths[row_index - start])
             if row_end - row_index > 1 and column_end - column_index > 1:
                 _add_tiles(work.blocks, cluster, parent, transfers[row_index], transfers[column_index])
@@ -350,7 +350,7 @@ def condense_ratio(arrays: PackedArrays, cluster: Record, regularization: float)
     residual = is_free * abs(pivots[index, RESIDUAL]) * control.scale
     pivots[index, NEWTON] += pivots[index, RESIDUAL]
     pivots[index, INVERSE_PIVOT] = 1 / pivot if is_free else 0.0
-    condense_control(work, index, parent.block + 0, 2 * parent.conductor_count)
+    condense_control(work, index, parent.block + 0, 2 * parent.conductor_count, mark_nonnegative(0))
     return int(is_free and pivot <= 0), residual, is_free * compute_control_cost(control, iterate.control[index])
 
 

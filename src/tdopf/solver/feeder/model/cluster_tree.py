@@ -137,14 +137,27 @@ def _connect_clusters(tree: ClusterTree, form: BranchForm, stages: list[RatioSta
     transfers["coefficient"], transfers["projector"] = coefficient, projector
     transfer_count = np.bincount(bus, minlength=len(clusters))
     unit_count = np.bincount(bus, (coefficient == 1) & (transfers["own"] == transfers["upstream"]), len(clusters))
-    clusters["is_identity"] = (unit_count == count) & (transfer_count == count) & (count == count[parent])
-    tile, upstream = TILE_CONDUCTOR_COUNT, tree.find_conductors(parent[copy_bus], copy_node)
-    order = np.argsort(copy_bus, kind="stable")
-    continues_tile = (np.sort(tree.copy_conductor)[order] % tile == 0) | (np.diff(upstream[order], prepend=0) == 1)
-    is_tiled = np.bincount(copy_bus[order], continues_tile, len(clusters)) == clusters["carried_count"]
-    clusters["is_tiled"] = (
-        is_tiled & (clusters["carried_count"] > 0) & ~clusters["is_identity"] & (clusters["device"] < 0)
-    )
-    offsets, order = compute_offsets(transfer_count * ~clusters["is_identity"]), np.argsort(bus, kind="stable")
+    is_identity = (unit_count == count) & (transfer_count == count) & (count == count[parent])
+    clusters["is_identity"] = is_identity & (clusters["carried_count"] == 0)
+    order = np.argsort(bus, kind="stable")
+    order = order[~clusters["is_identity"][bus[order]]]
+    bus, transfers = bus[order], transfers.take(order)
+    if clusters["carried_count"].any():
+        bus, transfers = _merge_tiles(clusters, bus, transfers)
+    offsets = compute_offsets(np.bincount(bus, minlength=len(clusters)))
     clusters["transfer_start"], clusters["transfer_end"] = offsets[:-1], offsets[1:]
-    return transfers.take(order[~clusters["is_identity"][bus[order]]])
+    return transfers
+
+
+def _merge_tiles(clusters: RecordArray, bus: IndexArray, transfers: RecordArray) -> tuple[IndexArray, RecordArray]:
+    """Set ``is_tiled``, and keep only the first transfer of each such cluster's tiles."""
+    order, tile, carried_count = np.lexsort((transfers["own"], bus)), TILE_CONDUCTOR_COUNT, clusters["carried_count"]
+    transfers, counts = transfers.take(order), np.bincount(bus, minlength=len(clusters))
+    position, shift = expand_counts(counts)[1], transfers["upstream"] - transfers["own"]
+    is_regular = (transfers["coefficient"] == 1) & (transfers["own"] == 2 * position) & (shift % (2 * tile) == 0)
+    is_regular &= shift == shift[np.arange(len(bus)) - position % tile]
+    has_tiles = (carried_count > 0) | (clusters["conductor_count"] == tile)
+    is_whole = (carried_count > 0) & (counts >= carried_count) & (counts % tile == 0) & has_tiles[clusters["parent"]]
+    clusters["is_tiled"] = is_whole & (np.bincount(bus, is_regular, len(clusters)) == counts)
+    is_kept = ~clusters["is_tiled"][bus] | (position % tile == 0)
+    return bus[is_kept], transfers[is_kept]

@@ -135,7 +135,8 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
 
     # Stored iterates depend on the order of the limits, so it follows the clusters, whatever the chunks are.
     is_port = layout.is_node_retained[limits.port[:, 0]]
-    voltage_order = np.lexsort((layout.node_slot[limits.port[:, 0]], ~is_port)).astype(np.int32)
+    keys = (layout.node_slot[limits.port[:, 0]], layout.node_cluster[limits.port[:, 0]], ~is_port)
+    voltage_order = np.lexsort(keys).astype(np.int32)
     voltage_nodes, eliminated_ports = np.split(limits.port[voltage_order], [is_port.sum()])
     layout.sort_by_chunk("voltage", voltage_nodes, layout.node_slot[voltage_nodes[:, 0]])
     current_order, node_count = np.argsort(layout.bus_cluster[currents.bus], kind="stable"), len(circuit.nodes.name)

@@ -11,7 +11,7 @@ from tdopf.solver.feeder.kernels.layout import Network, RecordArray
 from tdopf.solver.feeder.model.cluster_tree import ClusterTree
 from tdopf.solver.feeder.model.current_limits import CurrentLimits
 from tdopf.solver.feeder.model.reduction import Reduction, RowEntries
-from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.linalg.compilation import compile_in_place, compile_subroutine
 
 # No voltage of a feeder exceeds the first, and no current the second.
 VOLTAGE_BOUND_PU, _CURRENT_BOUND_PU = 2.0, 1e3
@@ -79,10 +79,29 @@ def _split_coefficients(
             size = abs(exact[start + index].real) + abs(exact[start + index].imag)
             total += size * (VOLTAGE_BOUND_PU if index < count else _CURRENT_BOUND_PU)
             largest = max(largest, size * _CURRENT_BOUND_PU * (index >= count))
-        for index in range(2 * count):
-            exact[exact_length + index] = compact[compact_length + index] = exact[start + index]
+        length = _omit_zero_copies(exact[start:], count, clusters[row.cluster].carried_count)
+        for index in range(length):
+            exact[exact_length + index] = compact[compact_length + index] = exact[start + 2 * count - length + index]
         if total - largest <= 1:
-            row.offset, compact_length = ~compact_length, compact_length + 2 * count
+            row.offset, compact_length = ~compact_length, compact_length + length
         else:
-            row.offset, exact_length = exact_length, exact_length + 2 * count
+            row.offset, exact_length = exact_length, exact_length + length
     return exact_length, compact_length
+
+
+@compile_subroutine
+def _omit_zero_copies(row: ComplexArray, count: int, carried_count: int) -> int:
+    """Move the coefficients that ``limits.read_row`` expects to the end of a dense row, and return their count."""
+    if not carried_count:
+        return 2 * count
+    first, end, target = 0, carried_count + 0, count + carried_count
+    while end and not row[end - 1]:
+        end -= 1
+    while first < end and not row[first]:
+        first += 1
+    for index in range(count - 1, first - 1, -1):
+        if not end <= index < carried_count:
+            target -= 1
+            row[target] = row[index]
+    row[target - 1] = complex(first, end - first)
+    return 2 * count - target + 1

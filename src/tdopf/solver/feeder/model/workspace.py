@@ -61,6 +61,8 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
     inequality_count = INEQUALITIES_PER_CONTROL * control_count + limit_count
     stride, all_sizes = compute_stride(largest_size), range(largest_size + 1)
     block_ends = network.clusters["block"] + np.array([compute_block_length(size) for size in all_sizes])[sizes]
+    bus_sizes = sizes - 2 * network.clusters["carried_count"]
+    strides = np.array([compute_stride(size) for size in all_sizes])[sizes]
     capacity = _round_to_cache_lines(inequality_count + limit_count)  # With emergency limits.
     shapes = {
         "scalars": (1,),
@@ -82,7 +84,7 @@ def compute_workspace_layout(network: Network, control_count: int) -> WorkspaceL
         "terms": (inequality_count, TERM_COUNT),
         "gradients": (limit_count, 3),
         "steps": (DUAL_STEP + 1, capacity),
-        "limit_blocks": (int(np.bincount(sizes) @ [compute_limit_block_length(size) for size in all_sizes]),),
+        "limit_blocks": (int(compute_limit_block_length(bus_sizes, strides).sum()),),
         "arena": (compute_arena_length(largest_size, stride),),
         "limit_offsets": (len(sizes),),
         "is_monitored": (limit_count,),
