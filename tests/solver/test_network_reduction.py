@@ -19,6 +19,7 @@ from tdopf.solver.feeder.model.reduction import reduce_tree
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.options import SolverOptions
 from testbed.grids import FEEDER_FIXTURES, write_grid_directory
+from tests.support.meshes import create_mixed_mesh
 from tests.support.solving import select_feeder, update_conditions
 
 # Only the buses head and plant have a port. The impedances of the two line codes do not commute.
@@ -71,6 +72,24 @@ def test_only_buses_with_ports_are_retained(tmp_path):
     assert clusters["parent"].tolist() == [0, 0, 1]
 
 
+def test_eliminated_voltages_are_sorted_by_cluster(tmp_path):
+    """Screening and assembly assume this, also if a dead end has more conductors than the bus that it hangs from."""
+    commands = ["New Circuit.lateral basekv=12.47 bus1=b0"]
+    for bus in (3, 2, 1):
+        commands += [
+            f"New Line.b{bus} bus1=b{bus - 1}.1 bus2=b{bus}.1 phases=1 length=1",
+            f"New Load.b{bus} bus1=b{bus}.1 phases=1 kv=7.2 kw=10",
+            f"New Transformer.b{bus} phases=1 windings=3 buses=[b{bus}.1 x{bus}.1.0 x{bus}.0.2] "
+            "kvs=[7.2 0.12 0.12] kvas=[25 25 25] xhl=2 xht=2 xlt=1.4",
+        ]
+    (tmp_path / "lateral.dss").write_text("\n".join([*commands, "Set VoltageBases=[12.47 0.208]", "CalcVoltageBases"]))
+    write_grid_directory(tmp_path, feeder_rows=[{"feeder": "lateral", "bus": 2, "model": "lateral.dss"}])
+    arrays = Formulation(read_grid_directory(tmp_path, process_count=1).feeders[0]).compiled.network
+    clusters = arrays.limit_rows["cluster"][: len(arrays.voltage_scale) - len(arrays.voltage_ports)].tolist()
+    assert len(set(clusters)) == 3
+    assert clusters == sorted(clusters)
+
+
 def test_current_limit_binds_in_an_eliminated_branch(tmp_path, monkeypatch):
     tables = solve_and_compare(create_grid(tmp_path, weak_amps=60), monkeypatch)
     assert "line.weak" in tables["limits.parquet"]["element"]
@@ -94,7 +113,15 @@ def test_excess_at_an_eliminated_node_is_priced(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("name", FEEDER_FIXTURES)
 def test_predicted_change_of_every_limit_matches_a_short_step(grid, name):
-    (feeder,), length = select_feeder(grid, name).feeders, 1e-5
+    check_predicted_limit_changes(*select_feeder(grid, name).feeders)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_predicted_change_of_every_limit_in_a_mesh_matches_a_short_step(tmp_path, seed):
+    check_predicted_limit_changes(*create_mixed_mesh(tmp_path, seed, optimize_discrete_controls=seed > 1).feeders)
+
+
+def check_predicted_limit_changes(feeder, length=1e-5):
     formulation = Formulation(feeder)
     subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0), 1.0)
     subproblem.start_cold(1.0, 30 + 0j, 1.0)
