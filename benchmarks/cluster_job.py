@@ -18,6 +18,7 @@ from typing import Any
 
 from benchmarks.measurement import sum_cpu_seconds
 from tdopf.client import Client
+from tdopf.cluster.supervisor.operations import add_storage_group
 from tdopf.synthetic.forecasts import ForecastSchedule, ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import RunningCluster
@@ -31,6 +32,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--feeders", type=int, default=2400)
     parser.add_argument("--workers", type=int, help="default: one per core")
     parser.add_argument("--failure-domains", type=int)
+    parser.add_argument("--storage-groups", type=int, default=1)
     parser.add_argument(
         "--set", action="append", default=[], metavar="[SECTION.]KEY=VALUE", help="default SECTION: coordinator"
     )
@@ -63,6 +65,8 @@ def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Runni
     cluster = RunningCluster(directory)
     try:
         cluster.start(worker_count=options.workers, failure_domain_count=options.failure_domains, settings=settings)
+        while len(cluster.config.storage_groups) < options.storage_groups:
+            cluster.run(add_storage_group)
         yield cluster
     finally:
         cluster.stop()

@@ -1,6 +1,10 @@
 """A multi-host deployment on this machine: one supervisor, directory and loopback address per host."""
 
-from contextlib import contextmanager
+import select
+import socket
+from contextlib import ExitStack, contextmanager
+
+from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.provisioning import initialize_deployment
@@ -18,6 +22,20 @@ class RunningDeployment(RunningCluster):
 
     def start_host(self, name):
         spawn_supervisor(self.get_host(name).directory, stop_with_caller=True)
+
+    @contextmanager
+    def isolate_host(self, name):
+        """Point a host without replicas at sockets that never answer, in place of etcd and the storage nodes."""
+        directory = self.get_host(name).directory
+        config = directory.read_config()
+        replicas = [*config.get_nodes(Role.ETCD), *config.get_nodes(Role.STORAGE)]
+        with ExitStack() as stack:
+            listeners = {node: stack.enter_context(socket.create_server((node.hostname, 0))) for node in replicas}
+            silent = [replace(node, port=listener.getsockname()[1]) for node, listener in listeners.items()]
+            stack.callback(directory.write_config, config)
+            directory.write_config(layout.replace_nodes(config, silent))
+            assert select.select(listeners.values(), [], [], 60)[0], f"host {name} has not read its configuration"
+            yield
 
     def destroy(self):
         for path in self.path.glob("hosts/*"):

@@ -30,17 +30,15 @@ ForecastTable: TypeAlias = "bytes | str | os.PathLike[str] | pandas.DataFrame"
 CaseId = str | datetime
 ReportProgress = Callable[[int, int | None], None]
 
-# A long poll is split into requests of this duration, so that a gateway that stops responding is soon replaced.
-_POLL_SECONDS = 2.0
-_CASE_POLL_SECONDS = 0.4  # Few clients wait for a case, and a lost gateway adds up to this much to their latency.
+_POLL_SECONDS = 2.0  # A long poll is split into requests of this duration.
 
 
 class Client:
     """A connection to a cluster, which fails over between its gateways. Safe to share between threads.
 
     ``urls`` (a sequence, or comma-separated), ``token`` and ``ca_file`` default to the environment variables
-    ``TDOPF_URL``, ``TDOPF_TOKEN`` and ``TDOPF_CA_FILE``. A gateway that sends nothing for ``timeout`` seconds is
-    replaced by the next one.
+    ``TDOPF_URL``, ``TDOPF_TOKEN`` and ``TDOPF_CA_FILE``. An attempt fails if its gateway sends nothing for
+    ``timeout`` seconds. A gateway that is lost or cut off from the cluster is replaced sooner.
     """
 
     def __init__(
@@ -194,7 +192,7 @@ class Client:
     def get_batch(self, grid: str, batch_id: str, *, wait: float = 0.0) -> batches.Batch:
         """Return a batch's progress, after waiting up to ``wait`` seconds for it to end."""
         path = format_path("grids", grid, "batches", batch_id)
-        return self._gateways.request_json("GET", path, batches.Batch, query={"wait": wait}, wait_seconds=wait)
+        return self._gateways.request_json("GET", path, batches.Batch, wait_seconds=wait)
 
     def wait_for_batch(self, batch: batches.Batch, *, report_progress: ReportProgress | None = None) -> batches.Batch:
         """Return ``batch`` once it has ended. An outage is waited out for as long as the batch's deadline."""
@@ -228,9 +226,7 @@ class Client:
     def get_case(self, grid: str, case_id: CaseId, *, wait: float = 0.0) -> types.Case:
         """Return a case, after waiting up to ``wait`` seconds for a final status."""
         path = format_path("grids", grid, "forecasts", _format_case_id(case_id))
-        return self._gateways.request_json(
-            "GET", path, types.Case, query={"wait": wait}, wait_seconds=wait, is_urgent=True
-        )
+        return self._gateways.request_json("GET", path, types.Case, wait_seconds=wait)
 
     def wait_for_case(self, case: types.Case) -> types.Case:
         """Return ``case`` once its status is final. An outage is waited out for as long as the case's deadline."""
@@ -238,7 +234,7 @@ class Client:
         warnings = case.warnings
         while not case.status.is_final:
             try:
-                case = self.get_case(case.grid, case.case_id, wait=_CASE_POLL_SECONDS)
+                case = self.get_case(case.grid, case.case_id, wait=_POLL_SECONDS)
             except UnavailableError:
                 if time.monotonic() > expiry:
                     raise
@@ -274,9 +270,7 @@ class Client:
         return self._gateways.get_bytes(path)
 
     def get_latest(self, grid: str) -> types.LatestSummary:
-        return self._gateways.request_json(
-            "GET", format_path("grids", grid, "latest"), types.LatestSummary, is_urgent=True
-        )
+        return self._gateways.request_json("GET", format_path("grids", grid, "latest"), types.LatestSummary)
 
     def wait_for_latest(
         self, grid: str, previous: types.LatestSummary | None = None, *, timeout: float = float("inf")
@@ -291,13 +285,7 @@ class Client:
             wait = min(max(expiry - time.monotonic(), 0.0), _POLL_SECONDS)
             try:
                 if body := self._gateways.send_request(
-                    "GET",
-                    path,
-                    httpx.Response.read,
-                    query={"wait": wait},
-                    headers=headers,
-                    wait_seconds=wait,
-                    is_urgent=True,
+                    "GET", path, httpx.Response.read, headers=headers, wait_seconds=wait
                 ):
                     return msgspec.json.decode(body, type=types.LatestSummary)
             except NotFoundError:

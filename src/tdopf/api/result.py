@@ -118,7 +118,7 @@ class Result:
 
     def get_contingencies(self, *, limit: int | None = None, wait: float = 0.0) -> Contingencies:
         """Return the N-1 screening, after waiting up to ``wait`` seconds for a pending one."""
-        path, query = self._format_path("contingencies"), {"limit": limit, "wait": wait}
+        path, query = self._format_path("contingencies"), {"limit": limit}
         return self._gateways.request_json("GET", path, Contingencies, query=query, wait_seconds=wait)
 
     def read_contingency_file(self, name: ContingencyTableName) -> bytes:

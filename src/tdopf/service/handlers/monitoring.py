@@ -12,7 +12,7 @@ from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.service.access import Access
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
-from tdopf.service.handlers.parameters import CaseName, GridName
+from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.metrics import encode_cluster_metrics, encode_collection_metrics
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway, parse_case_id
@@ -60,9 +60,11 @@ async def check_liveness(gateway: Gateway) -> ProbeReply:
 
 
 @ROUTES.add("GET", "/readyz", Access.PUBLIC, other_statuses=(503,))
-async def check_readiness(gateway: Gateway) -> ProbeReply:
-    """Check that this gateway reaches a majority of the etcd members and of the storage nodes with free space."""
-    if problem := await gateway.health.find_readiness_problem():
+async def check_readiness(gateway: Gateway, wait: Wait | None = None) -> ProbeReply:
+    """Check that this gateway reaches a majority of the etcd members, and of a storage group with free space."""
+    check = asyncio.ensure_future(gateway.health.find_readiness_problem())
+    await asyncio.wait([check], timeout=wait)
+    if problem := check.result() if check.done() else f"etcd or the storage nodes have not answered within {wait} s":
         raise HttpError(503, problem)
     return ProbeReply("ok")
 
