@@ -71,6 +71,19 @@ def _summarize_subtrees(
     return depth, level, total
 
 
+def _order_depth_first(parent: IndexArray, retained: IntegerArray) -> IntegerArray:
+    """Return ``retained`` in preorder with the largest subtree last, so that the sweep up needs few blocks at once."""
+    size, end = np.ones(len(parent), np.int64), np.full(len(parent), len(retained))
+    for bus in retained[:0:-1]:
+        size[parent[bus]] += size[bus]
+    order = np.zeros_like(retained)
+    for bus in retained[np.argsort(-size[retained], kind="stable")][1:]:
+        end[bus] = end[parent[bus]]
+        end[parent[bus]] -= size[bus]
+        order[end[bus] - size[bus]] = bus
+    return order
+
+
 def _gather_ranges(values: Any, starts: IndexArray, lengths: IndexArray) -> tuple[Any, IndexArray]:
     """Return the concatenated ranges of ``values``, and their new offsets."""
     offsets = compute_offsets(lengths)
@@ -88,6 +101,10 @@ class _Layout:
         has_border = of_bus["carried_count"] > 0
         keys = (depth, control_mva == 0, has_border, -of_bus["conductor_count"], of_bus["device"], level)
         cluster_bus = retained[np.lexsort([key[retained] for key in keys])]
+        if (
+            2 * of_bus["carried_count"].sum() > of_bus["conductor_count"].sum()
+        ):  # Its blocks would not fit in the cache.
+            cluster_bus = _order_depth_first(of_bus["parent"], retained)
         bus_cluster = np.empty_like(host)
         bus_cluster[cluster_bus] = np.arange(len(cluster_bus))
         self.bus_cluster, self.control_mva = bus_cluster[host], control_mva[cluster_bus]
