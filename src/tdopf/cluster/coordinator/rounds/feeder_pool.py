@@ -51,6 +51,17 @@ def collect_results(batches: list[FinalizedBatch]) -> dict[int, FeederResult]:
     }
 
 
+def _omit_feeders(batches: Mapping[str, IndexArray], omitted_indices: list[int]) -> Mapping[str, IndexArray]:
+    """Return ``batches`` without ``omitted_indices``. An unchanged batch is the same array, so it keeps its relay."""
+    if not omitted_indices:
+        return batches
+    omitted, remaining = set(omitted_indices), {}
+    for worker, indices in batches.items():
+        if kept := [index for index in indices.tolist() if index not in omitted]:
+            remaining[worker] = indices if len(kept) == len(indices) else np.array(kept, indices.dtype)
+    return remaining
+
+
 class ClusterFeederPool:
     """``exchange``, ``describe_violations`` and ``run_on_loop`` block their thread; the rest run on the event loop.
 
@@ -82,18 +93,7 @@ class ClusterFeederPool:
         stored = [batch for batch in finalized if batch.feeders.node_parts or not task.stores_nodes]
         if len(stored) == len(finalized):
             return stored
-        is_stored = np.isin(
-            np.arange(len(bus_voltage_pu)), [index for batch in stored for index in batch.feeder_indices]
-        )
-        batches = (
-            {
-                worker: indices[~flags] if flags.any() else indices
-                for worker, indices in self._group_by_provider().items()
-                if not (flags := is_stored[indices]).all()
-            }
-            if stored
-            else self._group_by_provider()
-        )
+        batches = _omit_feeders(self._group_by_provider(), [index for each in stored for index in each.feeder_indices])
         confirmation = ConfirmStorage(*structs.astuple(task))
         confirmed = await self._run_finalization(confirmation, bus_voltage_pu, batches, _CONFIRMATION_RULES)
         if recomputed := collect_results(confirmed):
