@@ -9,6 +9,7 @@ from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.feeder.model import workspace
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Coupling, FeederCommand, Operation
+from tdopf.solver.master import two_stage
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, AdvanceParameters
 from tdopf.solver.serial_pool import SerialPool
@@ -16,7 +17,7 @@ from testbed.discrete_controls import enable_discrete_controls
 from tests.support.solving import RecordingPool
 
 
-@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "exact", "rejected steps"])
+@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "exact", "rejected steps", "second start"])
 def recording(request, grid):
     """Return a function that creates the solvers of a case, and the exchanges of its solve."""
     grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
@@ -25,7 +26,9 @@ def recording(request, grid):
         "rejected steps": replace(DEFAULT_OPTIONS, accepted_error=0.0, level_tolerance=1.0, accepted_error_growth=0.9),
     }.get(request.param, DEFAULT_OPTIONS)
     pool, warm_starts = RecordingPool(grid, options=options), [None] * len(grid.feeders)
-    result = pool.solve_grid()
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: request.param == "second start")
+        result = pool.solve_grid()
     if request.param == "rejected steps":
         assert any(command.parameters[0] == Action.RETRY for command, *_ in pool.exchanges[1:])
 

@@ -8,7 +8,7 @@ import pytest
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.solver.couplings import get_coupling_options
 from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostError, InfeasibleError, Operation
-from tdopf.solver.master import two_stage
+from tdopf.solver.master import diagnosis, two_stage
 from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.options import DEFAULT_OPTIONS
 from tdopf.solver.protocol import Action, AdvanceParameters, Reply
@@ -172,7 +172,7 @@ def test_feeder_with_priced_limits_is_never_the_cause_of_infeasibility(grid, mon
     for solver, feeder in zip(pool.solvers, grid.feeders, strict=True):
         solver.begin_case(feeder.conditions, None, EmergencyLimits(0.8, 1.2, 1.5))
     fail_attempts(monkeypatch, failure_count=1)
-    monkeypatch.setattr(two_stage, "minimize_violations", lambda *_: Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0))
+    monkeypatch.setattr(diagnosis, "minimize_violations", lambda *_: Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0))
 
     path = pool.solve_grid(has_priced_limits=True).statistics.solve_path
 

@@ -14,6 +14,7 @@ from tdopf.model.violations import ViolatedLimits
 class Operation(IntEnum):
     START = 0  # Discard the iterate, initialize it and reply. Earlier requests no longer affect the feeder.
     ADVANCE = 2  # Take a step, solve the barrier problem, and reply with cost, gradient and Hessian.
+    RESTART = 3  # Like START, but keep the saved solution, so earlier requests still affect the feeder.
 
 
 @dataclass(frozen=True, slots=True)

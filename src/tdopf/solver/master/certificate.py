@@ -25,6 +25,9 @@ class Certificate(NamedTuple):
     gap: float  # The sum of slacks times multipliers.
     barrier_penalty: float  # The part of the gap outside the violated feeders: the barrier can cause no larger penalty.
     error: float  # What the residuals of stationarity, of the balances and of the coupling could remove.
+    # What further losses of 1 pu at each bus with a negative price would remove. Losses are convex in the flows, so if
+    # this exceeds the penalty, the first-order evidence says nothing about a distant dispatch.
+    loss_gain: float = 0.0
 
     @property
     def penalty(self) -> float:
@@ -66,4 +69,5 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
         gap=master_gap + float(feeder_gaps.sum()),
         barrier_penalty=master_gap + float(feeder_gaps[replies[:, Reply.DER_COST] == 0].sum()),
         error=float(stationarity.sum() + abs(master.y * point.balance).sum() + feeder_errors.sum() / base_mva),
+        loss_gain=float(np.maximum(-master.y, 0.0).sum()),
     )

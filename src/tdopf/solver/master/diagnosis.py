@@ -1,17 +1,26 @@
 """Why a case is infeasible: the causes that a certificate shows, without the limits that only resist them."""
 
+from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.huber import compute_huber_threshold
-from tdopf.solver.interface import ConvergenceError, InfeasibleError, SolveError
+from tdopf.solver.interface import ConvergenceError, FeederPool, FeederStateLostError, InfeasibleError, SolveError
+from tdopf.solver.master.boundary import Attachment
 from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.master.coupled import CoupledIterate
+from tdopf.solver.master.feasibility import minimize_violations
+from tdopf.solver.master.loop import Observer
+from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission.problem import MasterProblem
 from tdopf.solver.transmission.report import list_violated_limits
+from tdopf.solver.transmission.start import mirror_dispatch
 
 _QUOTED_COUNT = 3
 
@@ -23,6 +32,46 @@ class Causes(NamedTuple):
         tuple[int, int]
     ]  # Two of those at one bus; the first needs a higher voltage than the second allows.
     voltage_limited_indices: list[int]  # Those that another bus voltage would relieve, with no such conflict.
+
+
+def diagnose_case(
+    iterate: CoupledIterate, observe: Observer | None = None, dispatch: FloatArray | None = None
+) -> SolveError | None:
+    """Move ``iterate`` to a feasible point and return None, or return the error that names the causes.
+
+    The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
+    """
+    if not (first := minimize_violations(iterate, observe, dispatch)):
+        return None
+    error = _explain_infeasibility(iterate, first)
+    if first.loss_gain > first.penalty:
+        # The first search's barrier could draw this one back into the same minimum.
+        barrier = iterate.options.barrier_ratio * iterate.options.cold_barrier
+        dispatch = mirror_dispatch(iterate.problem, iterate.master)
+        with suppress(ConvergenceError):
+            if not (second := minimize_violations(iterate, observe, dispatch, barrier)):
+                return None
+            if second.penalty < first.penalty:
+                return _explain_infeasibility(iterate, second)
+    return error
+
+
+def is_feasible(
+    network: TransmissionNetwork,
+    feeder_names: Sequence[str],
+    feeder_bus_numbers: Sequence[int],
+    pool: FeederPool,
+    options: SolverOptions,
+) -> bool:
+    """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
+    iterate = CoupledIterate(
+        MasterProblem(network, options), Attachment(network, feeder_names, feeder_bus_numbers), pool
+    )
+    with suppress(ConvergenceError):
+        while True:
+            with suppress(FeederStateLostError):
+                return diagnose_case(iterate) is None
+    return False
 
 
 def _is_relieved_by_voltage(iterate: CoupledIterate) -> BoolArray:
@@ -64,7 +113,7 @@ def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
     return Causes(includes_transmission, order[is_cause[order]].tolist(), list(conflicts.values()), voltage_limited)
 
 
-def explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) -> SolveError:
+def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) -> SolveError:
     """Return the error that names the causes at the point that ``minimize_violations`` found."""
     causes, names = find_causes(iterate, certificate), iterate.attachment.feeder_names
     indices = causes.feeder_indices

@@ -4,27 +4,28 @@ Every device that may move is relaxed to fractional settings. See journal/diagno
 """
 
 import math
-from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import replace
 
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.arrays import FloatArray
 from tdopf.solver.huber import compute_softness
-from tdopf.solver.interface import ConvergenceError, FeederPool, FeederStateLostError
-from tdopf.solver.master.boundary import Attachment
+from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.certificate import Certificate, build_certificate
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
 from tdopf.solver.master.loop import Observer, report_iteration
 from tdopf.solver.master.termination import adapt_final_weight
-from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
-from tdopf.solver.transmission.problem import MasterProblem, compute_max_norm
+from tdopf.solver.transmission.problem import compute_max_norm
 
 
-def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None) -> Certificate | None:
+def minimize_violations(
+    iterate: CoupledIterate,
+    observe: Observer | None = None,
+    dispatch: FloatArray | None = None,
+    barrier: float | None = None,
+) -> Certificate | None:
     """Move ``iterate`` to a feasible point and return None, or to the least violation and return its certificate.
 
-    Raise ``ConvergenceError`` if it reaches neither.
+    It starts cold, near ``dispatch`` and at ``barrier``. Raise ``ConvergenceError`` if it reaches neither.
     """
     # Without costs the powers are almost free, so their large steps are no reason to reject a step or keep a barrier.
     options = replace(
@@ -35,7 +36,7 @@ def minimize_violations(iterate: CoupledIterate, observe: Observer | None = None
         relative_mismatch_tolerance=math.inf,
     )
     weights, refinement_count = ObjectiveWeights(0.0, *options.initial_softness), 0
-    iterate.start(options.cold_barrier, None, weights)
+    iterate.start(barrier or options.cold_barrier, None, weights, dispatch=dispatch)
     softness, final_weight = weights.master_softness, 0.0
     for _ in range(options.search_iteration_limit):
         iterate.take_step(options.diagnosis_final_barrier, options, final_weight)
@@ -71,21 +72,3 @@ def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
         and compute_max_norm(mismatch[is_violated]) <= options.feasibility_tolerance
         and bool((certificate.feeder_penalties[is_violated] > certificate.barrier_penalty).all())
     )
-
-
-def is_feasible(
-    network: TransmissionNetwork,
-    feeder_names: Sequence[str],
-    feeder_bus_numbers: Sequence[int],
-    pool: FeederPool,
-    options: SolverOptions,
-) -> bool:
-    """Return whether a search finds a point within all limits. Every feeder of ``pool`` must have begun the case."""
-    iterate = CoupledIterate(
-        MasterProblem(network, options), Attachment(network, feeder_names, feeder_bus_numbers), pool
-    )
-    with suppress(ConvergenceError):
-        while True:
-            with suppress(FeederStateLostError):
-                return minimize_violations(iterate) is None
-    return False
