@@ -1,29 +1,24 @@
-"""Degraded random grids against monolithic Ipopt on the same priced problem. Exits with status 1 if any differs."""
+"""Degraded random grids against monolithic Ipopt on the same priced problem.
 
-import multiprocessing
+Exits with status 1 unless every result matches Ipopt's, or is a local minimum at which Ipopt stays.
+"""
+
 import os
 import sys
-import tempfile
-from concurrent.futures import ProcessPoolExecutor
-from pathlib import Path
 
 import click
 
-from tdopf.solver.interface import SolveError
-from testbed.degraded_optimality import COST_TOLERANCE, compare_degraded_with_oracle
-from testbed.oracle.monolithic import IpoptError
+from benchmarks.oracle_comparison import run_comparisons
+from testbed.degraded_optimality import compare_degraded_with_oracle
 
-
-def compare_seed(seed: int) -> tuple[bool, str]:
-    with tempfile.TemporaryDirectory() as directory:
-        try:
-            result = compare_degraded_with_oracle(Path(directory), seed)
-        except (SolveError, IpoptError) as error:
-            return False, f"{type(error).__name__}: {error}"
-    return abs(result.cost_gap) <= COST_TOLERANCE, (
-        f"{result.iteration_count:10d} {result.violation_count:11d} {result.emergency_feeder_count:10d} "
-        f"{result.cost_gap:9.1e} {result.objective_gap:14.1e}"
-    )
+_COLUMNS = (
+    "iteration_count",
+    "violation_count",
+    "emergency_feeder_count",
+    "cold_start_gap",
+    "cost_gap",
+    "objective_gap",
+)
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
@@ -31,15 +26,8 @@ def compare_seed(seed: int) -> tuple[bool, str]:
 @click.option("--first-seed", default=0)
 @click.option("--processes", "process_count", default=os.cpu_count())
 def run_benchmark(grid_count: int, first_seed: int, process_count: int) -> None:
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
-    seeds, failed_seeds = range(first_seed, first_seed + grid_count), []
-    print(" seed  iterations  violations  emergency  cost gap  objective gap")
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
-        for seed, (passed, text) in zip(seeds, executor.map(compare_seed, seeds), strict=True):
-            failed_seeds += [] if passed else [seed]
-            print(f"{seed:5d}  {text}{'' if passed else '  FAILED'}", flush=True)
-    print(f"{grid_count - len(failed_seeds)} of {grid_count} passed; failed seeds: {failed_seeds}")
-    sys.exit(bool(failed_seeds))
+    seeds = range(first_seed, first_seed + grid_count)
+    sys.exit(len(run_comparisons(compare_degraded_with_oracle, _COLUMNS, process_count, seeds)) < grid_count)
 
 
 if __name__ == "__main__":

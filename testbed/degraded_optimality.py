@@ -5,15 +5,15 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from tdopf.formats.result.decoding import decode_feeder_tables
 from tdopf.formats.result.files import SUMMARY_FILE
 from tdopf.local.solve import solve_grid
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.forecast import pack_overrides
-from tdopf.model.result import build_feeder_solution
+from testbed.oracle.classification import Verdict, classify_solution
 from testbed.oracle.excesses import PricedLimits
 from testbed.oracle.feeder import FeederModel
-from testbed.oracle.monolithic import resolve_forecast, solve_monolithic
+from testbed.oracle.local_minimum import decode_combined_solution
+from testbed.oracle.monolithic import resolve_forecast
 from testbed.random_grids import create_random_grid
 
 COST_TOLERANCE = 1e-5
@@ -22,11 +22,17 @@ EMERGENCY_LIMITS = EmergencyLimits(voltage_min_pu=0.9, voltage_max_pu=1.1, ratin
 
 @dataclass(frozen=True)
 class DegradedComparison:
+    verdict: Verdict
+    cold_start_gap: float  # See ``Classification``, whose ``reference`` is the oracle of the other gaps.
     cost_gap: float  # Ours minus the oracle's, over the oracle's. Both include the cost of the excesses.
     objective_gap: float  # The same without that cost.
     iteration_count: int
     violation_count: int
     emergency_feeder_count: int
+
+    @property
+    def passed(self):
+        return self.verdict != Verdict.NOT_MINIMAL
 
 
 def choose_limits(grid, count, seed, is_severe):
@@ -52,22 +58,29 @@ def apply_limits(forecast, limits):
 
 
 def compare_degraded_with_oracle(directory, seed):
-    """Ipopt starts cold, in the bands that are cheapest for the published voltages."""
+    """Ipopt solves in the bands that are cheapest for the published voltages."""
     grid, forecast = create_random_grid(directory, seed)
     settings = replace(grid.header.settings, emergency_limits=EMERGENCY_LIMITS)
     grid = replace(grid, header=replace(grid.header, settings=settings))
     forecast = apply_limits(forecast, choose_limits(grid, min(len(grid.feeders), 3), seed, is_severe=True))
     files = solve_grid(grid, forecast, process_count=1)
-    summary, tables = json.loads(files[SUMMARY_FILE]), decode_feeder_tables(files, grid.header.feeder_names)
-    network, feeders, conditions = resolve_forecast(grid, forecast)
+    summary, solution = json.loads(files[SUMMARY_FILE]), decode_combined_solution(grid, files)
+    _, feeders, conditions = problem = resolve_forecast(grid, forecast)
     models = [
         FeederModel(*pair, pricing=PricedLimits(EMERGENCY_LIMITS)) for pair in zip(feeders, conditions, strict=True)
     ]
-    pricings, cost = _price_solutions(models, [build_feeder_solution(tables[feeder.name]) for feeder in feeders])
-    oracle = solve_monolithic(network, feeders, conditions, pricings=pricings)
-    oracle_cost = oracle.objective + _price_solutions(models, oracle.feeders)[1]
+    pricings, excess_cost = _price_solution(models, solution)
+
+    def compute_gap(result):
+        oracle_cost = result.objective + _price_solution(models, result)[1]
+        return (summary["objective"] + excess_cost - oracle_cost) / abs(oracle_cost)
+
+    classification = classify_solution(solution, problem, compute_gap, COST_TOLERANCE, pricings)
+    oracle = classification.reference
     return DegradedComparison(
-        cost_gap=(summary["objective"] + cost - oracle_cost) / abs(oracle_cost),
+        classification.verdict,
+        classification.cold_start_gap,
+        cost_gap=compute_gap(oracle),
         objective_gap=(summary["objective"] - oracle.objective) / abs(oracle.objective),
         iteration_count=summary["master_iterations"],
         violation_count=summary["violation_count"],
@@ -75,11 +88,11 @@ def compare_degraded_with_oracle(directory, seed):
     )
 
 
-def _price_solutions(models, solutions):
+def _price_solution(models, solution):
     """Return each feeder's cheapest bands, and the cost of all excesses in $/h."""
     pricings, total = [], 0.0
-    for model, solution in zip(models, solutions, strict=True):
-        x = model.compute_variables(solution.voltage_pu)
+    for model, feeder, boundary in zip(models, solution.feeders, solution.boundaries, strict=True):
+        x = model.compute_variables(feeder, boundary)
         bands, costs = zip(*(group.find_cheapest_band(x) for group in model.limit_groups), strict=True)
         pricings.append(PricedLimits(EMERGENCY_LIMITS, bands))
         total += sum(costs)

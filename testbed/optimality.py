@@ -7,6 +7,8 @@ import numpy as np
 
 from tdopf.formats.result.files import SUMMARY_FILE, decode_table
 from tdopf.local.solve import solve_grid
+from testbed.oracle.classification import Verdict, classify_solution
+from testbed.oracle.local_minimum import decode_combined_solution
 from testbed.oracle.monolithic import INITIAL_EDGE_WIDTH_PU, resolve_forecast, solve_monolithic
 from testbed.random_grids import create_random_grid, detect_features
 
@@ -18,6 +20,8 @@ _LOAD_STEP_MW = 0.25
 
 @dataclass(frozen=True)
 class Comparison:
+    verdict: Verdict
+    cold_start_gap: float  # See ``Classification``, whose ``reference`` is the oracle of the other gaps.
     objective_gap: float  # Ours minus the oracle's, over the oracle's objective.
     controllable_gap: float  # The same difference, over the part of the cost that the feeders' controls change.
     price_error: float  # Distance of a bus's price from the interval of its one-sided differences, over the price.
@@ -27,7 +31,7 @@ class Comparison:
     @property
     def passed(self):
         return (
-            abs(self.objective_gap) <= OBJECTIVE_TOLERANCE
+            self.verdict != Verdict.NOT_MINIMAL
             and abs(self.controllable_gap) <= CONTROLLABLE_TOLERANCE
             and self.price_error <= PRICE_TOLERANCE
         )
@@ -37,8 +41,13 @@ def compare_with_oracle(directory, seed, has_many_feeders=False):
     grid, forecast = create_random_grid(directory, seed, has_many_feeders)
     files = solve_grid(grid, forecast, process_count=1)
     summary = json.loads(files[SUMMARY_FILE])
-    network, feeders, conditions = resolve_forecast(grid, forecast)
-    oracle = solve_monolithic(network, feeders, conditions)
+    network, feeders, conditions = problem = resolve_forecast(grid, forecast)
+
+    def compute_gap(result):
+        return (summary["objective"] - result.objective) / abs(result.objective)
+
+    classification = classify_solution(decode_combined_solution(grid, files), problem, compute_gap, OBJECTIVE_TOLERANCE)
+    oracle = classification.reference
     difference = summary["objective"] - oracle.objective
     controllable_cost = abs(_compute_cost_without_ders(network, feeders, conditions) - oracle.objective)
 
@@ -49,7 +58,9 @@ def compare_with_oracle(directory, seed, has_many_feeders=False):
         for step_mw in (-_LOAD_STEP_MW, _LOAD_STEP_MW)
     ]
     return Comparison(
-        objective_gap=difference / abs(oracle.objective),
+        classification.verdict,
+        classification.cold_start_gap,
+        objective_gap=compute_gap(oracle),
         controllable_gap=difference / controllable_cost if any(len(each.der_p_max_kw) for each in conditions) else 0.0,
         price_error=max(min(slopes) - price, price - max(slopes), 0.0) / max(abs(price), 1.0),
         iteration_count=summary["master_iterations"],

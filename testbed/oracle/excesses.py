@@ -29,9 +29,12 @@ class LimitGroup:
     unit_cost: float  # $/h
     largest_discount: float
 
+    def compute_excesses(self, x):
+        return np.maximum(self.gain * (abs(self.phasors @ x) ** 2 - self.bound**2) / 2, 0)
+
     def find_cheapest_band(self, x):
         """Return the band in which the variables ``x`` cost least, and that cost in $/h."""
-        norm = np.linalg.norm(np.maximum(self.gain * (abs(self.phasors @ x) ** 2 - self.bound**2) / 2, 0))
+        norm = np.linalg.norm(self.compute_excesses(x))
         if norm <= _LARGEST_HELD_NORM:
             return 0.0, self.unit_cost * norm
         # Adjacent bands cost the same at the norm that has their geometric mean as its ideal band.
@@ -70,10 +73,10 @@ def add_limit_groups(program, groups, bands):
     """Add the limits, and a quadratic penalty on the variables ``excess``; return the weight of each square."""
     first, weights = 0, np.zeros(program.variables["excess"].shape[0])
     for index, (group, band) in enumerate(zip(groups, bands, strict=True)):
+        sign, rows = np.sign(group.gain), slice(first, first := first + len(group.gain))
         if index >= len(groups) // 2 and not bands[index - len(groups) // 2]:  # The normal limits imply these.
             continue
         (squared,) = program.apply_function(SQUARED_MAGNITUDE, [group.phasors.real, group.phasors.imag])
-        sign, rows = np.sign(group.gain), slice(first, first := first + len(group.gain))
         weights[rows], excess = band and group.unit_cost / (2 * band), program.variables["excess"][rows]
         widening = scale_rows(-2 / abs(group.gain), excess)
         program.add_constraints(scale_rows(sign, squared), widening, lower=-np.inf, upper=sign * group.bound**2)

@@ -13,6 +13,7 @@ from testbed.oracle.excesses import add_limit_groups, list_limit_groups
 from testbed.oracle.loads import compute_port_current, define_load_current
 from testbed.oracle.program import SQUARE, SQUARED_MAGNITUDE, Program, define_function, scale_rows
 
+_REGION_OVERLAP = 1e-7  # Leaves an interior where a voltage limit coincides with a load's edge.
 _PORT_CURRENT = define_function("port_current", 4, 0, compute_port_current)
 _SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [voltage * p, voltage * q])
 
@@ -20,8 +21,11 @@ _SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [vol
 class FeederModel:
     """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
 
-    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None):
-        """With ``pricing``, a ``PricedLimits``, the voltage and current limits are ``limit_groups``."""
+    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None, region_voltage_pu=None):
+        """With ``pricing``, a ``PricedLimits``, the voltage and current limits are ``limit_groups``.
+
+        ``region_voltage_pu`` has a value per load port, and confines the port to that value's side of each edge.
+        """
         scale = conditions.rating_scale
         self._circuit = circuit = feeder.circuit if scale is None else scale_ratings(feeder.circuit, scale)
         self._conditions = conditions
@@ -65,7 +69,7 @@ class FeederModel:
                 self.voltage[source.node] + source_drop - sparse.csr_array(source.phasor[:, None]) @ magnitude,
             ]
         )
-        load_current, linearized_load_current = self._add_loads(edge_width_pu)
+        load_current, linearized_load_current = self._add_loads(edge_width_pu, region_voltage_pu)
         self.program.add_constraints(outflow, load_current, -self._add_ders())
         self.program.add_constraints(voltage_laws)
         unit_draw = sparse.csr_array(source.phasor[None]) @ source_current.conj()
@@ -89,10 +93,10 @@ class FeederModel:
             self.limit_groups = list_limit_groups(pricing.limits, voltages, bounds, loadings, mva)
             self.excess_weights = add_limit_groups(self.program, self.limit_groups, pricing.bands)
         else:
-            self.excess_weights = np.empty(0)
+            self.limit_groups, self.excess_weights = [], np.empty(0)
             self._limit_magnitudes(port_voltage, limits.nominal_pu, *bounds**2)
             self._limit_magnitudes(currents, ratings)
-        self._line_laws = sparse.csr_array(voltage_laws)[:conductor_count]
+        self._voltage_laws = sparse.csr_array(voltage_laws)
 
         # Start from the solution at a bus voltage of 1 with the loads as admittances.
         equations = sparse.vstack([outflow + linearized_load_current, voltage_laws], format="csc")
@@ -102,13 +106,17 @@ class FeederModel:
         (start_draw,) = feeder.source_ratio * unit_draw @ self.program.start
         self.program.bound_variables("boundary", -np.inf, np.inf, [1, start_draw.real, start_draw.imag])
 
-    def compute_variables(self, voltage_pu):
-        """Return variables with these node voltages and the lines' currents that follow; all others are zero."""
-        real, imaginary = self.program.variables["real"], self.program.variables["imaginary"]
-        laws, count = (self._line_laws @ real.T).tocsc(), len(voltage_pu)
-        state, currents = np.zeros(real.shape[0], complex), slice(count, count + laws.shape[0])
-        state[:count], state[currents] = voltage_pu, spsolve(laws[:, currents], -laws[:, :count] @ voltage_pu)
-        return real.T @ state.real + imaginary.T @ state.imag
+    def compute_variables(self, solution, boundary):
+        """Return the variables at a ``FeederSolution`` and its three ``boundary`` values."""
+        variables, power = self.program.variables, self.der_power_mva
+        real, imaginary, count = variables["real"], variables["imaginary"], len(solution.voltage_pu)
+        x = variables["boundary"].T @ boundary + (self.voltage.conj().T @ solution.voltage_pu).real
+        currents = spsolve((self._voltage_laws @ real[count:].T).tocsc(), -self._voltage_laws @ x)
+        x += real[count:].T @ currents.real + imaginary[count:].T @ currents.imag
+        unit_kva = 1000 * power.real.sum(axis=1)
+        x += variables["p"].T @ (solution.der_p_kw / unit_kva) + variables["q"].T @ (solution.der_q_kvar / unit_kva)
+        excesses = np.concatenate([[], *(group.compute_excesses(x) for group in self.limit_groups)])
+        return x + variables["excess"][: len(excesses)].T @ (excesses * (self.excess_weights[: len(excesses)] > 0))
 
     def _build_port_matrix(self, port):
         return self._node_rows[port[:, 0]] - self._node_rows[port[:, 1]]
@@ -119,7 +127,7 @@ class FeederModel:
         (squared,) = self.program.apply_function(SQUARED_MAGNITUDE, [relative.real, relative.imag])
         return self.program.add_constraints(squared, lower=squared_min, upper=squared_max)
 
-    def _add_loads(self, edge_width_pu):
+    def _add_loads(self, edge_width_pu, region_voltage_pu):
         """Return the current that the loads draw from each node, and the same for constant admittances."""
         loads, port_counts = self._circuit.loads, np.diff(self._circuit.loads.offset)
         owner = np.repeat(np.arange(len(port_counts)), port_counts)
@@ -128,11 +136,17 @@ class FeederModel:
         parameters = np.column_stack([power.real, power.imag, loads.rated_voltage_pu, *edges, loads.parameters])
         ports = self._build_port_matrix(loads.port)
         voltage = ports @ self.voltage
+        parameters = np.insert(parameters[owner], 3, 0.0 if region_voltage_pu is None else region_voltage_pu, axis=1)
+        if region_voltage_pu is not None:
+            ends = np.array([0 * loads.vmin_pu, loads.vmin_pu, loads.vmax_pu, np.inf + loads.vmax_pu])
+            region = (region_voltage_pu > ends[1:3, owner]).sum(axis=0)
+            bounds = ends[[region, region + 1], owner] ** 2 + [[-_REGION_OVERLAP], [_REGION_OVERLAP]]
+            self._limit_magnitudes(voltage, loads.rated_voltage_pu[owner], *bounds)
         currents = [sparse.csr_array(self.voltage.shape)]
         for model in np.unique(loads.model).tolist():
             rows = np.flatnonzero(loads.model[owner] == model)
             inputs = [voltage[rows].real, voltage[rows].imag]
-            real, imaginary = self.program.apply_function(define_load_current(model), inputs, parameters[owner[rows]].T)
+            real, imaginary = self.program.apply_function(define_load_current(model), inputs, parameters[rows].T)
             currents.append(ports[rows].T @ (real + 1j * imaginary))
         admittance = power.conj() / loads.rated_voltage_pu**2
         return self.program.sum_expressions(*currents), ports.T @ scale_rows(admittance[owner], voltage)
@@ -167,11 +181,16 @@ class FeederModel:
         return ports.T @ (real + 1j * imaginary)
 
 
+def compute_load_voltages_pu(loads, voltage_pu):
+    """Return the voltage magnitude of each load port, over its rated voltage."""
+    rated_voltage_pu = np.repeat(loads.rated_voltage_pu, np.diff(loads.offset))
+    return np.abs(np.append(voltage_pu, 0)[loads.port] @ [1, -1]) / rated_voltage_pu
+
+
 def compute_edge_distance_pu(loads, voltage_pu):
     """Return the least distance of a load's voltage from ``vminpu`` or ``vmaxpu``; model 2 has no edges."""
     owner = np.repeat(np.arange(len(loads.model)), np.diff(loads.offset))
-    magnitude = np.abs(np.append(voltage_pu, 0)[loads.port] @ [1, -1]) / loads.rated_voltage_pu[owner]
-    distance = np.abs(magnitude - [loads.vmin_pu[owner], loads.vmax_pu[owner]])
+    distance = np.abs(compute_load_voltages_pu(loads, voltage_pu) - [loads.vmin_pu[owner], loads.vmax_pu[owner]])
     return distance[:, loads.model[owner] != 2].min(initial=np.inf)
 
 

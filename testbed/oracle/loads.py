@@ -15,7 +15,7 @@ def compute_port_current(real_voltage, imaginary_voltage, p, q):
 @cache
 def define_load_current(model):
     """Inputs: the port voltage. Parameters: nominal P and Q, rated voltage, then those of _compute_factors."""
-    return define_function(f"load_current_{model}", 2, 14, partial(_compute_load_current, model))
+    return define_function(f"load_current_{model}", 2, 15, partial(_compute_load_current, model))
 
 
 def _compute_load_current(model, real_voltage, imaginary_voltage, p, q, rated_voltage, *parameters):
@@ -24,8 +24,8 @@ def _compute_load_current(model, real_voltage, imaginary_voltage, p, q, rated_vo
     return compute_port_current(real_voltage, imaginary_voltage, p * factors[0], q * factors[1])
 
 
-def _compute_factors(model, u, width, vlow, vmin, vmax, *c):
-    """Return P and Q as multiples of their nominal values."""
+def _compute_factors(model, u, region_u, width, vlow, vmin, vmax, *c):
+    """Return P and Q as multiples of their nominal values. A positive ``region_u`` selects the formula, not ``u``."""
     impedance_factors = casadi.vertcat(u**2, u**2)
     if model == 2:
         return impedance_factors
@@ -49,7 +49,9 @@ def _compute_factors(model, u, width, vlow, vmin, vmax, *c):
         low_current = vlow * evaluate_in_band(1)
         return v * (low_current + (at_edge / vmin - low_current) * (v - vlow) / casadi.fmax(vmin - vlow, 1e-9))
 
-    (deficit, below), (excess, above) = _smooth_edge(vmin - u, width), _smooth_edge(u - vmax, width)
+    region_u = casadi.if_else(region_u > 0, region_u, u)
+    deficit, below = _smooth_edge(vmin - u, vmin - region_u, width)
+    excess, above = _smooth_edge(u - vmax, region_u - vmax, width)
     factors = evaluate_in_band(u + deficit - excess)
     for edge, v, step in ((vmin, vmin - deficit, below), (vmax, vmax + excess, above)):
         at_edge = evaluate_outside(edge, edge)
@@ -61,8 +63,8 @@ def _compute_factors(model, u, width, vlow, vmin, vmax, *c):
     return casadi.if_else(u > vlow, factors, impedance_factors * casadi.vertcat(1, low_q_factor))
 
 
-def _smooth_edge(distance, width):
-    """Return twice differentiable versions of ``max(distance, 0)`` and of the unit step."""
-    t = casadi.fmin(casadi.fmax((distance / width + 1) / 2, 0), 1)
+def _smooth_edge(distance, region_distance, width):
+    """Return twice differentiable versions of ``distance * step`` and of ``step``, which is ``region_distance > 0``."""
+    t = casadi.fmin(casadi.fmax((region_distance / width + 1) / 2, 0), 1)
     ramp = casadi.if_else(t < 1, width * t**3 * (2 - t), distance)
     return ramp, t**3 * (10 - 15 * t + 6 * t**2)

@@ -29,11 +29,33 @@ class IpoptError(Exception):
 
 
 @dataclass(frozen=True)
-class MonolithicResult:
-    objective: float  # $/h, without the secondary costs and the cost of excesses.
-    secondary_cost: float
+class IpoptRun:
+    output: dict
+    status: str
+    iteration_count: int
+    seconds: float
+
+    @property
+    def has_succeeded(self):
+        return self.status == "Solve_Succeeded"
+
+
+@dataclass(frozen=True)
+class CombinedSolution:
     transmission: TransmissionSolution
     feeders: list[FeederSolution]
+    boundaries: np.ndarray  # [feeder, (bus voltage, MW, Mvar)]
+
+    def compute_edge_distance_pu(self, feeders):
+        pairs = zip(feeders, self.feeders, strict=True)
+        distances = (compute_edge_distance_pu(feeder.circuit.loads, each.voltage_pu) for feeder, each in pairs)
+        return min(distances, default=np.inf)
+
+
+@dataclass(frozen=True)
+class MonolithicResult(CombinedSolution):
+    objective: float  # $/h, without the secondary costs and the cost of excesses.
+    secondary_cost: float
     iteration_count: int
     variable_count: int
     solve_seconds: float  # Ipopt alone, without building the model.
@@ -51,6 +73,56 @@ def resolve_forecast(grid, forecast):
     return forecast.transmission, grid.feeders, [apply_overrides(*pair, grid.header.settings) for pair in pairs]
 
 
+class CombinedModel:
+    """The transmission network coupled to a ``FeederModel`` of each feeder."""
+
+    def __init__(self, network, feeders, conditions, models, use_flow_variables=False):
+        self._network, self._conditions, self._models = network, conditions, models
+        self.master = master = build_transmission_program(
+            network, [each.bus_number for each in feeders], use_flow_variables
+        )
+        generation_mva = network.base_mva * (master.variables["p"] + 1j * master.variables["q"])
+        _add_secondary_costs(master, generation_mva, network.secondary_costs)
+        for model, each in zip(models, conditions, strict=True):
+            _add_secondary_costs(model.program, model.der_power_mva, each.der_secondary_costs)
+        self.program = _couple_programs(master, [model.program for model in models])
+
+    def run_ipopt(self, start, options):
+        solver = create_ipopt_solver(differentiate_program(self.program), options)
+        start_time = time.perf_counter()
+        output = solver(**self.program.build_arguments() | start)
+        seconds, statistics = time.perf_counter() - start_time, solver.stats()
+        return IpoptRun(output, statistics["return_status"], statistics["iter_count"], seconds)
+
+    def build_result(self, runs):
+        """Return the result of the last of ``runs``, with the iterations and time of all, or raise ``IpoptError``."""
+        if not runs[-1].has_succeeded:
+            raise IpoptError(runs[-1].status)
+        network, conditions, models, output = self._network, self._conditions, self._models, runs[-1].output
+        x = output["x"].full().ravel()
+        master_x, *feeder_xs = (group @ x for group in self.program.variables.values())
+        solutions = list(map(_extract_feeder_solution, models, feeder_xs, conditions))
+        transmission = _extract_transmission_solution(network, self.master, master_x, output["lam_g"].full().ravel())
+        secondary_cost = compute_control_cost(
+            network.secondary_costs, transmission.generator_p_mw, transmission.generator_q_mvar
+        ) + sum(
+            compute_control_cost(each.der_secondary_costs, solution.der_p_kw / 1e3, solution.der_q_kvar / 1e3)
+            for each, solution in zip(conditions, solutions, strict=True)
+        )
+        pairs = zip(models, feeder_xs, strict=True)
+        penalty = sum(model.excess_weights @ (model.program.variables["excess"] @ each) ** 2 for model, each in pairs)
+        return MonolithicResult(
+            transmission,
+            solutions,
+            boundaries=(self.master.variables["boundary"] @ master_x).reshape(-1, 3),
+            objective=float(output["f"]) - secondary_cost - penalty,
+            secondary_cost=secondary_cost,
+            iteration_count=sum(run.iteration_count for run in runs),
+            variable_count=len(x),
+            solve_seconds=sum(run.seconds for run in runs),
+        )
+
+
 def solve_monolithic(
     network, feeders=(), conditions=(), *, pricings=None, use_flow_variables=False, edge_width_pu=1e-5, **options
 ):
@@ -60,49 +132,25 @@ def solve_monolithic(
     a narrower one, down to ``edge_width_pu``; a reduction after which Ipopt fails is repeated more gently.
     ``pricings`` has the ``PricedLimits`` of each feeder, in a grid with emergency limits.
     """
-    master = build_transmission_program(network, [feeder.bus_number for feeder in feeders], use_flow_variables)
-    generation_mva = network.base_mva * (master.variables["p"] + 1j * master.variables["q"])
-    _add_secondary_costs(master, generation_mva, network.secondary_costs)
-    start, iteration_count, solve_seconds = {}, 0, 0.0
-    reduction = 6.0
+    start, runs, reduction = {}, [], 6.0
     solved_width_pu = reduction * INITIAL_EDGE_WIDTH_PU
     while solved_width_pu > edge_width_pu:
         width_pu = max(edge_width_pu, solved_width_pu / reduction)
         rows = zip(feeders, conditions, pricings or [None] * len(feeders), strict=True)
         models = [FeederModel(feeder, each, width_pu, pricing) for feeder, each, pricing in rows]
-        for model, each in zip(models, conditions, strict=True):
-            _add_secondary_costs(model.program, model.der_power_mva, each.der_secondary_costs)
-        program = _couple_programs(master, [model.program for model in models])
-        solver = create_ipopt_solver(differentiate_program(program), options)
-        start_time = time.perf_counter()
-        result = solver(**program.build_arguments() | start)
-        solve_seconds += time.perf_counter() - start_time
-        iteration_count += solver.stats()["iter_count"]
-        if (status := solver.stats()["return_status"]) != "Solve_Succeeded":
+        combined = CombinedModel(network, feeders, conditions, models, use_flow_variables)
+        runs.append(run := combined.run_ipopt(start, options))
+        if not run.has_succeeded:
             reduction = (solved_width_pu / width_pu) ** 0.5
-            if not start or reduction < 1.1 or status == "Maximum_WallTime_Exceeded":
-                raise IpoptError(status)
+            if not start or reduction < 1.1 or run.status == "Maximum_WallTime_Exceeded":
+                raise IpoptError(run.status)
             continue
-
-        x = result["x"].full().ravel()
-        master_x, *feeder_xs = (group @ x for group in program.variables.values())
-        solutions = list(map(_extract_feeder_solution, models, feeder_xs, conditions))
-        pairs = zip(feeders, solutions, strict=True)
-        if all(compute_edge_distance_pu(feeder.circuit.loads, each.voltage_pu) > width_pu for feeder, each in pairs):
+        result = combined.build_result(runs)
+        if result.compute_edge_distance_pu(feeders) > width_pu:
             break
-        solved_width_pu, start = width_pu, get_warm_start(result)
+        solved_width_pu, start = width_pu, get_warm_start(run.output)
         options |= WARM_START_OPTIONS | {"mu_init": 1e-7, "max_iter": 40}
-    transmission = _extract_transmission_solution(network, master, master_x, result["lam_g"].full().ravel())
-    secondary_cost = compute_control_cost(
-        network.secondary_costs, transmission.generator_p_mw, transmission.generator_q_mvar
-    ) + sum(
-        compute_control_cost(each.der_secondary_costs, solution.der_p_kw / 1e3, solution.der_q_kvar / 1e3)
-        for each, solution in zip(conditions, solutions, strict=True)
-    )
-    pairs = zip(models, feeder_xs, strict=True)
-    penalty = sum(model.excess_weights @ (model.program.variables["excess"] @ each) ** 2 for model, each in pairs)
-    objective = float(result["f"]) - secondary_cost - penalty
-    return MonolithicResult(objective, secondary_cost, transmission, solutions, iteration_count, len(x), solve_seconds)
+    return result
 
 
 def _add_secondary_costs(program, power_mva, costs):

@@ -126,4 +126,4 @@ def test_checkpoint_restores_the_bands_and_the_emergency_limits(tmp_path):
 def test_result_is_the_optimum_of_the_priced_problem(tmp_path, seed):
     comparison = compare_degraded_with_oracle(tmp_path, seed)
     assert comparison.violation_count > 0
-    assert max(abs(comparison.cost_gap), abs(comparison.objective_gap)) <= COST_TOLERANCE
+    assert max(abs(comparison.cold_start_gap), abs(comparison.objective_gap)) <= COST_TOLERANCE

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from testbed.optimality import compare_with_oracle
+from testbed.oracle.classification import Verdict
 from testbed.oracle.monolithic import solve_monolithic_grid
 from testbed.secondary_costs import set_secondary_cost_scale
 from tests.support.solving import RecordingPool, select_feeder, update_conditions
@@ -11,6 +12,7 @@ from tests.support.solving import RecordingPool, select_feeder, update_condition
 def test_decomposed_optimum_matches_the_monolithic_one(tmp_path, seed):
     comparison = compare_with_oracle(tmp_path, seed)
     assert comparison.passed, comparison
+    assert comparison.verdict == Verdict.SAME
 
 
 def test_limit_with_a_wrong_multiplier_does_not_end_the_solve(grid):
