@@ -20,6 +20,7 @@ from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.grids import FEEDER_FIXTURES, write_grid_directory
 from testbed.infeasible_grids import create_limits_forecast, find_largest_voltage_minimum, write_infeasible_grid
+from tests.support.solving import assert_results_close, update_conditions
 
 LIMITS = EmergencyLimits(voltage_min_pu=0.9, voltage_max_pu=1.1, rating_scale=1.25)
 STIFF_TRANSMISSION = """mpc.version = '2';
@@ -74,6 +75,12 @@ def test_feasible_case_has_the_ordinary_result(grid):
     assert files.keys() == ordinary.keys()
     assert summary["objective"] == pytest.approx(expected["objective"], rel=1e-7)
     assert summary["degraded"] is False
+
+
+def test_feasible_case_has_the_ordinary_setpoints_and_prices(grid):
+    grid = update_conditions(grid, "regulators", voltage_min_pu=0.951)  # At a load's vminpu, its price is not unique.
+    tables = assert_results_close(solve_and_verify(set_limits(grid), None), solve_grid(grid, None, process_count=1))
+    assert "regulators" in tables["limits.parquet"]["feeder"]
 
 
 def test_limits_that_hold_are_not_priced(grid):

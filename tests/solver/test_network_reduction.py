@@ -1,13 +1,11 @@
 """Eliminated buses and screened limits leave every result unchanged."""
 
-import json
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import solve_grid
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.solver.feeder.kernels.layout import CHANGE
@@ -20,7 +18,7 @@ from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.options import SolverOptions
 from testbed.grids import FEEDER_FIXTURES, write_grid_directory
 from tests.support.meshes import create_mixed_mesh
-from tests.support.solving import select_feeder, update_conditions
+from tests.support.solving import assert_results_close, select_feeder, update_conditions
 
 # Only the buses head and plant have a port. The impedances of the two line codes do not commute.
 MODEL = """
@@ -41,9 +39,7 @@ New Generator.plant bus1=plant kv=12.47 kw=6000 maxkvar=0 minkvar=0
 Set VoltageBases=[12.47]
 CalcVoltageBases
 """
-# At the default dual_tolerance and relative_gap, a price can depend on the path of the iterates by 1e-3.
-OPTIONS = SolverOptions(dual_tolerance=1e-8, relative_gap=5e-10)
-UNSCREENED_OPTIONS = replace(OPTIONS, monitored_distance_pu=1.0, monitored_loading=0.0)
+UNSCREENED_OPTIONS = SolverOptions(monitored_distance_pu=1.0, monitored_loading=0.0)
 
 
 def create_grid(directory, weak_amps=900, **settings):
@@ -54,17 +50,10 @@ def create_grid(directory, weak_amps=900, **settings):
 
 def solve_and_compare(grid, monkeypatch):
     """Return the tables of the reduced solve, after comparing them with those of the whole network."""
-    files = solve_grid(grid, None, process_count=1, options=OPTIONS)
+    files = solve_grid(grid, None, process_count=1)
     monkeypatch.setattr(network, "reduce_tree", lambda tree, has_port: reduce_tree(tree, np.ones_like(has_port)))
     expected = solve_grid(grid, None, process_count=1, options=UNSCREENED_OPTIONS)
-    objective, expected_objective = (json.loads(each["summary.json"])["objective"] for each in (files, expected))
-    assert objective == pytest.approx(expected_objective, rel=1e-7)
-    tables = {name: decode_table(data).to_pydict() for name, data in files.items() if name.endswith(".parquet")}
-    for name, table in tables.items():
-        for column, values in decode_table(expected[name]).to_pydict().items():
-            if np.asarray(values).dtype.kind == "f":
-                np.testing.assert_allclose(table[column], values, rtol=1e-4, atol=1e-3, err_msg=f"{name} {column}")
-    return tables
+    return assert_results_close(files, expected)
 
 
 def test_only_buses_with_ports_are_retained(tmp_path):

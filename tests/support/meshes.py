@@ -40,5 +40,3 @@ def create_mixed_mesh(directory, seed, **settings):
     rows = [{"feeder": "mesh", "bus": 2, "model": "mesh.dss"}]
     write_grid_directory(directory, feeder_rows=rows, secondary_cost_scale=0, **settings)
     return read_grid_directory(directory, process_count=1)
-
-

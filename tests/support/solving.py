@@ -1,7 +1,11 @@
 """In-process solves of a grid, and changed copies of it."""
 
+import json
 from dataclasses import replace
 
+import numpy as np
+
+from tdopf.formats.result.files import decode_table
 from tdopf.model.grid import Grid
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.master.two_stage import solve_two_stage
@@ -43,3 +47,18 @@ def update_conditions(grid, name, **values):
         for feeder in grid.feeders
     ]
     return replace(grid, feeders=tuple(feeders))
+
+
+def assert_results_close(files, expected_files):
+    """Compare the objectives and every column of two results, and return the tables of ``files``."""
+    assert files.keys() == expected_files.keys()
+    objectives = (json.loads(each["summary.json"])["objective"] for each in (files, expected_files))
+    np.testing.assert_allclose(*objectives, rtol=1e-7)
+    tables = {name: decode_table(data).to_pydict() for name, data in files.items() if name.endswith(".parquet")}
+    for name, table in tables.items():
+        for column, values in decode_table(expected_files[name]).to_pydict().items():
+            if np.asarray(values).dtype.kind == "f":
+                np.testing.assert_allclose(table[column], values, rtol=1e-4, atol=1e-3, err_msg=f"{name} {column}")
+            else:
+                assert table[column] == values, f"{name} {column}"
+    return tables

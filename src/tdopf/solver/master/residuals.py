@@ -12,7 +12,7 @@ from tdopf.solver.units import PRICE_SCALE
 
 # A voltage's residual at this curvature counts half: a stationarity tolerance is then a voltage tolerance too.
 _PINNING_CURVATURE = 10 * PRICE_SCALE
-_GRADIENT_WEIGHT = 100.0  # ``worst_dual_tolerance`` then admits an error of 1% of the feeders' voltage gradient.
+_GRADIENT_WEIGHT = 10.0  # ``worst_dual_tolerance`` then admits an error of 0.1% of the feeders' voltage gradient.
 
 
 class Residuals(NamedTuple):
@@ -36,15 +36,16 @@ class Residuals(NamedTuple):
         return max(self.dual, self.complementarity)
 
 
-def _compute_gradient_error(point: MasterPoint, models: FeederModels) -> float:
-    """Return the largest relative error of a bus voltage's stationarity, with the multipliers of the feeders' iterates.
+def _compute_gradient_error(point: MasterPoint, models: FeederModels, curvature: FloatArray) -> float:
+    """Return the largest relative correction that the voltage gradient of the feeders' iterates at any bus needs.
 
-    No curvature discounts it: a correction as large as the gradient can release the limit that causes the curvature.
+    The larger their ``curvature``, the more of the residual they absorb. A large correction can release a limit.
     """
-    replies, sum_by_bus = models.replies, models.attachment.sum_by_bus
-    step = replies[:, Reply.GRADIENT_V_STEP]
-    scale = PRICE_SCALE * point.dual_scale + _GRADIENT_WEIGHT * sum_by_bus(abs(replies[:, Reply.GRADIENT_V] - step))
-    return compute_max_norm((models.compute_voltage_residuals(point) - sum_by_bus(step)) / scale)
+    replies, sum_by_bus, buses = models.replies, models.attachment.sum_by_bus, models.attachment.bus_index
+    step, cost = replies[:, Reply.GRADIENT_V_STEP], PRICE_SCALE * point.dual_scale * replies[:, Reply.SIZE]
+    residual = models.compute_voltage_residuals(point) - sum_by_bus(step)
+    scale = sum_by_bus(cost + _GRADIENT_WEIGHT * abs(replies[:, Reply.GRADIENT_V] - step))
+    return compute_max_norm((residual * curvature / (curvature + _PINNING_CURVATURE))[buses] / scale[buses])
 
 
 def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArray) -> Residuals:
@@ -52,9 +53,9 @@ def compute_residuals(point: MasterPoint, models: FeederModels, power: FloatArra
     replies, master, scale = models.replies, point.iterate, point.dual_scale
     stationarity = abs(point.stationarity) / (PRICE_SCALE * scale)
     # Where a feeder's limit pins the voltage, the residual is divided by that curvature: it is then a voltage.
-    curvature = models.attachment.sum_by_bus(replies[:, Reply.CURVATURE])
-    stationarity[1 : master.y.size : 2] /= 1 + abs(curvature) / _PINNING_CURVATURE
-    gradient_error = _compute_gradient_error(point, models)
+    curvature = abs(models.attachment.sum_by_bus(replies[:, Reply.CURVATURE]))
+    stationarity[1 : master.y.size : 2] /= 1 + curvature / _PINNING_CURVATURE
+    gradient_error = _compute_gradient_error(point, models, curvature)
     price_error = abs(models.price_mismatch).mean(axis=1) / PRICE_SCALE
     feeder_errors = np.array(
         [replies[:, Reply.DUAL_RESIDUAL] / scale, price_error / scale, replies[:, Reply.COMPLEMENTARITY]]
