@@ -54,7 +54,7 @@ def apply_limits(forecast, limits):
     feeders = (
         replace(each, columns=each.columns | limits.get(index, {})) for index, each in enumerate(forecast.feeders)
     )
-    return replace(forecast, feeders=pack_overrides(feeders))
+    return replace(forecast, feeders=pack_overrides(list(feeders)))
 
 
 def compare_degraded_with_oracle(directory, seed):
