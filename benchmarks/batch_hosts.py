@@ -79,11 +79,17 @@ def main() -> None:
         times = psutil.cpu_times(percpu=True)
         return time.monotonic(), sum(times[core].idle + times[core].iowait for core in worker_cores) / options.hosts
 
+    def sum_etcd_seconds() -> float:
+        processes = [process for name in _SERVICE_HOSTS for process in deployment.get_host(name).list_processes()]
+        return sum(sum(process.cpu_times()[:2]) for process in processes if process.name() == "etcd")
+
     def measure_utilization(*arguments: Any) -> dict[str, object]:
+        initial_etcd_seconds = sum_etcd_seconds()
         with repeat_in_background(read_idle_seconds, _SAMPLE_SECONDS) as samples:
             report = measure_batch(*arguments)
         seconds, idle_seconds = np.diff([*samples, read_idle_seconds()], axis=0).T
         print("busy, %:", *np.round(100 * (1 - idle_seconds / seconds)).astype(int))
+        report["etcd core-seconds"] = sum_etcd_seconds() - initial_etcd_seconds
         return {"busy fraction": 1 - idle_seconds.sum() / seconds.sum()} | report
 
     with ExitStack() as stack:

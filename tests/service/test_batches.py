@@ -8,6 +8,9 @@ import psutil
 import pytest
 
 from tdopf.api.errors import ConflictError, ExpiredError, InvalidRequestError, NotFoundError
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.study_keys import StudyName
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.roles import STUDY_COORDINATOR_PREFIX
 from testbed.cluster import wait_until
 from testbed.service import INFEASIBLE_FORECAST, encode_forecast, publish_forecast, run_tdopf, wait_for_result
@@ -107,6 +110,27 @@ def test_cancellation_withdraws_running_and_queued_studies(cluster, client, grid
     wait_for_result(client, client.submit_study(grid, encode_forecast()))
     assert client.get_batch(grid, batch.batch_id) == batch
     assert client.get_grid(grid).pending_case_count == 0
+
+
+def test_coordinators_release_withdrawn_studies_and_claim_again_without_a_reply_from_the_workers(cluster, client, grid):
+    def list_claimed_batches():
+        claims = cluster.run(lambda context: context.etcd.get_prefix(keys.STUDY_CLAIMS))
+        return [StudyName.from_key(item.key).batch_id for item in claims.items]
+
+    client.wait_for_batch(client.submit_batch(grid, list_tables(4)))
+    workers = cluster.get_node_names(Role.WORKER)
+    for name in workers:
+        cluster.pause_node(name)
+    try:
+        client.submit_batch(grid, list_tables(2), batch_id="first")
+        wait_until(lambda: "first" in list_claimed_batches())
+        client.cancel_batch(grid, "first")
+        second = client.submit_batch(grid, list_tables(2), batch_id="second")
+        wait_until(lambda: list_claimed_batches() == ["second"] * 2)
+    finally:
+        for name in workers:
+            cluster.resume_node(name)
+    assert client.wait_for_batch(second).status_counts == {"published": 2}
 
 
 def test_command_solves_a_directory(cluster, grid, tmp_path):

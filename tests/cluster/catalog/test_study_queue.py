@@ -15,7 +15,7 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog import batches, case_sweep, errors, keys, study_queue, transitions
 from tdopf.cluster.catalog.records import BatchRecord
-from tdopf.cluster.catalog.study_claims import claim_study, release_claim, select_candidates
+from tdopf.cluster.catalog.study_claims import claim_study, is_claim_current, release_claim, select_candidates
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import KeyValue
@@ -53,6 +53,7 @@ async def test_lost_claim_cannot_write_and_its_successor_ends_the_study_once(gri
     await grid.etcd.revoke_lease(first.lease)
     second = await claim_case(grid, case)
     assert second.epoch > first.epoch
+    assert await is_claim_current(grid.etcd, second) and not await is_claim_current(grid.etcd, first)
     with pytest.raises(errors.ClaimLostError):
         await queue.start_study(grid.id, first, None)
     with pytest.raises(errors.ClaimLostError):
@@ -74,6 +75,7 @@ async def test_studies_do_not_write_the_grid_record_and_a_withdrawal_precedes_th
     claim = await claim_case(grid, case)
     await grid.catalog.studies.start_study(grid.id, claim, None)
     assert (await grid.catalog.withdraw_case(grid.id, case.case_id)).status == "withdrawn"
+    assert not await is_claim_current(grid.etcd, claim)
     with pytest.raises(errors.CaseEndedError):
         await grid.catalog.studies.end_study(grid.id, case.case_id, fail_case, claim)
     assert (await grid.catalog.store.read_grid(grid.id)).revision == revision

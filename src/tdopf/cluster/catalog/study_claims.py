@@ -1,5 +1,6 @@
 """A study coordinator's exclusive right to solve one queued study. It ends with the coordinator's lease."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
@@ -55,6 +56,12 @@ async def claim_study(etcd: EtcdClient, study: StudyName, owner: str, lease: int
         [Get(key)],
     )
     return next((Claim(study, item.create_revision, lease) for item in result.reads[0] if item.lease == lease), None)
+
+
+async def is_claim_current(etcd: EtcdClient, claim: Claim) -> bool:
+    """Return whether ``claim`` has not ended, and its study is still in the queue."""
+    item, entry = await asyncio.gather(etcd.get(claim.study.claim_key), etcd.get(claim.study.entry_key))
+    return entry is not None and item is not None and item.create_revision == claim.epoch
 
 
 async def put_study_progress(etcd: EtcdClient, claim: Claim, progress: Progress) -> None:

@@ -53,6 +53,10 @@ class EtcdEndpoints:
         """Return the members' addresses, starting with the one that answered last."""
         return sorted(self._get_addresses(), key=lambda address: address != self._last_responder)
 
+    def prefer_member(self, address: Address) -> None:
+        """Send requests to ``address`` first, until another member answers in its stead."""
+        self._last_responder = address
+
     async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
         """Send one request to one member, outside any queue. The caller sets the timeout."""
         attempt = self._start_attempt(address, path, msgspec.json.encode(body))

@@ -2,12 +2,16 @@
 
 import asyncio
 import math
+import sys
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, suppress
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import STUDY_COORDINATOR_PREFIX
@@ -18,6 +22,7 @@ from tdopf.cpu import count_cores
 # A study's serial phases leave the workers idle, so several studies must be in progress for each one's share of cores.
 _WORKERS_PER_COORDINATOR = 3
 _MIN_COORDINATORS_PER_HOST = 2
+_FULL_QUEUE_POLL_SECONDS = 5.0
 
 
 class StudySettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,6 +38,26 @@ def plan_coordinator_count(config: ClusterConfig, host_name: str, core_count: in
     default_count = max(math.ceil(worker_count / _WORKERS_PER_COORDINATOR), _MIN_COORDINATORS_PER_HOST)
     max_count = config.get_settings("studies", StudySettings).coordinators_per_host or default_count
     return min(math.ceil(study_count / len(set(hosts))), max_count)
+
+
+async def follow_planned_count(context: ClusterContext, host_name: str) -> AsyncGenerator[int, None]:
+    """Yield ``plan_coordinator_count`` as the queue changes. At its maximum, polling replaces the costlier watch."""
+
+    def plan_count(study_count: int) -> int:
+        return plan_coordinator_count(context.config, host_name, count_cores(), study_count)
+
+    planned_count = 0
+    while True:
+        async with aclosing(context.etcd.watch_prefix(keys.STUDY_ENTRIES)) as snapshots:
+            async for entries in snapshots:
+                yield (planned_count := plan_count(len(entries)))
+                if 0 < planned_count == plan_count(sys.maxsize):
+                    break
+        while 0 < planned_count == plan_count(sys.maxsize):
+            await asyncio.sleep(_FULL_QUEUE_POLL_SECONDS)
+            with suppress(EtcdError):
+                planned_count = plan_count(*await context.etcd.count_keys([keys.STUDY_ENTRIES]))
+            yield planned_count
 
 
 async def run_study_coordinators(context: ClusterContext, host_name: str, fork_client: ForkClient) -> None:
@@ -51,10 +76,10 @@ async def run_study_coordinators(context: ClusterContext, host_name: str, fork_c
             await backoff.wait()
 
     try:
-        async for entries in context.etcd.watch_prefix(keys.STUDY_ENTRIES):
-            planned_count = plan_coordinator_count(context.config, host_name, count_cores(), len(entries))
-            for index in range(planned_count):
-                if index not in tasks or tasks[index].done():
-                    tasks[index] = asyncio.create_task(run_while_planned(index))
+        async with aclosing(follow_planned_count(context, host_name)) as counts:
+            async for planned_count in counts:
+                for index in range(planned_count):
+                    if index not in tasks or tasks[index].done():
+                        tasks[index] = asyncio.create_task(run_while_planned(index))
     finally:
         await cancel_tasks(tasks.values())

@@ -142,8 +142,9 @@ class CaseRunner:
                     self._assemble_and_store(prepared, master, transmission, batches, state_ref),
                     self._store_warm_state(model, warm_state, master, batches),
                 )
-            self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
-            self._services.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
+            if case.kind is CaseKind.FORECAST:  # A study's reply times are mostly waits for other studies.
+                self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
+                self._services.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
             pool.close()
             if not self._worker_errors.confirmed_error:

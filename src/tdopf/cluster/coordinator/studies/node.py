@@ -12,7 +12,7 @@ from functools import lru_cache
 from tdopf.cluster.catalog import keys, transitions
 from tdopf.cluster.catalog.errors import CaseEndedError, ClaimLostError, NotFoundError
 from tdopf.cluster.catalog.records import BatchRecord, GridRecord, Progress
-from tdopf.cluster.catalog.study_claims import Claim, claim_study, release_claim, select_candidates
+from tdopf.cluster.catalog.study_claims import Claim, claim_study, is_claim_current, release_claim, select_candidates
 from tdopf.cluster.catalog.study_keys import format_batch_study_id
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs
 from tdopf.cluster.coordinator.cases.runner import INTERRUPTIONS, CaseRunner
@@ -35,6 +35,7 @@ _LEASE_SECONDS = 5
 _IDLE_SECONDS = 60.0
 _RETRY_SECONDS = 1.0
 _MAX_RETRY_SECONDS = 7.0
+_CLAIM_POLL_SECONDS = 1.0
 _WATCH_DELAY_SECONDS = 0.01
 _NICENESS = 5  # Below a leader's priority, and above that of the workers, which wait for this process's rounds.
 _MAX_START_COUNT = 10  # Ends a study that stops each process that solves it.
@@ -47,15 +48,22 @@ class StudyCoordinator:
         self._router = StudyRouter(services.membership, host_name)
         self._get_inputs = lru_cache(2)(lambda _grid: CaseInputs(services.catalog, services.blobs, services.parsers))
         self._queue: Snapshot = {}
+        self._queue_watch: asyncio.Future[None] | None = None
         self._queue_changed = asyncio.Event()
         self._has_claimed = asyncio.Event()
         self._is_idle = False
 
-    async def watch_queue(self) -> None:
+    async def _watch_queue(self) -> None:
         async for snapshot in self._etcd.watch_prefix(keys.STUDY_QUEUE):
             self._queue = snapshot
             self._queue_changed.set()
             self._queue_changed.clear()
+
+    def _stop_queue_watch(self) -> None:
+        """Each event costs etcd 0.2 ms per watcher, so after a long study it is cheaper to read the queue again."""
+        if self._queue_watch:
+            self._queue_watch.cancel()
+        self._queue_watch, self._queue = None, {}
 
     async def monitor_workers(self) -> None:
         """Connect to the workers only once there is a study to solve, since most processes may never get one."""
@@ -100,6 +108,7 @@ class StudyCoordinator:
 
     async def _claim_next_study(self, lease: int) -> Claim | None:
         """Return None after ``_IDLE_SECONDS`` without a study to claim."""
+        self._queue_watch = self._queue_watch or self._services.background.start(self._watch_queue())
         window, grids = 1, self._catalog.watched_grids
         with suppress(TimeoutError):
             async with asyncio.timeout(_IDLE_SECONDS):
@@ -156,14 +165,14 @@ class StudyCoordinator:
         await self._router.prefetch_copies(grid, batch, models)
 
     async def _wait_until_ended(self, claim: Claim) -> None:
-        """Return once the watch has shown ``claim``, and then its end or that of its study."""
-
-        def has_claim() -> bool:
-            item = self._queue.get(claim.study.claim_key)
-            return item is not None and item.create_revision == claim.epoch
-
-        await self._wait_until(has_claim)
-        await self._wait_until(lambda: not has_claim() or claim.study.entry_key not in self._queue)
+        """Return once ``claim`` or its study has ended."""
+        is_current = True
+        while is_current:
+            await asyncio.sleep(_CLAIM_POLL_SECONDS)
+            self._stop_queue_watch()
+            await self._services.priority.pause_batch()
+            with suppress(EtcdError):
+                is_current = await is_claim_current(self._etcd, claim)
         await asyncio.sleep(_RETRY_SECONDS)  # The cause may be this process's own commit, whose reply is on its way.
 
     async def _wait_until(self, condition: Callable[[], bool]) -> None:
@@ -174,12 +183,14 @@ class StudyCoordinator:
 async def run_study_coordinator(context: ClusterContext, name: str) -> None:
     os.nice(_NICENESS)
     gc.set_threshold(GC_ALLOCATION_THRESHOLD)
+    # Leaders and gateways start with the first member, which would otherwise send each grid event to every study.
+    members = context.etcd.endpoints.get_addresses()
+    context.etcd.endpoints.prefer_member(random.choice(members[1:] or members))
     services = Services(context, name)
     coordinator = StudyCoordinator(services, context.directory.read_host_name())
     try:
         await run_until_first_completes(
             coordinator.solve_until_idle(),
-            coordinator.watch_queue(),
             coordinator.monitor_workers(),
             services.catalog.follow_grid_records(),
             services.parsers.monitor_launcher(),

@@ -16,6 +16,8 @@ from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.storage.digest import BlobRef
 
+_BATCH_PROGRESS_SECONDS = 5.0  # Each report is a write to etcd, and hundreds of studies may be in progress.
+
 
 @dataclass
 class StudyOwner:
@@ -28,6 +30,10 @@ class StudyOwner:
     batch: BatchRecord | None
     progress_interval_seconds: float = 1.0
     attempt_count: int = 0
+
+    def __post_init__(self) -> None:
+        if self.batch:
+            self.progress_interval_seconds = _BATCH_PROGRESS_SECONDS
 
     async def start_case(self) -> BlobRef | None:
         is_fixed = self.batch and self.batch.is_started
