@@ -48,7 +48,7 @@ def extract_limit_rows(
         values = {name: float(cells[row, columns[name]]) if name in columns else np.nan for name in _COLUMN_NAMES}
         limit_row, own_rows = LimitRow(row, element, **values), by_owner[int(rows.owner[row])]
         reasons = list(_check_row(limit_row, is_wildcard=rows.owner[row] > feeder_count))
-        if own_rows.setdefault(element, limit_row) is not limit_row and rows.first_row[row] == row:
+        if own_rows.setdefault(element, limit_row) is not limit_row and not rows.is_duplicate(row):
             reasons.append(f"duplicate of data row {own_rows[element].row_index + 1}")
         messages += [f"{rows.describe_row(row)}: {reason}" for reason in reasons]
         extracted.append(row)

@@ -37,6 +37,9 @@ class ResolvedRows:
     first_row: IndexArray  # Per row: the first row with the same names. Empty if no two rows can have the same.
     extracted_rows: IntegerArray = field(default_factory=lambda: np.empty(0, np.int64))  # See limit_rows.
 
+    def is_duplicate(self, row: int) -> bool:
+        return bool(len(self.first_row) and self.first_row[row] != row)
+
     def describe_row(self, row: int) -> str:
         return describe_row(row, *((column[row].as_py() or "").strip() for column in self.names.columns))
 
