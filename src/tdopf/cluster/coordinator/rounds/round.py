@@ -136,7 +136,8 @@ class Round:
         self._replies_until_median = 0
         # Used as an ordered set, so that the actions are reproducible.
         self._outstanding: dict[SendRequest, None] = {}
-        self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)  # Empty if is_divisible.
+        # Empty if is_divisible, and until the first hedge, before which no two requests share a feeder.
+        self._requests_by_feeder: dict[int, list[SendRequest]] = defaultdict(list)
         batches, groups = destinations
         requests = [SendRequest(relay, group.feeder_indices, False, now, group) for relay, group in groups.items()]
         requests += [SendRequest(worker, indices, False, now) for worker, indices in batches.items()]
@@ -229,7 +230,7 @@ class Round:
         if not np.count_nonzero(is_used):
             return [DiscardReply("already answered")]
         self._is_waiting.put(request.feeder_indices, False)
-        if not self._rules.is_divisible:
+        if self._requests_by_feeder:
             self._withdraw_overlapping_requests(request)
         return [AcceptReply(is_used)]
 
@@ -274,7 +275,9 @@ class Round:
 
     def _add_requests(self, requests: list[SendRequest]) -> None:
         self._outstanding.update(dict.fromkeys(requests))
-        for request in () if self._rules.is_divisible else requests:
+        if self._rules.is_divisible or not (self._requests_by_feeder or any(each.is_hedge for each in requests)):
+            return
+        for request in requests if self._requests_by_feeder else self._outstanding:
             for index in request.feeder_indices.tolist():
                 self._requests_by_feeder[index].append(request)
 
