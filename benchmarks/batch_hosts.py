@@ -66,6 +66,11 @@ def start_hosts(deployment: RunningDeployment, worker_cores: list[int], service_
     deployment.wait_until_ready(timeout=900)
 
 
+def print_restart_count(deployment: RunningDeployment) -> None:
+    logs = [path.read_text() for path in deployment.path.glob("hosts/*/logs/studies+*.log")]
+    print(f"restarts in {len(logs)} study coordinators' logs:", sum(log.count("feeder state lost") for log in logs))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--hosts", type=int, default=28)
@@ -97,6 +102,7 @@ def main() -> None:
         stack.enter_context(patch_nodes(directory, install_small_groups))
         deployment = RunningDeployment(directory / "deployment")
         stack.callback(deployment.destroy)
+        stack.callback(print_restart_count, deployment)
         for core, fraction in zip(
             worker_cores, random.Random(0).choices(_STOLEN_FRACTIONS, k=options.hosts), strict=True
         ):

@@ -19,6 +19,10 @@ The [headline benchmark](headline-measurements.md) shows no gain. It samples onl
 The two changes were not measured apart. What remains is Raft's heartbeats, lease renewals and the workers' heartbeats. Longer intervals for
 those saved 9 core-seconds in a prototype, and were rejected because each delays a failover.
 
+A later sample of 30 s, with 200 feeders and a load average of 30-60, gave 20.9: etcd 9.9, coordinators 4.2, gateways 3.0, the supervisor 1.8,
+workers 1.2 and storage nodes 0.8. In profiles of about 50 samples per process, no function below the event loop took more than 11%.
+Nothing was changed: an interval takes 48 core-seconds, so removing all idle CPU would still miss the target of 25.
+
 ## The first forecast after `grid add`
 
 It waited for the workers to load 2,400 models: 12.2 s through the command line. `grid add` now returns once they have, and the forecast

@@ -34,4 +34,16 @@ Re-replication, the gateway's writes and screening later each got a pause of the
 `PriorityControl` decides for all of them, with one limit of 6 s. [Concurrent studies](concurrent-studies.md) has the
 measurements beside a batch.
 
+## Who decides the class of work (8b3cd7f)
+
+21 files still read `policy.is_priority` or passed it on. Now `catalog/priority.py` is its only reader in the cluster.
+
+| Option | Outcome |
+|---|---|
+| Pass a `WorkClass` instead of the flag | The same parameter through the same functions, most of which only forward it |
+| One set of loaders, quotas and parsers per class | A grid's model would be cached twice |
+| **A context variable, and a field of `CaseTag` for the workers** | Chosen. A request or case enters its class once, and a bounded resource is a `PartitionedResource`. Calls to workers are qualified by build, so no upgrade mixes the two encodings |
+
+A study's table on a priority grid is now parsed at the background niceness, where it had been given the grid's class.
+
 Not measured: `--equal-priority`, and each of the two mechanisms alone.
