@@ -8,7 +8,6 @@ The time of ``wait_for_latest`` runs from a publication just after the fault. Un
 import argparse
 import itertools
 import os
-import random
 import tempfile
 import time
 from collections import Counter
@@ -59,10 +58,10 @@ class Benchmark:
             self._connect() as waiter,
             ThreadPoolExecutor(3) as executor,
         ):
-            waiting = executor.submit(_get_end_time, waiter.wait_for_latest, GRID, waiter.get_latest(GRID))
-            time.sleep(random.uniform(0.1, 2))
+            previous = waiter.get_latest(GRID)
             with fault():
                 start_time = time.monotonic()
+                waiting = executor.submit(_get_end_time, waiter.wait_for_latest, GRID, previous)
                 reading = executor.submit(_get_end_time, reader.get_latest, GRID)
                 submitting = executor.submit(_get_end_time, submitter.submit_study, GRID, encode_forecast())
                 published_at = _get_end_time(publish_forecast, self._other_client, GRID, next(self._indices))

@@ -1,7 +1,7 @@
 """A multi-host deployment on this machine: one supervisor, directory and loopback address per host."""
 
-import select
 import socket
+import time
 from contextlib import ExitStack, contextmanager
 
 from msgspec.structs import replace
@@ -34,7 +34,7 @@ class RunningDeployment(RunningCluster):
             silent = [replace(node, port=listener.getsockname()[1]) for node, listener in listeners.items()]
             stack.callback(directory.write_config, config)
             directory.write_config(layout.replace_nodes(config, silent))
-            assert select.select(listeners.values(), [], [], 60)[0], f"host {name} has not read its configuration"
+            time.sleep(1.0)  # A node caches the configuration this long.
             yield
 
     def destroy(self):

@@ -1,6 +1,7 @@
 """Collections against real etcd members and storage nodes."""
 
 import asyncio
+import re
 import time
 from functools import partial
 
@@ -19,6 +20,7 @@ from tdopf.cluster.etcd.messages import EtcdUnavailableError, KeyValue, encode_b
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.messages import LIST_BUCKET, READ_CLOCK, SWEEP_BUCKET, SweepRequest, get_bucket
 from testbed.cluster import wait_until_async
+from testbed.stored_blobs import flip_bit
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
 
 pytestmark = pytest.mark.anyio
@@ -85,6 +87,28 @@ async def test_one_damaged_member_neither_deletes_nor_archives_a_wrong_value(clu
     for case in cases:
         assert await grid.reload_case(case) == case
         assert await grid.create_catalog().read_result_file(case, "summary.json") == b"tables"
+
+
+async def test_flipped_bit_in_the_database_file_of_one_member_deletes_no_result(cluster, grid):
+    case, *_ = await publish_history(grid, range(2))
+    copies = await wait_for_copies(cluster, case.tables)
+    path = cluster.directory.get_node_directory("etcd-0") / "data/member/snap/db"
+    digest = case.tables.digest.encode()
+
+    async def is_damage_found():
+        for match in re.finditer(digest, path.read_bytes()):
+            flip_bit(path, match.start() + re.search(rb"\d", digest).start())
+        await grid.etcd.put("unrelated", b"")  # etcd reads from a buffer until the write after its next flush.
+        return (await collect_garbage(grid.context, 0.0)).divergent_members == ("etcd-0",)
+
+    try:
+        await wait_until_async(is_damage_found)
+    finally:
+        cluster.stop_node("etcd-0")
+        cluster.erase_disk("etcd-0")
+        cluster.start_node("etcd-0")
+    assert all(copy.exists() for copy in copies)
+    assert await grid.create_catalog().read_result_file(await grid.reload_case(case), "summary.json") == b"tables"
 
 
 async def test_record_from_a_damaged_member_is_neither_served_nor_written_back(cluster, grid, monkeypatch):

@@ -7,6 +7,7 @@ import pytest
 from tdopf.cluster.storage.digest import CHUNK_BYTES, compute_blob_ref
 from tdopf.cluster.storage.messages import (
     PART_BYTES,
+    READ_CLOCK,
     REPAIR_BLOB,
     WRITE_BLOB,
     BlobNotFoundError,
@@ -229,6 +230,21 @@ async def test_repair_does_not_undo_a_collection_that_one_replica_missed(cluster
     assert list_holders(cluster, data) == ["storage-2"]
     await sweep_everything(context, [ref])
     await wait_for_replication(cluster, data)
+
+
+async def test_repair_does_not_undo_a_collection_after_a_restart_within_the_grace_period(cluster, context):
+    data, _ = await put_everywhere(cluster, context, 100)
+    grace_seconds, address = 3.0, cluster.config.get_node("storage-2").address
+    await asyncio.sleep(grace_seconds)
+    while True:
+        await asyncio.to_thread(cluster.stop_node, "storage-2")
+        await asyncio.to_thread(cluster.start_node, "storage-2")
+        sweep = await context.blobs.begin_sweep(grace_seconds)
+        if (await context.rpc.call(address, READ_CLOCK, None, timeout=60)).seconds < grace_seconds:
+            break
+    await sweep.delete_unreferenced(DigestSet())
+    await wait_for_repair_from(cluster, context, "storage-2")
+    assert list_holders(cluster, data) == ["storage-2"]
 
 
 async def test_collected_blob_that_is_written_again_reaches_the_replica_that_was_down(cluster, context):

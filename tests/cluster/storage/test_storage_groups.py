@@ -182,6 +182,14 @@ async def test_blobs_are_spread_over_pairs_of_groups_and_survive_the_loss_of_any
 
 
 @pytest.mark.usefixtures("without_hedging")
+async def test_collection_deletes_a_blob_with_its_mirror(cluster, context):
+    ref = await context.blobs.put(os.urandom(100))
+    await wait_until_async(lambda: len(list_holding_groups(cluster, ref)) >= 6)
+    await (await context.blobs.begin_sweep(0)).delete_unreferenced(DigestSet())
+    assert list_holding_groups(cluster, ref) == []
+
+
+@pytest.mark.usefixtures("without_hedging")
 async def test_missing_mirror_is_repaired_from_a_single_surviving_node(cluster, context):
     ref = await put_as_writer(context, 0, os.urandom(100))
     await wait_until_async(lambda: list_holding_groups(cluster, ref) == [0] * 3)
