@@ -33,8 +33,15 @@ _PREEMPTION_NANOSECONDS, _BACKOFF_SECONDS = 500_000, 0.02
 _FUNCTION, _ARGUMENTS, _ENTRY_LENGTH = 1, 2, 8
 _FINISHED, _READY, _RUNNING = range(3)
 
+_thread_limit = TASK_COUNT
 _yield_core = types.ExternalFunction("sched_yield", types.int32())
 _call_task = define_indirect_call(types.none)
+
+
+def disable_task_threads() -> None:
+    """Make this process's later runners single-threaded, which saves CPU time and adds latency."""
+    global _thread_limit
+    _thread_limit = 1
 
 
 class TaskRunner:
@@ -42,6 +49,7 @@ class TaskRunner:
 
     def __init__(self, thread_count: int = 1, poll_seconds: float = 0.0) -> None:
         self._queue, self._poll_nanoseconds = np.zeros((TASK_COUNT, _ENTRY_LENGTH), np.int64), round(1e9 * poll_seconds)
+        thread_count = min(thread_count, _thread_limit)
         self._executor = ThreadPoolExecutor(max(thread_count - 1, 1), "master-tasks")
         # Each thread starts with the same task every time, so that task's data can stay in its cache.
         self._idle_first_tasks = deque(TASK_COUNT * thread // thread_count for thread in range(1, thread_count))

@@ -27,6 +27,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.tasks import run_until_first_completes
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
+from tdopf.solver.linalg.tasks import disable_task_threads
 
 logger = logging.getLogger(__name__)
 
@@ -182,6 +183,7 @@ class StudyCoordinator:
 
 async def run_study_coordinator(context: ClusterContext, name: str) -> None:
     os.nice(_NICENESS)
+    disable_task_threads()
     gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     # Leaders and gateways start with the first member, which would otherwise send each grid event to every study.
     members = context.etcd.endpoints.get_addresses()

@@ -1,6 +1,5 @@
 """The limit rows' terms of the KKT system, and the ideal source's."""
 
-from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.kernels.layout import (
     BLOCK_A,
     BLOCK_D,
@@ -74,18 +73,20 @@ def _add_row_limit(arrays: PackedArrays, row: Record, block: int, index: int, la
     set_complex(rows, size, scale_complex(gradient.real, get_complex(terms, at_terms + NEWTON)))
     set_complex(rows, length + size, scale_complex(gradient.imag, get_complex(terms, at_terms + NEWTON)))
 
-    def add_derivatives(entry: int, position: int, target: FloatArray, at_residual: int) -> None:
+    def differentiate_limit(entry: int, position: int) -> complex:
+        """Write the second derivatives by one variable, and return the first."""
         value = get_row_coefficient(arrays, offset, entry).conjugate()
         set_complex(rows, position, multiply_complex(value, by_real))
         set_complex(rows, position + length, multiply_complex(value, by_imaginary))
-        add_complex(target, at_residual, multiply_complex(value, scale_complex(multiplier, gradient)))
+        return complex(multiply_complex(value, scale_complex(multiplier, gradient)))
 
     for entry in range(copy_count + count):
         keep_loop_rolled()
         position = _locate_entry(entry, first_copy, copy_count, own)
-        add_derivatives(entry, position, blocks, at_p + BLOCK_RESIDUALS * size * stride + position)
+        add_complex(blocks, at_p + BLOCK_RESIDUALS * size * stride + position, differentiate_limit(entry, position))
         if entry >= copy_count:
-            add_derivatives(entry + count, 2 * length + position, limits, block + LIMIT_RESIDUALS * area + position)
+            by_current = differentiate_limit(entry + count, 2 * length + position)
+            add_complex(limits, block + LIMIT_RESIDUALS * area + position, by_current)
     column = (2 * first_copy if copy_count else own) & -len(lanes)
     while column < size + 2:
         first, second = load_static(rows, column, 0, ONE, lanes), load_static(rows, length + column, 0, ONE, lanes)
