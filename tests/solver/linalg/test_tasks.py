@@ -44,9 +44,12 @@ def test_caller_does_not_wait_for_threads_that_never_poll(monkeypatch):
         is_finished.set()
 
 
-def test_threads_exit_with_their_runner():
-    earlier_threads, runner = set(threading.enumerate()), TaskRunner(4, 0.01)
+@pytest.mark.parametrize("is_released", [False, True])
+def test_threads_exit_with_their_runner(is_released):
+    earlier_threads, runner = set(threading.enumerate()), TaskRunner(4, 300 if is_released else 0.01)
     check_dependent_calls(runner, 100)
+    if is_released:
+        runner.release_threads()
     threads = [each for each in set(threading.enumerate()) - earlier_threads if each.name.startswith("master-tasks")]
     del runner
     for thread in threads:

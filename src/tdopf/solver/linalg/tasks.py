@@ -30,7 +30,8 @@ _SPIN_COUNT = 100_000  # The caller's polls before it yields its core, which a t
 # A thread that shares its core could be preempted during a task, which would delay the caller, so it backs off.
 _PREEMPTION_NANOSECONDS, _BACKOFF_SECONDS = 500_000, 0.02
 # A queue has one cache line per task: its state, the address of its function, and the address of its arguments.
-_FUNCTION, _ARGUMENTS, _ENTRY_LENGTH = 1, 2, 8
+# The first line also has the flag that ends the polling.
+_FUNCTION, _ARGUMENTS, _IS_RELEASED, _ENTRY_LENGTH = 1, 2, 3, 8
 _FINISHED, _READY, _RUNNING = range(3)
 
 _thread_limit = TASK_COUNT
@@ -56,9 +57,14 @@ class TaskRunner:
 
     def run_tasks(self, kernel: TaskKernel, *arguments: Any) -> None:
         """Call ``kernel``'s function with each task index and ``arguments``, and return when all have finished."""
+        self._queue[0, _IS_RELEASED] = False
         for _ in range(len(self._idle_first_tasks)):
             self._executor.submit(self._serve_tasks, self._idle_first_tasks.popleft())
         kernel(self._queue, *arguments)  # type: ignore[operator]
+
+    def release_threads(self) -> None:
+        """End the polling now, because no task will follow soon."""
+        self._queue[0, _IS_RELEASED] = True
 
     def _serve_tasks(self, first_task: int) -> None:
         if not poll_queue(self._queue, first_task, self._poll_nanoseconds):
@@ -107,7 +113,7 @@ def _complete_tasks(queue: IntegerArray, function_address: int, argument_address
 def poll_queue(queue: IntegerArray, first_task: int, poll_nanoseconds: int) -> bool:
     """Run tasks until none has come for ``poll_nanoseconds``. Return False as soon as another thread needs the core."""
     now = last_task_time = _read_nanoseconds()
-    while now - last_task_time < poll_nanoseconds:
+    while now - last_task_time < poll_nanoseconds and not queue[0, _IS_RELEASED]:
         _yield_core()
         if _read_nanoseconds() - now > _PREEMPTION_NANOSECONDS:
             return False
