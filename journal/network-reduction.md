@@ -73,6 +73,8 @@ with only these changes. Each run has two warm forecasts, or one as found.
   and the warm start that it leaves drops the distant limits instead.
 - **Whole-vector stores of a limit's five columns.** Once limits were recovered out of order, a store overwrote the substation's upper limit. Every
   test and two full-scale grids passed, but as-found iterations rose from 17 to 71. A test now compares every limit's predicted change with a short step.
+- **Sorting eliminated voltages by slot.** A dead end with more conductors than its host, such as an unloaded centre-tapped transformer, then sorted
+  among the next cluster's rows, where screening could miss it. They are sorted by cluster since d27bb4b.
 - **A binomial series for exponential loads** was no faster than `exp` and `log`.
 
 ## Remaining options
