@@ -49,6 +49,14 @@ def remove_ramp_limits(forecast: Forecast) -> TransmissionNetwork:
     return replace(network, generators=forecast.generators_without_ramps or network.generators)
 
 
+def is_ramp_limited(forecast: Forecast) -> bool:
+    """Return whether the ramp limits keep most generators with a range from moving across half of it."""
+    ramped, own = forecast.transmission.generators, remove_ramp_limits(forecast).generators
+    own_range_mw = (own.p_max_mw - own.p_min_mw)[own.in_service]
+    is_narrowed = (ramped.p_max_mw - ramped.p_min_mw)[own.in_service] < own_range_mw / 2
+    return bool(2 * is_narrowed.sum() > np.count_nonzero(own_range_mw))
+
+
 def describe_missing_origins(forecast: Forecast, header: GridHeader, is_missing: BoolArray) -> list[str]:
     """Return a warning if a ramp limit does not apply because the generator's origin ``is_missing``."""
     if (ramp_mw := header.settings.generator_ramp_mw) is None:
