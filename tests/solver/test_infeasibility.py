@@ -196,6 +196,21 @@ def test_twenty_infeasible_feeders_are_listed_and_no_other(generated_grid):
         assert (row["value"] < row["bound"]) == (row["limit"] == "voltage_min")
 
 
+@pytest.mark.parametrize("band_pu", [(0.999, 1.001), (0.969, 0.971), (1.039, 1.041)])
+def test_feeder_that_no_voltage_cures_is_a_cause_and_its_healthy_neighbours_are_not(generated_grid, band_pu):
+    header = generated_grid.header
+    hub = np.bincount(header.feeder_bus_numbers).argmax()
+    first, second, *healthy = (feeder.name for feeder in generated_grid.feeders if feeder.bus_number == hub)
+    limits = {
+        first: {"voltage_min_pu": 0.999, "voltage_max_pu": 1.001},
+        second: dict(zip(("voltage_min_pu", "voltage_max_pu"), band_pu, strict=True)),
+    }
+    error = get_error(generated_grid, create_limits_forecast(generated_grid, limits))
+    assert healthy
+    assert error.violations.keys() == limits.keys()
+    assert "exclude each other" not in str(error)
+
+
 def test_table_has_every_node_below_the_limit(pinned_grid):
     grid, lowest_pu = pinned_grid
     nodes = decode_table(solve_grid(grid, None, process_count=1)["nodes.parquet"]).to_pylist()

@@ -86,9 +86,9 @@ def check_grid(grid: Grid, process_count: int | None = None, forecast: Forecast 
             pool.call_shards("begin_case", overrides)
             if (certificate := minimize_violations(iterate)) is None:
                 return [findings[index] for index in sorted(findings)]
-            indices = find_causes(iterate, certificate).feeder_indices
-            all_limits = pool.call_shards("compute_admitting_limits", np.isin(range(len(overrides)), indices))
-            for index, violations in zip(indices, pool.describe_violations(indices), strict=True):
+            causes = find_causes(iterate, certificate).violations
+            all_limits = pool.call_shards("compute_admitting_limits", np.isin(range(len(overrides)), list(causes)))
+            for index, violations in causes.items():
                 overrides[index] = _widen_limits(overrides[index], all_limits[index])
                 first_reason = findings[index].reason if index in findings else violations.description
                 findings[index] = _create_finding(grid.feeders[index], first_reason, overrides[index])

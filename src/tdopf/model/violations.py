@@ -16,3 +16,4 @@ class ViolatedLimits:
     bound: FloatArray
     unit: NameArray
     held_devices: tuple[str, ...] = ()  # Those that the case lets move, but that the solver cannot represent.
+    is_avoidable: bool = False  # The feeder can meet its limits at another voltage or other prices of its bus.

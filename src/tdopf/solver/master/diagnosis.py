@@ -27,10 +27,9 @@ _QUOTED_COUNT = 3
 
 class Causes(NamedTuple):
     includes_transmission: bool
-    feeder_indices: list[int]  # The largest penalty first.
-    conflicts: list[
-        tuple[int, int]
-    ]  # Two of those at one bus; the first needs a higher voltage than the second allows.
+    violations: dict[int, ViolatedLimits]  # By feeder index, the largest penalty first.
+    # Two of those at one bus; the first needs a higher voltage than the second allows.
+    conflicts: list[tuple[int, int]]
     voltage_limited_indices: list[int]  # Those that another bus voltage would relieve, with no such conflict.
 
 
@@ -74,52 +73,55 @@ def is_feasible(
     return False
 
 
-def _is_relieved_by_voltage(iterate: CoupledIterate) -> BoolArray:
-    """Return whether each feeder's quadratic model says that another bus voltage removes much of its penalty."""
-    penalty, gradient, curvature = iterate.replies[:, [Reply.DER_COST, Reply.GRADIENT_V, Reply.CURVATURE]].T
-    options = iterate.options
-    is_near = penalty < 2 * options.certified_voltage_range_pu * abs(gradient)
-    return is_near & (gradient**2 > options.explained_fraction * curvature * penalty)
+def _balance_gradients(iterate: CoupledIterate) -> FloatArray:
+    """Return each feeder's voltage gradient after the step of its bus's voltage that removes the residual."""
+    attachment, curvature = iterate.attachment, np.maximum(iterate.replies[:, Reply.CURVATURE], 0.0)
+    residual = iterate.point.stationarity[2 * attachment.bus_index + 1]
+    bus_curvature = attachment.sum_by_bus(curvature)[attachment.bus_index]
+    step = np.divide(-residual, bus_curvature, out=np.zeros_like(residual), where=bus_curvature > 0)
+    return iterate.replies[:, Reply.GRADIENT_V] + curvature * step
 
 
 def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
     """A cause exceeds the Huber threshold, and has a penalty that the barrier cannot explain, or the largest one."""
-    options, bus_index, gradient = iterate.options, iterate.attachment.bus_index, iterate.replies[:, Reply.GRADIENT_V]
+    options, bus_index, gradient = iterate.options, iterate.attachment.bus_index, _balance_gradients(iterate)
     penalties = np.append(certificate.feeder_penalties, certificate.master_penalty)
     violations = np.append(certificate.feeder_violations, certificate.master_violation)
     threshold = max(compute_huber_threshold(iterate.barrier, options), options.feasibility_tolerance)
     is_cause = (penalties > certificate.barrier_penalty) & (violations > threshold)
     is_cause[penalties.argmax()] = True
-    includes_transmission, is_cause = bool(is_cause[-1]), is_cause[:-1]
+    indices = [index for index in np.argsort(-penalties[:-1], kind="stable").tolist() if is_cause[index]]
+    limits = _describe_violations(iterate, indices)
 
-    # A feeder that no voltage cures can pull its bus's voltage slightly out of its neighbours' windows.
-    is_relieved = _is_relieved_by_voltage(iterate)
-    is_slight = certificate.feeder_violations < options.gross_violation
-    is_cause &= ~(is_relieved & is_slight & np.isin(bus_index, bus_index[is_cause & ~is_relieved]))
-    if penalties.argmax() == len(is_cause):  # So does a violation in the transmission network.
-        is_cause &= ~is_relieved
-    order, voltage_limited = np.argsort(-penalties[:-1], kind="stable"), []
+    own_causes = {index for index in indices if not limits[index].is_avoidable}
     conflicts: dict[int, tuple[int, int]] = {}
-    for index in order[(is_cause & is_relieved)[order]].tolist():
+    selected, voltage_limited = set(own_causes), []
+    # A violation in the transmission network pulls the buses' voltages out of the windows of healthy feeders.
+    for index in indices if penalties.argmax() < len(bus_index) else ():
+        if index in own_causes:
+            continue
         opposition = np.where(bus_index == bus_index[index], -gradient / gradient[index], 0.0)
-        conflicting_index = int(opposition.argmax())
-        if opposition[conflicting_index] > options.explained_fraction:
-            conflicts.setdefault(
-                bus_index[index], (index, conflicting_index) if gradient[index] < 0 else (conflicting_index, index)
-            )
-            is_cause[conflicting_index] = True
-        else:
+        if opposition[opponent := int(opposition.argmax())] < options.significant_error_fraction:
             voltage_limited.append(index)
-    return Causes(includes_transmission, order[is_cause[order]].tolist(), list(conflicts.values()), voltage_limited)
+        elif opponent not in own_causes:  # So does a feeder that no voltage cures.
+            conflicts.setdefault(bus_index[index], (index, opponent) if gradient[index] < 0 else (opponent, index))
+            selected |= {index, opponent}
+    selected.update(voltage_limited)
+    limits |= _describe_violations(iterate, sorted(selected - limits.keys()))
+    by_index = {index: each for index, each in limits.items() if index in selected}
+    return Causes(bool(is_cause[-1]), by_index, list(conflicts.values()), voltage_limited)
+
+
+def _describe_violations(iterate: CoupledIterate, indices: list[int]) -> dict[int, ViolatedLimits]:
+    return dict(zip(indices, iterate.pool.describe_violations(indices) if indices else [], strict=True))
 
 
 def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) -> SolveError:
     """Return the error that names the causes at the point that ``minimize_violations`` found."""
     causes, names = find_causes(iterate, certificate), iterate.attachment.feeder_names
-    indices = causes.feeder_indices
-    by_index = dict(zip(indices, iterate.pool.describe_violations(indices) if indices else [], strict=True))
+    by_index, indices = causes.violations, list(causes.violations)
     violations = {names[index]: limits for index, limits in by_index.items()}
-    reasons = _describe_feeders(iterate, causes, by_index)
+    reasons = _describe_feeders(iterate, causes)
     if causes.includes_transmission:
         limits = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
         if certificate.master_penalty > certificate.feeder_penalties.max(initial=0.0):
@@ -137,10 +139,10 @@ def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) ->
     return InfeasibleError(f"infeasible: {reason}", violations)
 
 
-def _describe_feeders(iterate: CoupledIterate, causes: Causes, violations: dict[int, ViolatedLimits]) -> list[str]:
+def _describe_feeders(iterate: CoupledIterate, causes: Causes) -> list[str]:
     names, gradient = iterate.attachment.feeder_names, iterate.replies[:, Reply.GRADIENT_V]
     bus_numbers = iterate.problem.network.buses.number[iterate.attachment.bus_index]
-    quoted, reasons = causes.feeder_indices[:_QUOTED_COUNT], []
+    violations, quoted, reasons = causes.violations, list(causes.violations)[:_QUOTED_COUNT], []
     for first, second in causes.conflicts:
         if first in quoted or second in quoted:
             pair = f"{names[first]} and {names[second]} at bus {bus_numbers[first]}"
