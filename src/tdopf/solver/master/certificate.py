@@ -11,7 +11,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.protocol import Reply
-from tdopf.solver.transmission.problem import compute_max_norm
+from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, compute_max_norm
 from tdopf.solver.units import PRICE_SCALE
 
 
@@ -47,7 +47,7 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
     stationarity = abs(point.stationarity)
     by_voltage, curvature = stationarity[1 : master.y.size : 2], attachment.sum_by_bus(replies[:, Reply.CURVATURE])
     distance = np.divide(2 * by_voltage, curvature, out=np.full(len(curvature), np.inf), where=curvature > 0)
-    by_voltage *= np.minimum(distance, iterate.options.certified_voltage_range_pu)
+    by_voltage *= np.minimum(distance, NOMINAL_VOLTAGE_RADIUS)
 
     size, gradient = replies[:, Reply.SIZE], replies[:, Reply.GRADIENT_V]
     marginal = replies[:, Reply.GRADIENT_P : Reply.GRADIENT_Q + 1]

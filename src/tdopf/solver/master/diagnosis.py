@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import TransmissionNetwork
 from tdopf.model.violations import ViolatedLimits
 from tdopf.solver.huber import compute_huber_threshold

@@ -7,7 +7,7 @@ import math
 from dataclasses import replace
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.huber import compute_softness
+from tdopf.solver.huber import compute_huber_threshold, compute_softness
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.certificate import Certificate, build_certificate
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
@@ -15,6 +15,7 @@ from tdopf.solver.master.loop import Observer, report_iteration
 from tdopf.solver.master.termination import adapt_final_weight
 from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.problem import compute_max_norm
+from tdopf.solver.units import PRICE_SCALE
 
 
 def minimize_violations(
@@ -35,27 +36,27 @@ def minimize_violations(
         product_tolerance=math.inf,
         relative_mismatch_tolerance=math.inf,
     )
-    weights, refinement_count = ObjectiveWeights(0.0, *options.initial_softness), 0
-    iterate.start(barrier or options.cold_barrier, None, weights, dispatch=dispatch)
-    softness, final_weight = weights.master_softness, 0.0
+    barrier = barrier or options.cold_barrier
+    threshold = compute_huber_threshold(barrier, options)
+    softness, final_weight, refinement_count = threshold / PRICE_SCALE, 0.0, 0
+    weights = ObjectiveWeights(0.0, softness, threshold / options.largest_limit_multiplier)
+    iterate.start(barrier, None, weights, dispatch=dispatch)
     for _ in range(options.search_iteration_limit):
-        iterate.take_step(options.diagnosis_final_barrier, options, final_weight)
+        iterate.take_step(options.final_barrier_range[0], options, final_weight)
         report_iteration(iterate, observe)
         certificate = build_certificate(iterate)
         if max(certificate.master_violation, iterate.residuals.largest_primal) <= options.feasibility_tolerance:
             return None
         is_valid = certificate.is_valid(options.certificate_margin)
         refinement_count += is_valid or refinement_count > 0
-        if is_valid and (_is_resolved(iterate, certificate) or refinement_count > options.refinement_limit):
+        if is_valid and (_is_resolved(iterate, certificate) or refinement_count > options.stall_limit):
             return certificate
-        # Near a feasible point, a proximal term stops the controls, so that the remaining steps only restore balance.
+        # Once the limits hold, a proximal term stops the controls, so that the remaining steps only restore balance.
         residuals = iterate.residuals
-        is_near = (
-            residuals.violation <= options.feasibility_tolerance < residuals.largest_primal < options.near_feasible_pu
-        )
-        final_weight = adapt_final_weight(final_weight, is_near, options)
+        is_only_unbalanced = residuals.violation <= options.feasibility_tolerance < residuals.largest_primal
+        final_weight = adapt_final_weight(final_weight, is_only_unbalanced, options)
         imbalance = softness * compute_max_norm(iterate.master.y)
-        softness = compute_softness(softness, imbalance, options.largest_balance_multiplier, iterate.barrier, options)
+        softness = compute_softness(softness, imbalance, PRICE_SCALE, iterate.barrier, options)
         iterate.set_master_softness(softness)
     raise ConvergenceError(
         f"did not converge: the least violation was not found in {options.search_iteration_limit} iterations"
@@ -68,7 +69,7 @@ def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
     mismatch = iterate.master.voltage[iterate.attachment.bus_index] - iterate.replies[:, Reply.ANCHOR_V]
     is_violated = certificate.feeder_violations > options.feasibility_tolerance
     return (
-        certificate.is_valid(options.resolved_certificate_margin)
+        certificate.is_valid(1 / options.significant_error_fraction)
         and compute_max_norm(mismatch[is_violated]) <= options.feasibility_tolerance
         and bool((certificate.feeder_penalties[is_violated] > certificate.barrier_penalty).all())
     )

@@ -5,6 +5,7 @@ from collections import deque
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
+from tdopf.solver.huber import compute_huber_threshold
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
@@ -30,11 +31,13 @@ class InfeasibilityMonitor:
         violation, imbalance = replies[:, Reply.VIOLATION], abs(iterate.point.balance[:, 0]).sum()
         by_feeder = np.array([violation, violation + abs(mismatch)]) * (1 - replies[:, Reply.HAS_PRICED_LIMITS])
         history.append(np.append(by_feeder, imbalance))
-        threshold = np.maximum(options.steady_ratio * np.max(history, axis=0), options.smallest_steady_violation)
+        smallest = compute_huber_threshold(iterate.barrier, options)  # The barrier can cause a smaller violation.
+        threshold = np.maximum(options.steady_ratio * np.max(history, axis=0), smallest)
         is_steady = np.min(history, axis=0) > threshold
         # Among thousands of feeders, a minor violation can be steady by chance.
         is_steady[:-1] &= history[-1][:-1] >= options.significant_error_fraction * by_feeder.max(initial=0.0)
         is_steady[-1] &= abs(iterate.master.y).max() > options.scarcity_price
         self._lengths.append(iterate.length)
-        is_conclusive = len(history) == history.maxlen and sum(self._lengths) >= options.steady_total_length
+        # To first order, one full step removes any violation.
+        is_conclusive = len(history) == history.maxlen and sum(self._lengths) > 1
         return bool(is_conclusive and is_steady.any())
