@@ -85,7 +85,7 @@ def test_feasible_case_has_the_ordinary_setpoints_and_prices(grid):
 
 def test_limits_that_hold_are_not_priced(grid):
     """Under the same step rules, declaring emergency limits changes no byte."""
-    options = replace(DEFAULT_OPTIONS, extreme_cost_weight=1.0, product_tolerance=np.inf, priced_step_factor=1)
+    options = replace(DEFAULT_OPTIONS, extreme_cost_weight=1.0, barrier_growth=0.0, priced_step_factor=1)
     ordinary, files = (solve_grid(each, None, process_count=1, options=options) for each in (grid, set_limits(grid)))
     summaries = [json.loads(each.pop("summary.json")) | {"solve_seconds": 0} for each in (ordinary, files)]
     assert files == ordinary

@@ -39,7 +39,7 @@ New Generator.plant bus1=plant kv=12.47 kw=6000 maxkvar=0 minkvar=0
 Set VoltageBases=[12.47]
 CalcVoltageBases
 """
-UNSCREENED_OPTIONS = SolverOptions(monitored_distance_pu=1.0, monitored_loading=0.0)
+UNSCREENED_OPTIONS = SolverOptions(monitored_distance_pu=1.0)
 
 
 def create_grid(directory, weak_amps=900, **settings):

@@ -11,9 +11,8 @@ _OPTIONS = {
     Coupling.EXACT: replace(
         DEFAULT_OPTIONS,
         feeder_step_limit=50,
-        feeder_dual_tolerance=10.0,
-        boundary_penalty_factor=10.0,
-        limits_excess_response=False,
+        feeder_level_tolerance=DEFAULT_OPTIONS.feeder_level_tolerance / 10,
+        voltage_inverse_penalty=DEFAULT_OPTIONS.voltage_inverse_penalty / 10,
     ),
     Coupling.SINGLE_STEP: replace(DEFAULT_OPTIONS, feeder_step_limit=0),
 }

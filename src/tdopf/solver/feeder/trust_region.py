@@ -18,5 +18,5 @@ def restrict_step(arrays: PackedArrays, length: float, full_length: float) -> fl
         distance = max(distance, abs(work.control_step[index] / control.scale))
     excess = full_length * distance / options.control_radius
     if excess > 1:
-        get_scalars(arrays).regularization *= min(excess, options.largest_proximal_growth) * options.proximal_decay
-    return options.largest_control_step / distance if length * distance > options.largest_control_step else length
+        get_scalars(arrays).regularization *= min(excess, options.proximal_growth) * options.proximal_decay
+    return options.control_radius / distance if length * distance > options.control_radius else length

@@ -6,6 +6,8 @@ Every device that may move is relaxed to fractional settings. See journal/diagno
 import math
 from dataclasses import replace
 
+import numpy as np
+
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.huber import compute_huber_threshold, compute_softness
 from tdopf.solver.interface import ConvergenceError
@@ -28,13 +30,12 @@ def minimize_violations(
 
     It starts cold, near ``dispatch`` and at ``barrier``. Raise ``ConvergenceError`` if it reaches neither.
     """
-    # Without costs the powers are almost free, so their large steps are no reason to reject a step or keep a barrier.
+    # Without costs the powers are almost free, so their large steps are no reason to reject a step or raise a barrier.
     options = replace(
         iterate.options,
         rejection_limit=0,
         feeder_radius_factor=math.inf,
-        product_tolerance=math.inf,
-        relative_mismatch_tolerance=math.inf,
+        barrier_growth=0.0,
     )
     barrier = barrier or options.cold_barrier
     threshold = compute_huber_threshold(barrier, options)
@@ -65,11 +66,12 @@ def minimize_violations(
 
 def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
     """Return whether the amounts are accurate, and no feeder's violation is small enough to be due to the barrier."""
-    options = iterate.options
-    mismatch = iterate.master.voltage[iterate.attachment.bus_index] - iterate.replies[:, Reply.ANCHOR_V]
+    options, bus_index = iterate.options, iterate.attachment.bus_index
+    # The other feeders of a bus count too, because their gradients show a conflict.
+    mismatch = iterate.master.voltage[bus_index] - iterate.replies[:, Reply.ANCHOR_V]
     is_violated = certificate.feeder_violations > options.feasibility_tolerance
     return (
         certificate.is_valid(1 / options.significant_error_fraction)
-        and compute_max_norm(mismatch[is_violated]) <= options.feasibility_tolerance
+        and compute_max_norm(mismatch[np.isin(bus_index, bus_index[is_violated])]) <= options.feasibility_tolerance
         and bool((certificate.feeder_penalties[is_violated] > certificate.barrier_penalty).all())
     )

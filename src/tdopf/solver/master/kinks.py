@@ -26,4 +26,4 @@ def update_kink_curvature(
     # The kink lies within the longer step. The secant over a much shorter one would fix the voltage for many steps.
     width = np.maximum(abs(voltage_step), abs(previous_voltage_step))
     secant = np.divide(abs(residual), width, out=np.zeros_like(voltage_step), where=is_crossing)
-    return np.where(is_crossing, curvature + secant, curvature / options.kink_curvature_decay)
+    return np.where(is_crossing, curvature + secant, curvature / options.proximal_decay)

@@ -45,7 +45,7 @@ def start_warm(iterate: CoupledIterate, warm: MasterIterate, cost_weight: float)
     load = abs(model.load.real).sum() + abs(point.draw[:, 0]).sum()
     capacity = compute_nominal_ranges(model)[1][generators]
     offer_change = abs(point.stationarity[generators]) @ capacity / (capacity.sum() or 1.0)
-    barrier = max(abs(point.balance[:, 0]).sum() / (load or 1.0), options.barrier_per_offer_change * offer_change)
+    barrier = max(abs(point.balance[:, 0]).sum() / (load or 1.0), offer_change / options.reference_price)
     smallest, largest = options.warm_barrier_range
     if smallest < barrier <= largest:
         iterate.start(float(barrier), warm, weights)

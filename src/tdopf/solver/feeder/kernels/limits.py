@@ -222,14 +222,13 @@ def mark_near_limits(arrays: PackedArrays, is_wide: bool) -> int:
     """
     network, problem, _, _, _ = unpack_arrays(arrays)
     options, bounds, screens = problem.options[0], problem.voltage_bounds, network.screens
-    factor, range_fraction = options.monitored_widening if is_wide else 1.0, options.monitored_range_fraction
-    distance, row_distance = factor * options.monitored_distance_pu, factor * options.monitored_eliminated_distance_pu
-    loading, lower, upper = (1 - factor * (1 - options.monitored_loading)) * problem.ampacity_scale, 0.0, -np.inf
+    distance = options.monitored_distance_pu * (options.monitored_widening if is_wide else 1.0)
+    loading, lower, upper = max(1 - distance / CURRENT_LIMIT_SCALE, 0.0) * problem.ampacity_scale, 0.0, -np.inf
     for column in range(bounds.shape[1]):
         lower, upper = select_larger(lower, bounds[0, column] ** 2), select_larger(upper, -(bounds[1, column] ** 2))
     # No limit is near while the squared port voltages, or the eliminated voltages, are in these ranges.
     port_min, port_max = lower + 2 * distance, -upper - 2 * distance
-    row_min, row_max = np.sqrt(lower + 2 * row_distance), np.sqrt(max(-upper - 2 * row_distance, 0.0))
+    row_min, row_max = np.sqrt(port_min), np.sqrt(max(port_max, 0.0))
     port, eliminated, current, count = 0, len(network.voltage_ports), len(network.voltage_scale), 0
     for index in range(len(screens)):
         screen = screens[index]
@@ -245,10 +244,9 @@ def mark_near_limits(arrays: PackedArrays, is_wide: bool) -> int:
             count += _mark_voltage_limits(arrays, port, port + screen.port_count, distance)
         drop = screen.drop_offset + screen.drop_gain * np.sqrt(largest)
         if ((lowest < (row_min + drop) ** 2) | (highest >= max(row_max - drop, 0.0) ** 2)) and screen.eliminated_count:
-            count += _mark_voltage_limits(arrays, eliminated, eliminated + screen.eliminated_count, row_distance)
-        threshold = max(loading - range_fraction * screen.loading_range, 0.0)
-        if screen.loading_offset + screen.loading_gain * np.sqrt(largest) >= threshold:
-            count += _mark_current_limits(arrays, current, current + screen.current_count, threshold)
+            count += _mark_voltage_limits(arrays, eliminated, eliminated + screen.eliminated_count, distance)
+        if screen.loading_offset + screen.loading_gain * np.sqrt(largest) >= loading:
+            count += _mark_current_limits(arrays, current, current + screen.current_count, loading)
         port, eliminated = port + screen.port_count, eliminated + screen.eliminated_count
         current += screen.current_count
     if is_wide:

@@ -31,7 +31,6 @@ from tdopf.solver.feeder.kernels.steps import (
     Weights,
     add_scaled,
     combine_columns,
-    find_largest_magnitude,
     set_boundary,
     write_combination,
 )
@@ -110,11 +109,7 @@ def take_step(arrays: PackedArrays, barrier: float, length: float) -> None:
     write_combination(step, linearization.multipliers, weights)
     add_scaled(iterate.control, length, work.control_step)
     _clip_controls(problem.controls, iterate.control)
-    # A step that deactivates a limit predicts a large negative dual, and balance multipliers to match. Those only
-    # weight the next Hessian, so they may lag.
-    radius = options.multiplier_radius + find_largest_magnitude(iterate.point[MULTIPLIER]) / 2
-    largest = max(find_largest_magnitude(step), radius)
-    add_scaled(iterate.point[MULTIPLIER], min(length, radius / largest), step)
+    add_scaled(iterate.point[MULTIPLIER], length, step)
     if barrier:
         step_crossing_pairs(arrays, length, barrier)
         step_pairs(iterate.slack, iterate.dual, work.steps[SLACK_STEP], work.steps[DUAL_STEP], length, length, barrier)
@@ -158,7 +153,5 @@ def recenter_iterate(arrays: PackedArrays, barrier: float) -> None:
     slack, dual, values = iterate.slack, iterate.dual, linearization.values
     for index in range(len(slack)):
         slack[index] = select_larger(values[index], 0.0)
-    hard_count = INEQUALITIES_PER_CONTROL * len(problem.controls)
-    center_pairs(slack[:hard_count], dual[:hard_count], barrier, problem.options[0].control_dual_per_slack)
-    center_pairs(slack[hard_count:], dual[hard_count:], barrier, problem.options[0].limit_dual_per_slack)
+    center_pairs(slack, dual, barrier, problem.options[0].active_dual_per_slack)
     center_soft_pairs(arrays, barrier)

@@ -58,8 +58,7 @@ def _inherit_pairs(arrays: PackedArrays, saved_count: int) -> None:
             bounded = max(value, -2 * iterate.pricing[REACH, row])
             iterate.slack[row], iterate.dual[row] = solve_soft_pair(bounded, iterate.pricing[SOFTNESS, row], barrier)
         else:
-            is_centered = value > options.smallest_centered_slack
-            iterate.slack[row] = value if is_centered else max(-value, options.smallest_new_slack)
+            iterate.slack[row] = max(abs(value), options.monitored_distance_pu)
             iterate.dual[row] = barrier / iterate.slack[row]
 
 

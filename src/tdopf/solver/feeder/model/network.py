@@ -187,7 +187,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         load_order=layout.sort_by_chunk("load", load_nodes, load_nodes[:, 1] != GROUND),
         der_order=layout.sort_by_chunk("der", der_nodes, der_nodes[:, 1] != GROUND),
     )
-    fill_screens(network, layout.control_mva)
+    fill_screens(network)
     network = compact_current_rows(network)
     devices = tuple(
         Device(stage.device_index, stage.settings, stage.ratios, is_stage_reversed(stage, node_bus))

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, compute_offsets
+from tdopf.model.arrays import ComplexArray, IndexArray, compute_offsets
 from tdopf.solver.feeder.kernels.layout import Network, compute_dot
 from tdopf.solver.feeder.model.rows import VOLTAGE_BOUND_PU
 from tdopf.solver.linalg.compilation import compile_in_place, compile_subroutine
@@ -45,9 +45,8 @@ def _bound_rows(network: Network, port_offsets: IndexArray) -> None:
         screen.eliminated_count += 1
 
 
-def fill_screens(network: Network, control_mva: FloatArray) -> None:
-    """Fill the zeroed ``network.screens``; ``control_mva`` is the controllable power below each cluster."""
-
+def fill_screens(network: Network) -> None:
+    """Fill the zeroed ``network.screens``."""
     screens, clusters, ports = network.screens, network.clusters, network.voltage_ports
     screens["slot"] = clusters["slot"] + 2 * clusters["carried_count"]
     count = screens["conductor_count"] = clusters["conductor_count"] - clusters["carried_count"]
@@ -57,4 +56,3 @@ def fill_screens(network: Network, control_mva: FloatArray) -> None:
     is_regular &= np.diff(ports["slot"], prepend=-1) > 0
     screens["is_regular"] = (port_count == count) & (np.bincount(port_cluster, is_regular, len(clusters)) == count)
     _bound_rows(network, compute_offsets(port_count))
-    screens["loading_range"] = screens["loading_gain"] * control_mva
