@@ -52,11 +52,10 @@ def minimize_violations(
         refinement_count += is_valid or refinement_count > 0
         if is_valid and (_is_resolved(iterate, certificate) or refinement_count > options.stall_limit):
             return certificate
-        # Once the limits hold, a proximal term stops the controls, so that the remaining steps only restore balance.
-        residuals = iterate.residuals
-        is_only_unbalanced = residuals.violation <= options.feasibility_tolerance < residuals.largest_primal
-        final_weight = adapt_final_weight(final_weight, is_only_unbalanced, options)
-        imbalance = softness * compute_max_norm(iterate.master.y)
+        # Once no penalty remains, a proximal term stops the controls, so that the steps only remove the residuals.
+        residuals, imbalance = iterate.residuals, softness * compute_max_norm(iterate.master.y)
+        is_unpenalized = max(residuals.violation, imbalance) <= options.feasibility_tolerance
+        final_weight = adapt_final_weight(final_weight, is_unpenalized, options)
         softness = compute_softness(softness, imbalance, PRICE_SCALE, iterate.barrier, options)
         iterate.set_master_softness(softness)
     raise ConvergenceError(
