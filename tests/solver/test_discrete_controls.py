@@ -158,7 +158,7 @@ def test_trial_does_not_stop_while_its_boundary_voltage_is_displaced(grid):
     pool.solve_grid()
     subproblem = pool.solvers[0]._load_state()
     for voltage in (1.0, 1.0002):
-        assert minimize_trial_cost(subproblem.arrays, (voltage, 1e9, 0.0, 0.0), np.inf, 0.0)
+        assert minimize_trial_cost(subproblem.arrays, (voltage, 1e9, 0.0, 0.0), np.inf, np.inf)
         assert subproblem.scalars["voltage"] == pytest.approx(voltage, abs=1e-5)
 
 

@@ -22,15 +22,9 @@ def find_feasible_steps(
     outward. Limits join it as its solutions violate them.
     """
     steps, is_included = np.zeros(gain.shape[1], np.int64), np.zeros(len(slack), bool)
-    for _ in range(options.repair_round_limit):
-        values = slack + gain @ steps
-        worst = np.argsort(values, kind="stable")[: options.repair_rows_per_round]
-        if values[worst[0]] >= min(values[is_included].min(initial=np.inf), sufficient_margin):
-            break
-        is_included[worst] = True
-        steps = _search_beam(
-            slack[is_included], gain[is_included], bounds, sufficient_margin, options.repair_beam_width
-        )
+    while (values := slack + gain @ steps).min() < values[is_included].min(initial=sufficient_margin):
+        is_included[np.argsort(values, kind="stable")[: options.repair_rows_per_round]] = True
+        steps = _search_beam(slack[is_included], gain[is_included], bounds, sufficient_margin, options.beam_width)
     return steps
 
 

@@ -25,38 +25,33 @@ def compute_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost) -> float
 
 
 @compile_subroutine
-def _is_balanced(arrays: PackedArrays, primal_tolerance: float) -> bool:
+def _is_balanced(arrays: PackedArrays) -> bool:
     """Return whether the power flow is solved, and the duals have grown to match any violation's penalty."""
-    scalars, tolerance = get_scalars(arrays), get_options(arrays).trial_primal_tolerance
+    scalars, tolerance = get_scalars(arrays), get_options(arrays).trial_tolerance_pu
     penalized_violation = scalars.softness * find_largest_magnitude(unpack_arrays(arrays)[2].dual)
     unpenalized_violation = scalars.violation - _PENALTY_TOLERANCE * penalized_violation
-    return scalars.primal_residual <= primal_tolerance and unpenalized_violation <= tolerance
+    return scalars.primal_residual <= tolerance and unpenalized_violation <= tolerance
 
 
 @compile_in_place
-def minimize_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost, cutoff: float, settled_change: float) -> bool:
-    """Iterate until the cost converges, or stays above ``cutoff``; return whether it has converged."""
+def minimize_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost, cutoff: float, cost_tolerance: float) -> bool:
+    """Iterate until the cost converges, or two consecutive steps end above ``cutoff``; return whether it converged."""
     scalars, options, by_voltage = get_scalars(arrays), get_options(arrays), get_response(arrays)[0]
-    (relaxed_voltage, penalty, smallest, largest), cost, excess_count = voltage_cost, math.inf, 0
+    (relaxed_voltage, penalty, smallest, largest), cost, is_losing = voltage_cost, math.inf, False
     linearize_iterate(arrays)
     for step_count in range(int(options.trial_step_limit)):
         curvature = max(by_voltage[BY_VOLTAGE], 0.0)
         gradient = by_voltage[-1] + by_voltage[NEWTON] - curvature * (scalars.voltage - relaxed_voltage)
         voltage = relaxed_voltage - (gradient - min(max(gradient, smallest), largest)) / (penalty + curvature)
-        length, decrease = compute_step(arrays, options.trial_barrier, voltage, 0j, 1.0)
+        length, _ = compute_step(arrays, options.rounding_barrier, voltage, 0j, 1.0)
         previous_cost, cost = cost, compute_trial_cost(arrays, voltage_cost)
-        is_settled = abs(cost - previous_cost) < settled_change
-        tolerance = options.trial_settled_tolerance if is_settled else options.trial_primal_tolerance
-        is_step_small = length == 1 and (is_settled or decrease <= options.trial_largest_decrease)
-        is_voltage_settled = abs(scalars.voltage_step) <= options.trial_voltage_tolerance_pu
-        if is_step_small and is_voltage_settled and _is_balanced(arrays, tolerance):
+        is_step_small = length == 1 and abs(scalars.voltage_step) <= options.trial_tolerance_pu
+        if is_step_small and abs(cost - previous_cost) < cost_tolerance and _is_balanced(arrays):
             return True
-        is_losing = cost - options.abandonment_error_fraction * scalars.stationarity_error > cutoff
-        excess_count = excess_count + 1 if step_count and is_losing else 0
-        if excess_count == options.abandonment_step_count:
+        uncertainty = options.abandonment_error_fraction * scalars.stationarity_error
+        was_losing, is_losing = is_losing, step_count > 0 and cost - uncertainty > cutoff
+        if was_losing and is_losing:
             return False
-        if 2 * step_count >= options.trial_step_limit:  # A growing proximal term ends a cycle across a load's edge.
-            scalars.regularization_floor = options.trial_proximal_growth * scalars.regularization
-        take_step(arrays, options.trial_barrier, length)
+        take_step(arrays, options.rounding_barrier, length)
         linearize_iterate(arrays)
-    return _is_balanced(arrays, options.trial_settled_tolerance)
+    return _is_balanced(arrays)
