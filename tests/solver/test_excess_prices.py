@@ -122,7 +122,7 @@ def test_checkpoint_restores_the_bands_and_the_emergency_limits(tmp_path):
     solve_two_stage(grid.header.transmission, [feeder.name], [2], RestoringPool([create_solver()]))
 
 
-@pytest.mark.parametrize("seed", [1, 8])
+@pytest.mark.parametrize("seed", [1, 8, 311])
 def test_result_is_the_optimum_of_the_priced_problem(tmp_path, seed):
     comparison = compare_degraded_with_oracle(tmp_path, seed)
     assert comparison.violation_count > 0

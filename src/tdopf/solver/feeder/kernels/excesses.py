@@ -137,7 +137,7 @@ def _compute_excess_norm(arrays: PackedArrays, group: Record) -> float:
 def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: int) -> float:
     """Return the next band, before rounding. It changes only as far as both the duals and the values justify."""
     options, band = unpack_arrays(arrays)[1].options[0], group.band
-    tolerance = 2 * (options.band_hysteresis if barrier < options.band_hysteresis_barrier else 1.0)
+    tolerance = 2 * (options.band_hysteresis if barrier < options.rounding_barrier else 1.0)
     price = _compute_relative_price(arrays, group)
     ratio = _compute_ideal_band(group, band * price) / band if band else price / options.holding_price_factor
     is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / 2
