@@ -43,7 +43,9 @@ of groups.
 On one busy machine with 0, 4 and 16 added groups, a read of 20 kB took a median of 1.2, 2.6 and 4.9 ms, and a whole result's
 960 blobs 0.24, 0.30 and 0.27 s. With hundreds of storage nodes, a gateway should cache locations; it does not.
 
-## What stays in the primary group
+## What stayed in the primary group
+
+[A later decision](symmetric-storage-groups.md) removed this distinction.
 
 Everything that the next case reads: models, forecasts, the last result's tables and the marks. An added group can
 therefore fail without stopping a publication. The primary group cannot, but it shares its hosts with etcd, whose majority

@@ -18,9 +18,8 @@ from tdopf.cluster.storage.digest import (
     verify_chunks,
 )
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
-from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.marks import MarkStore, count_required_peers
 from tdopf.cluster.storage.messages import get_bucket
-from tdopf.cluster.storage.repair import count_required_peers
 
 DATA = random.Random(0).randbytes(3 * CHUNK_BYTES + 100)
 REF = compute_blob_ref(DATA)
