@@ -1,41 +1,68 @@
-"""How far a feeder's own voltage shifts from the master's, for a response that is given."""
+"""Where a feeder's own boundary values rest, for a response that is given."""
 
 import pytest
 
 from tdopf.model.minimal import build_minimal_feeder
-from tdopf.solver.feeder.barrier_problem import _compute_boundary_step, predict_boundary
-from tdopf.solver.feeder.kernels.context import get_response, get_scalars
-from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE
+from tdopf.solver.feeder.coupling import Boundary, compute_boundary_step
+from tdopf.solver.feeder.kernels.layout import BY_MARGINAL_Q, BY_VOLTAGE
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.options import DEFAULT_OPTIONS
 
-SIZE_MVA, GRADIENT = 3.0, 160.0
+SIZE_MVA = 3.0
+INVERSE_PENALTY = DEFAULT_OPTIONS.voltage_inverse_penalty / SIZE_MVA
+BOUNDARY = Boundary(
+    voltage=0.97,
+    power=0j,
+    marginal=0j,
+    gradient=160.0,
+    largest_gradient=1000.0,
+    voltage_step=3e-4,
+    marginal_step=0j,
+    network_compliance=1e-6,
+)
 
 
 @compile_in_place
-def simulate_step(arrays, gradient_jump):
-    by_voltage, scalars = get_response(arrays)[0], get_scalars(arrays)
-    by_voltage[BY_VOLTAGE], by_voltage[-1], scalars.voltage, scalars.marginal_p = 150.0, GRADIENT, 0.9697, 30.0
-    boundary = predict_boundary(arrays, 1.0, 0.97, 0j)
-    by_voltage[-1], scalars.voltage = GRADIENT + gradient_jump, 0.97
-    return _compute_boundary_step(arrays, boundary)[0]
+def call_coupling(arrays, boundary):
+    return compute_boundary_step(arrays, boundary)
 
 
-def compute_shift(gradient_jump):
-    """Return the shift of a feeder whose gradient after a step differs from its prediction."""
+def solve_coupling(boundary, gradient_error, curvature=0.0, q_slope=0.0, q_error=0.0):
+    """Return the voltage's shift and the marginal step of a feeder that is at the master's voltage."""
     formulation = Formulation(feeder := build_minimal_feeder())
     formulation.size_mva = SIZE_MVA
     subproblem = Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0), 1.0)
-    return simulate_step(subproblem.arrays, gradient_jump)
+    (by_voltage, _, q), subproblem.scalars["voltage"] = subproblem.work.response[:3], boundary.voltage
+    by_voltage[[BY_VOLTAGE, BY_MARGINAL_Q, -1]] = curvature, q_slope, boundary.gradient + gradient_error
+    q[[BY_VOLTAGE, BY_MARGINAL_Q, -1]] = q_slope, -0.1, q_error
+    voltage, marginal_step = call_coupling(subproblem.arrays, boundary)
+    return voltage - boundary.voltage, marginal_step
 
 
-@pytest.mark.parametrize("gradient_jump", [-11.0, -GRADIENT])
-def test_gradient_that_shrinks_shifts_no_voltage(gradient_jump):
-    """At a concave kink, a shift would cross it again, and the feeder would alternate between its sides for good."""
-    assert compute_shift(gradient_jump) == 0
+@pytest.mark.parametrize(("network_compliance", "gradient_error"), [(1e-8, 500.0), (1e-8, -500.0), (1e-3, 0.2)])
+def test_voltage_minimizes_the_cost_of_feeder_and_network(network_compliance, gradient_error):
+    shift, _ = solve_coupling(BOUNDARY._replace(network_compliance=network_compliance), gradient_error, curvature=150.0)
+    assert shift == pytest.approx(-gradient_error / (150.0 + 1 / network_compliance))
 
 
-def test_crossed_limit_shifts_the_voltage_back():
-    assert compute_shift(1e3) == pytest.approx(-1e3 * DEFAULT_OPTIONS.voltage_inverse_penalty / SIZE_MVA, rel=0.01)
+def test_stiff_network_yields_beyond_the_largest_gradient():
+    shift, _ = solve_coupling(BOUNDARY, 1e4)
+    assert shift == pytest.approx(-840 * 1e-6 - (1e4 - 840) * INVERSE_PENALTY)
+
+
+@pytest.mark.parametrize(
+    ("gradient_error", "expected_shift"), [(5.0, -3e-4 - 4.7 * INVERSE_PENALTY), (-5.0, 5 * INVERSE_PENALTY)]
+)
+def test_large_compliance_applies_only_within_the_step(gradient_error, expected_shift):
+    shift, _ = solve_coupling(BOUNDARY._replace(network_compliance=1e-3), gradient_error)
+    assert shift == pytest.approx(expected_shift)
+
+
+def test_voltage_and_marginal_value_satisfy_both_couplings():
+    """At a limit near the source, Q follows the voltage closely, so each coupling disturbs the other."""
+    shift, step = solve_coupling(BOUNDARY._replace(marginal_step=5j), 0.0, curvature=1e6, q_slope=1e3, q_error=-0.2)
+    assert -5 < step.imag < 0
+    assert -0.2 + 1e3 * shift - 0.1 * step.imag == pytest.approx(0.0, abs=1e-9)
+    assert shift == pytest.approx(-BOUNDARY.network_compliance * (1e6 * shift + 1e3 * step.imag))

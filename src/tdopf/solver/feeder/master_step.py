@@ -1,7 +1,8 @@
 """A feeder's response to a step of the master."""
 
 from tdopf.model.arrays import FloatArray
-from tdopf.solver.feeder.barrier_problem import predict_boundary, solve_barrier_problem
+from tdopf.solver.feeder.barrier_problem import solve_barrier_problem
+from tdopf.solver.feeder.coupling import predict_boundary
 from tdopf.solver.feeder.kernels.context import get_scalars
 from tdopf.solver.feeder.kernels.excesses import Revision
 from tdopf.solver.feeder.kernels.linearization import linearize_iterate
@@ -20,9 +21,12 @@ def follow_master(arrays: PackedArrays, barrier: float, parameters: FloatArray, 
     ``parameters`` has the fields of ``AdvanceParameters``, and ``request`` the columns of ``Request``.
     """
     _, master_length, final_weight, overshoot, step_limit = parameters
-    step_voltage, marginal_p_step, marginal_q_step, voltage, p, q = request
+    step_voltage, marginal_p_step, marginal_q_step, voltage, p, q, network_compliance = request
     length, _ = compute_step(arrays, barrier, step_voltage, complex(marginal_p_step, marginal_q_step), overshoot)
-    scalars, boundary = get_scalars(arrays), predict_boundary(arrays, master_length, voltage, complex(p, q))
+    scalars, boundary = (
+        get_scalars(arrays),
+        predict_boundary(arrays, master_length, voltage, complex(p, q), network_compliance),
+    )
     scalars.regularization_floor = max(scalars.regularization_floor, final_weight)
     if scalars.softness:
         update_softness(arrays, barrier)

@@ -15,6 +15,8 @@ from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint
 
+_SMALLEST_COMPLIANCE = 1e-30  # Rounding can make that of a pinned voltage negative.
+
 
 class Attachment:
     """Which bus each feeder is attached to."""
@@ -85,6 +87,12 @@ class FeederModels:
         power += replies[:, Reply.ANCHOR_P : Reply.ANCHOR_Q + 1]
         power += (barrier - self.barrier) * replies[:, Reply.ANCHOR_P_BY_BARRIER : Reply.ANCHOR_Q_BY_BARRIER + 1]
         return power + self._slope * (voltage - replies[:, Reply.ANCHOR_V])[:, None]
+
+    def compute_network_compliance(self, voltage_compliance: FloatArray) -> FloatArray:
+        """Return, for each feeder, its bus's ``voltage_compliance`` without the feeder's own curvature."""
+        total = np.maximum(voltage_compliance[self.attachment.bus_index], _SMALLEST_COMPLIANCE)
+        # The network's share of the curvature is lost to rounding beside that of an active limit.
+        return total / np.maximum(1 - total * self.replies[:, Reply.CURVATURE], np.finfo(float).eps)
 
     def compute_voltage_residuals(self, point: MasterPoint) -> FloatArray:
         """Return the stationarity residual in the voltage of each bus with a feeder, and 0 for any other bus."""

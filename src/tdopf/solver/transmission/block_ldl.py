@@ -109,6 +109,16 @@ class BlockLDL:
         """Return the inverse of each ``S[k, k]``, in the order of elimination."""
         return self._factor.transform.mT @ self._factor.inverse @ self._factor.transform
 
+    def compute_inverse_diagonal(self, component: int) -> FloatArray:
+        """Return the inverse's diagonal entry for ``component`` of each vertex. This overwrites the factors."""
+        row_length = int(np.diff(self._pattern.row_start).max())
+        scratch = allocate_blocks(PARTITION_COUNT * row_length).reshape(PARTITION_COUNT, row_length, 4, 4)
+        _invert_rows(self._arrays, scratch[0], self._separator.start, self._separator.stop)
+        self._runner.run_tasks(_invert_partition, self._arrays, scratch)
+        entries = np.empty(len(self.diagonal))
+        entries[self._pattern.order] = self._factor.inverse[:, component, component]
+        return entries
+
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
         arguments, solution = (self._pattern, self._factor, self._work), np.empty(right_hand_side.shape)
@@ -289,3 +299,40 @@ def _solve_separator(
 def _solve_partition(task: int, pattern: FactorPattern, factor: Factor, work: FloatArray, solution: FloatArray) -> None:
     start, stop = pattern.partition_start[task] + 0, pattern.partition_start[task + 1] + 0
     _substitute_backward(pattern, factor, work, solution, start, stop)
+
+
+@compile_in_place
+def _invert_rows(arrays: _Factorization, scratch: FloatArray, start: int, stop: int) -> None:
+    """Overwrite ``upper`` and ``inverse`` with the same blocks of the matrix's inverse, by Takahashi's recurrence.
+
+    The rows' ancestors must be inverted already. ``scratch`` holds the blocks of one row.
+    """
+    pattern, (upper, transform, inverse) = arrays.pattern, arrays.factor
+    for position in range(stop - 1, start - 1, -1):
+        row = mark_nonnegative(position)
+        first, end = pattern.row_start[row], pattern.row_start[row + 1]
+        scaling = multiply_blocks(transpose_block(get_block(transform, row)), get_block(inverse, row))
+        for block in range(first, end):
+            keep_loop_rolled()
+            set_block(scratch, block - first, multiply_blocks(scaling, get_block(upper, block)))
+            set_block(upper, block, get_block(_ZERO_BLOCK, 0))
+        diagonal = multiply_blocks(scaling, get_block(transform, row))
+        for block in range(first, end):
+            column, multiplier = pattern.block_column[block], get_block(scratch, block - first)
+            total = subtract_product(get_block(upper, block), multiplier, inverse, column)
+            source = np.uint64(pattern.row_start[column])
+            for later in range(np.uint32(block + 1), end):
+                while pattern.block_column[source] < pattern.block_column[later]:
+                    source += np.uint64(1)
+                set_block(upper, later, subtract_product(get_block(upper, later), multiplier, upper, source))
+                transposed = transpose_block(get_block(upper, source))
+                total = total - multiply_blocks(get_block(scratch, later - first), transposed)
+            set_block(upper, block, total)
+            diagonal = diagonal - multiply_blocks(multiplier, transpose_block(total))
+        set_block(inverse, row, diagonal)
+
+
+@compile_tasks
+def _invert_partition(task: int, arrays: _Factorization, scratch: FloatArray) -> None:
+    starts = arrays.pattern.partition_start
+    _invert_rows(arrays, scratch[task], starts[task] + 0, starts[task + 1] + 0)

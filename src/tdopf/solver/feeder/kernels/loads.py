@@ -7,7 +7,9 @@ count regions (1 below ``vmin``, 2 in the band, 3 above ``vmax``):
   of an augmented Lagrangian, which drives the distance to the edge to zero.
 - SIDE selects the formula for the value. It is fractional where neither side of a jump is consistent, and is constant
   during a Newton step, because a jump's slope would dominate the feeder's gradient.
-- WIDTH is that augmented Lagrangian's inverse penalty, about the size of the last step; zero off the edges.
+- WIDTH is that augmented Lagrangian's inverse penalty, about the size of the last step. Once the port has left the
+  edge, WIDTH grows and then becomes zero. If its curvature vanished at once, neighbouring ports would leave and rejoin
+  their edges in a cycle.
 - SIDE_STEP is the last change of SIDE at a jump, before clipping; zero if there was none since the last recentring.
   Each reversal halves it, so SIDE bisects until the port rests within the release check's distance of the edge.
 """
@@ -176,20 +178,25 @@ def _evaluate_near_edge(
     if abs(distance) < problem.options[0].edge_range_pu and u > vlow:
         fraction = previous[BLEND] - below + distance / (previous[WIDTH] or step_size)
         is_lifted = lifts_jumps and side == below and not 0 < abs(side_step) <= 1
-        if 0 < fraction < 1 or is_lifted:
+        fading_width = problem.options[0].proximal_decay * max(previous[WIDTH], abs(distance))
+        is_fading = previous[WIDTH] > 0 and fading_width < problem.options[0].edge_width_range_pu[1]
+        if 0 < fraction < 1 or is_lifted or is_fading:
             jump, kink = _compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)
             port = read_port(network.load_ports, index)
             voltage = get_port_value(iterate.point, VOLTAGE, port)
             multiplier = get_port_value(iterate.point, MULTIPLIER, port)
+            is_convex = compute_dot(multiplier, kink * voltage) > 0  # In the Lagrangian; else no minimum lies on it.
             if is_lifted and jump.real < jump.imag:
                 power += jump
-            # A minimum lies on a kink only if the kink is convex in the Lagrangian.
-            elif 0 < fraction < 1 and compute_dot(multiplier, kink * voltage) > 0:
+            elif 0 < fraction < 1 and is_convex:
                 blend, width = below + fraction, max(step_size, 2 * abs(distance))
                 weight = blend + distance / width - side
                 slope += scale_complex(weight, kink)
                 curvature += scale_complex(1 / width, kink)
                 kink_error = abs(compute_dot(multiplier, kink * voltage) * distance)
+            elif is_fading and is_convex:
+                width = fading_width
+                curvature += scale_complex(1 / width, kink)
     present[BLEND], present[SIDE], present[WIDTH], present[SIDE_STEP] = blend, side, width, side_step
     return power, slope, curvature, jump_distance, kink_error
 
