@@ -18,11 +18,11 @@ from tdopf.model.arrays import FloatArray
 from tdopf.results import lifecycle
 from tdopf.solver.feeder.kernels.layout import CHANGE, DUAL_STEP, INEQUALITIES_PER_CONTROL, SLACK_STEP, unpack_arrays
 from tdopf.solver.feeder.kernels.newton import compute_step, predict_response
-from tdopf.solver.feeder.kernels.steps import find_largest_magnitude
 from tdopf.solver.feeder.reply import write_reply
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import FeederCommand, Operation
 from tdopf.solver.linalg.compilation import compile_in_place
+from tdopf.solver.linalg.norms import find_largest_magnitude
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import accumulate_sum
 from tdopf.solver.protocol import Action, AdvanceParameters, Reply, Request

@@ -3,7 +3,7 @@ import pytest
 from numba import njit
 
 from tdopf.solver.feeder.kernels.inequalities import _sum_logarithms
-from tdopf.solver.feeder.kernels.steps import find_largest_magnitude
+from tdopf.solver.linalg.norms import find_largest_magnitude
 from tdopf.solver.linalg.primitives import add_complex, get_complex, multiply_complex, scale_complex, set_complex
 
 

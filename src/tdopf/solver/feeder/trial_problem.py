@@ -6,8 +6,8 @@ from tdopf.solver.feeder.kernels.context import get_options, get_response, get_s
 from tdopf.solver.feeder.kernels.layout import BY_VOLTAGE, NEWTON, unpack_arrays
 from tdopf.solver.feeder.kernels.linearization import linearize_iterate
 from tdopf.solver.feeder.kernels.newton import compute_step, take_step
-from tdopf.solver.feeder.kernels.steps import find_largest_magnitude
 from tdopf.solver.linalg.compilation import compile_in_place, compile_subroutine
+from tdopf.solver.linalg.norms import find_largest_magnitude
 from tdopf.solver.linalg.packing import PackedArrays
 
 # The relaxed boundary voltage, the penalty of a change from it, and the smallest and largest voltage gradient that the

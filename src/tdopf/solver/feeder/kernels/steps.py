@@ -25,7 +25,6 @@ from tdopf.solver.linalg.primitives import (
     mark_nonnegative,
     multiply_complex,
     prefetch_element,
-    select_larger,
     set_complex,
     subtract_product,
 )
@@ -137,11 +136,3 @@ def set_boundary(arrays: PackedArrays, voltage: float, marginal: complex) -> Non
             factor = get_coefficient(transfer, get_ratio_change(arrays, cluster))
             value = multiply_complex(factor, get_complex(point, upstream_slot + transfer.upstream))
             add_complex(point, cluster.slot + transfer.own, value)
-
-
-@compile_in_place
-def find_largest_magnitude(values: FloatArray) -> float:
-    largest = 0.0
-    for index in range(len(values)):
-        largest = select_larger(largest, abs(values[index]))
-    return largest
