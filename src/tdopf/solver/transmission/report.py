@@ -52,9 +52,11 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     problem, model = point.problem, point.problem.formulation
     # The multipliers give the violations without the residuals that the next Newton step would remove.
     balance = point.softness.balance * point.iterate.y
-    excess = np.minimum(-point.inequality, point.softness.limits * point.iterate.z)
+    excess = np.maximum(point.softness.limits * point.iterate.z - point.iterate.s, 0.0)
     angle_excess = excess[model.angle_start : model.flow_start]
     flow_excess = (np.sqrt(1 + excess[model.flow_start :]) - 1) / np.sqrt(model.flow_weight)
+    # The penalty is on the relative excess, which hides a small branch. This is the imbalance with the same price.
+    flow_amounts = 2 * excess[model.flow_start :] * np.sqrt(model.flow_weight)
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
@@ -62,7 +64,7 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     for values, amounts, create_row in (
         (balance.ravel(), abs(balance).ravel(), _create_balance_row),
         (angle_excess, angle_excess, _create_angle_row),
-        (flow_excess, flow_excess, _create_flow_row),
+        (flow_excess, flow_amounts, _create_flow_row),
     ):
         threshold = max(tolerance, problem.options.significant_error_fraction * amounts.max(initial=0.0))
         indices = np.argsort(-amounts, kind="stable")[: np.count_nonzero(amounts > threshold)]
