@@ -15,7 +15,9 @@ from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
 from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.errors import InputError
+from tdopf.model.forecast import create_empty_forecast
 from tdopf.solver.interface import InfeasibleError
+from tdopf.solver.master.diagnosis import is_feasible
 from tdopf.solver.options import DEFAULT_OPTIONS
 from testbed.discrete_controls import enable_discrete_controls
 from testbed.grids import FEEDER_FIXTURES, write_grid_directory
@@ -174,6 +176,43 @@ def test_transmission_limits_are_never_exceeded(tmp_path, defect):
     write_infeasible_grid(tmp_path, defect)
     with pytest.raises(InfeasibleError, match="deficit"):
         solve_grid(set_limits(read_grid_directory(tmp_path, process_count=1)), None, process_count=1)
+
+
+def create_congested_grid(directory, rating_mva, load_kw):
+    """Return a constant impedance of ``load_kw`` at 1 pu behind a branch, which only a lower voltage can relieve."""
+    (directory / "feeder.dss").write_text(f"""
+        New Circuit.c basekv=12.47 bus1=head MVAsc3=1e5 MVAsc1=1e5
+        New Line.l bus1=head bus2=end r1=0.1 x1=0.1 r0=0.1 x0=0.1 c1=0 c0=0 length=1 normamps=1
+        New Load.end bus1=end kV=12.47 kW={load_kw} kvar=0 model=2
+        Set VoltageBases=[12.47]
+        CalcVoltageBases
+    """)
+    (directory / "transmission.m").write_text(f"""function mpc = congested
+        mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 138 1 1.1 0.7; 2 1 10 0 0 0 1 1 0 138 1 1.1 0.7];
+        mpc.gen = [1 0 0 100 -100 1 100 1 100 0];
+        mpc.branch = [1 2 0 0.01 0 {rating_mva} 0 0 0 0 1 -60 60];
+        mpc.gencost = [2 0 0 3 0 30 0];
+    """)
+    write_grid_directory(directory, "transmission.m", [{"feeder": "f", "bus": 2, "model": "feeder.dss"}])
+    return set_limits(read_grid_directory(directory, process_count=1), EmergencyLimits(0.9, 1.1, 1.25))
+
+
+def test_branch_that_needs_a_feeder_beyond_its_emergency_limits_at_a_diverging_price_is_the_cause(tmp_path):
+    with pytest.raises(InfeasibleError, match=r"branch\.1") as failure:
+        solve_grid(create_congested_grid(tmp_path, 10 + 0.3 * 0.8**2, 300), None, process_count=1)
+    assert failure.value.violations.keys() == {""}
+
+
+def test_emergency_limit_that_a_feeder_exceeds_by_itself_gives_no_verdict(tmp_path):
+    grid = create_congested_grid(tmp_path, 10 + 0.3 * 0.92**2, 300)
+    header = grid.header
+    with LocalSolver(grid, process_count=1) as pool:
+        pool.call_shards("begin_case", create_empty_forecast(header).feeders)
+        assert is_feasible(header.transmission, header.feeder_names, header.feeder_bus_numbers, pool, DEFAULT_OPTIONS)
+    uncongested = create_congested_grid(tmp_path, 11, 300)
+    assert read_summary(solve_and_verify(uncongested, None))["emergency_feeder_count"] == 1
 
 
 def test_verification_refuses_an_excess_that_is_not_stated_exactly(overloaded_case):

@@ -3,6 +3,7 @@
 import itertools
 import json
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -12,7 +13,6 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast, pack_overrides
-from tdopf.solver.feeder.excess_pricing import remove_limits
 from tdopf.solver.feeder.trial_problem import minimize_trial_cost
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
@@ -154,7 +154,8 @@ def test_trial_does_not_stop_while_its_boundary_voltage_is_displaced(grid):
     """The penalty of that displacement would make holding look dearer than a move."""
     grid = select_feeder(grid, "regulators")
     pool = RecordingPool(grid)
-    pool.solvers[0].begin_case(remove_limits(grid.feeders[0].conditions), None)
+    unlimited = replace(grid.feeders[0].conditions, voltage_min_pu=0.0, voltage_max_pu=100.0, ampacity_scale=np.inf)
+    pool.solvers[0].begin_case(unlimited, None)
     pool.solve_grid()
     subproblem = pool.solvers[0]._load_state()
     for voltage in (1.0, 1.0002):

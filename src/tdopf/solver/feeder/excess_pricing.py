@@ -1,7 +1,5 @@
 """A feeder's voltage and current limits as a cost, in a grid with emergency limits; see kernels/excesses.py."""
 
-import math
-from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,23 +13,10 @@ from tdopf.model.emergency_limits import (
     EmergencyLimits,
     compute_voltage_discount,
 )
-from tdopf.model.grid import FeederConditions
 from tdopf.solver.feeder.kernels.excesses import GROUP, GROUP_COUNT
 from tdopf.solver.feeder.kernels.layout import Problem, RecordArray
 from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.model.formulation import Formulation
-
-
-def remove_limits(conditions: FeederConditions) -> FeederConditions:
-    """Return ``conditions`` with voltage and current limits that no power flow reaches."""
-    return replace(
-        conditions,
-        voltage_min_pu=0.0,
-        voltage_max_pu=100.0,
-        port_voltage_limits_pu=None,
-        voltage_margin_pu=0.0,
-        ampacity_scale=math.inf,
-    )
 
 
 class ExcessPricing(NamedTuple):

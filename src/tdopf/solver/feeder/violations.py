@@ -8,6 +8,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray, IntegerArray, encode_names
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.model.conditions import get_device_names
+from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.grid import FeederConditions
 from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps
 from tdopf.model.violations import ViolatedLimits
@@ -104,6 +105,24 @@ def _list_currents(
         loading * bound,
         bound,
         np.full(len(names), b"A"),
+    )
+
+
+def apply_emergency_limits(
+    formulation: Formulation, conditions: FeederConditions, limits: EmergencyLimits
+) -> FeederConditions:
+    """Return ``conditions`` with the emergency limits, widened to admit the power flow at 1 pu and central controls."""
+    reference = Subproblem(formulation, formulation.build_problem(conditions, 0.0), 0.0)
+    reference.start_cold(1.0, 0j, formulation.options.cold_barrier)
+    (voltages, loadings), (low, high) = measure_limits(formulation, reference), reference.problem.voltage_bounds
+    rating_scale = max(limits.rating_scale, (1 + _CURRENT_MARGIN) * loadings.max(initial=0.0))
+    return replace(
+        conditions,
+        voltage_min_pu=min(limits.voltage_min_pu, low.min(), voltages.min() - _VOLTAGE_MARGIN_PU),
+        voltage_max_pu=max(limits.voltage_max_pu, high.max(), voltages.max() + _VOLTAGE_MARGIN_PU),
+        port_voltage_limits_pu=None,
+        voltage_margin_pu=0.0,
+        ampacity_scale=rating_scale * conditions.ampacity_scale,
     )
 
 

@@ -25,7 +25,7 @@ class Certificate(NamedTuple):
     gap: float  # The sum of slacks times multipliers.
     barrier_penalty: float  # The part of the gap outside the violated feeders: the barrier can cause no larger penalty.
     error: float  # What the residuals of stationarity, of the balances and of the coupling could remove.
-    # What further losses of 1 pu at each bus with a negative price would remove. Losses are convex in the flows, so if
+    # What further losses of 1 pu at every bus would remove. Losses are convex in the flows, so if
     # this exceeds the penalty, the first-order evidence says nothing about a distant dispatch.
     loss_gain: float = 0.0
 
@@ -34,7 +34,8 @@ class Certificate(NamedTuple):
         return self.master_penalty + float(self.feeder_penalties.sum())
 
     def is_valid(self, margin: float) -> bool:
-        return self.penalty > margin * (self.gap + self.error)
+        """``margin`` multiplies the error, which is only an estimate."""
+        return self.penalty > self.gap + margin * self.error
 
 
 def build_certificate(iterate: CoupledIterate) -> Certificate:
@@ -69,5 +70,5 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
         gap=master_gap + float(feeder_gaps.sum()),
         barrier_penalty=master_gap + float(feeder_gaps[replies[:, Reply.DER_COST] == 0].sum()),
         error=float(stationarity.sum() + abs(master.y * point.balance).sum() + feeder_errors.sum() / base_mva),
-        loss_gain=float(np.maximum(-master.y, 0.0).sum()),
+        loss_gain=-float(master.y.sum()),
     )

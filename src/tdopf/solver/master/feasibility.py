@@ -70,7 +70,7 @@ def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:
     mismatch = iterate.master.voltage[bus_index] - iterate.replies[:, Reply.ANCHOR_V]
     is_violated = certificate.feeder_violations > options.feasibility_tolerance
     return (
-        certificate.is_valid(1 / options.significant_error_fraction)
+        certificate.gap + certificate.error < options.significant_error_fraction * certificate.penalty
         and compute_max_norm(mismatch[np.isin(bus_index, bus_index[is_violated])]) <= options.feasibility_tolerance
         and bool((certificate.feeder_penalties[is_violated] > certificate.barrier_penalty).all())
     )
