@@ -1,11 +1,13 @@
 """The master's warm start: its stored form, and the barrier from which it continues."""
 
 import zlib
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
 from tdopf.solver.master.coupled import CoupledIterate, ObjectiveWeights
+from tdopf.solver.protocol import DevicePolicy
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterProblem, compute_nominal_ranges
 from tdopf.solver.transmission.start import export_iterate, import_iterate
@@ -34,6 +36,18 @@ def decode_warm_start(problem: MasterProblem, warm_start: bytes) -> MasterIterat
         return None
     ratio = problem.cost_scale / stored[2]
     return replace(warm, y=ratio * warm.y, z=ratio * warm.z)
+
+
+def start_feasible(
+    iterate: CoupledIterate, point: MasterIterate, weights: ObjectiveWeights, policies: Sequence[DevicePolicy]
+) -> None:
+    """Start at the diagnosis's feasible ``point``. A cold run can instead end in a local minimum of the violation.
+
+    That point has no costs, so it is central at any barrier if its multipliers are scaled in proportion.
+    """
+    barrier = iterate.options.warm_barrier_range[1]
+    ratio = barrier / float(np.median(point.s * point.z))
+    iterate.start(barrier, replace(point, y=ratio * point.y, z=barrier / point.s), weights, policies)
 
 
 def start_warm(iterate: CoupledIterate, warm: MasterIterate, cost_weight: float) -> bool:
