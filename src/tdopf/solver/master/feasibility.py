@@ -34,6 +34,8 @@ def minimize_violations(
     options = replace(
         iterate.options,
         rejection_limit=0,
+        # Limits are soft, so a feeder that rests on one must not stop the bus voltage that its neighbour needs.
+        smallest_window_distance_pu=iterate.options.gross_violation,
         feeder_radius_factor=math.inf,
         barrier_growth=0.0,
     )
