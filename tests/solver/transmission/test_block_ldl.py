@@ -34,7 +34,8 @@ def test_solution_and_inertia_match_dense(seed):
     assert solver.factor_matrix() == (np.linalg.eigvalsh(matrix) < 0).sum()
     expected = np.linalg.solve(matrix, right_hand_side.ravel())
     np.testing.assert_allclose(solver.solve_system(right_hand_side).ravel(), expected, rtol=1e-8, atol=1e-8)
-    np.testing.assert_allclose(solver.compute_inverse_diagonal(1), np.linalg.inv(matrix).diagonal()[1::4], atol=1e-6)
+    diagonal = solver.compute_inverse_diagonal(np.arange(len(right_hand_side)), 1)
+    np.testing.assert_allclose(diagonal, np.linalg.inv(matrix).diagonal()[1::4], atol=1e-6)
 
 
 @pytest.mark.parametrize("value", [0.0, 1.0, np.nan])
@@ -65,4 +66,4 @@ def test_parallel_factorization_is_accurate_and_deterministic(row_count, min_par
     for vertex in vertices:
         right_hand_side[:], right_hand_side[vertex, 1] = 0.0, 1.0
         expected_diagonal.append(solver.solve_system(right_hand_side)[vertex, 1])
-    np.testing.assert_allclose(solver.compute_inverse_diagonal(1)[vertices], expected_diagonal, rtol=1e-10)
+    np.testing.assert_allclose(solver.compute_inverse_diagonal(vertices, 1), expected_diagonal, rtol=1e-10)

@@ -90,7 +90,7 @@ class FeederModels:
 
     def compute_network_compliance(self, voltage_compliance: FloatArray) -> FloatArray:
         """Return, for each feeder, its bus's ``voltage_compliance`` without the feeder's own curvature."""
-        total = np.maximum(voltage_compliance[self.attachment.bus_index], _SMALLEST_COMPLIANCE)
+        total = np.maximum(voltage_compliance, _SMALLEST_COMPLIANCE)
         # The network's share of the curvature is lost to rounding beside that of an active limit.
         return total / np.maximum(1 - total * self.replies[:, Reply.CURVATURE], np.finfo(float).eps)
 

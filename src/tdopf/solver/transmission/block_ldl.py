@@ -101,7 +101,7 @@ class BlockLDL:
         ``is_changed[vertex]`` marks each changed diagonal block, and both ends of each changed edge. It must be true
         everywhere unless the previous factorization succeeded.
         """
-        is_stale = _mark_stale_rows(self._pattern, is_changed)
+        is_stale = _mark_ancestor_rows(self._pattern, is_changed)
         runs = np.flatnonzero(np.diff(is_stale, prepend=False, append=False)).reshape(-1, 2)
         return _factor_runs(self._arrays, runs)
 
@@ -109,15 +109,16 @@ class BlockLDL:
         """Return the inverse of each ``S[k, k]``, in the order of elimination."""
         return self._factor.transform.mT @ self._factor.inverse @ self._factor.transform
 
-    def compute_inverse_diagonal(self, component: int) -> FloatArray:
-        """Return the inverse's diagonal entry for ``component`` of each vertex. This overwrites the factors."""
-        row_length = int(np.diff(self._pattern.row_start).max())
+    def compute_inverse_diagonal(self, vertices: IntegerArray, component: int) -> FloatArray:
+        """Return the inverse's diagonal entry for ``component`` of ``vertices``. This overwrites the factors."""
+        is_selected = _mark_ancestor_rows(self._pattern, np.bincount(vertices, minlength=len(self.diagonal)) > 0)
+        row_length = int(np.diff(self._pattern.row_start).max()) + _BLOCKS_PER_PAGE
         scratch = allocate_blocks(PARTITION_COUNT * row_length).reshape(PARTITION_COUNT, row_length, 4, 4)
-        _invert_rows(self._arrays, scratch[0], self._separator.start, self._separator.stop)
-        self._runner.run_tasks(_invert_partition, self._arrays, scratch)
-        entries = np.empty(len(self.diagonal))
-        entries[self._pattern.order] = self._factor.inverse[:, component, component]
-        return entries
+        _invert_rows(self._arrays, is_selected, scratch[0], self._separator.start, self._separator.stop)
+        self._runner.run_tasks(_invert_partition, self._arrays, is_selected, scratch)
+        entries, rows = np.empty(len(self.diagonal)), np.flatnonzero(is_selected)
+        entries[self._pattern.order[rows]] = self._factor.inverse[rows, component, component]
+        return entries[vertices]
 
     def solve_system(self, right_hand_side: FloatArray) -> FloatArray:
         """Return the solution for ``right_hand_side[vertex, 4]``."""
@@ -200,14 +201,14 @@ def _update_panel(task: int, arrays: _Factorization, start: int, stop: int) -> N
 
 
 @compile_kernel
-def _mark_stale_rows(pattern: FactorPattern, is_changed: BoolArray) -> BoolArray:
-    """Mark the rows of the changed vertices, and their ancestors in the elimination tree."""
-    is_stale = np.zeros(len(is_changed), np.bool_)
+def _mark_ancestor_rows(pattern: FactorPattern, is_given: BoolArray) -> BoolArray:
+    """Mark the rows of the given vertices, and their ancestors in the elimination tree."""
+    is_marked = np.zeros(len(is_given), np.bool_)
     for row, vertex in enumerate(pattern.order):
-        is_stale[row] |= is_changed[vertex]
-        if is_stale[row] and pattern.row_start[row] < pattern.row_start[row + 1]:
-            is_stale[pattern.block_column[pattern.row_start[row]]] = True
-    return is_stale
+        is_marked[row] |= is_given[vertex]
+        if is_marked[row] and pattern.row_start[row] < pattern.row_start[row + 1]:
+            is_marked[pattern.block_column[pattern.row_start[row]]] = True
+    return is_marked
 
 
 @compile_in_place
@@ -301,16 +302,46 @@ def _solve_partition(task: int, pattern: FactorPattern, factor: Factor, work: Fl
     _substitute_backward(pattern, factor, work, solution, start, stop)
 
 
+@compile_inline
+def _subtract_inverse_row(arrays: _Factorization, scratch: FloatArray, block: int, first: int, end: int) -> Block:
+    """Apply the inverted row of ``block``'s column to the blocks from ``block`` to ``end``; return the first of them.
+
+    ``scratch`` holds the multipliers of the blocks from ``first``, and that of ``block`` is overwritten. Products with
+    transposed blocks are summed elementwise and reduced once, so that the loop has no shuffle.
+    """
+    pattern, (upper, _, inverse) = arrays.pattern, arrays.factor
+    column, multiplier = pattern.block_column[block], get_block(scratch, block - first)
+    terms_0 = terms_1 = terms_2 = terms_3 = get_block(_ZERO_BLOCK, 0)
+    source = pattern.row_start[column] + 0
+    for later in range(mark_nonnegative(block + 1), end):
+        keep_loop_rolled()
+        while pattern.block_column[mark_nonnegative(source)] < pattern.block_column[later]:
+            source += 1
+        later_multiplier = get_block(scratch, later - first)
+        terms_0 = terms_0 + scale_columns(later_multiplier, get_vector(upper, 4 * source))
+        terms_1 = terms_1 + scale_columns(later_multiplier, get_vector(upper, 4 * source + 1))
+        terms_2 = terms_2 + scale_columns(later_multiplier, get_vector(upper, 4 * source + 2))
+        terms_3 = terms_3 + scale_columns(later_multiplier, get_vector(upper, 4 * source + 3))
+        set_block(upper, later, subtract_product(get_block(upper, later), multiplier, upper, source))
+        source += 1
+    for index, terms in enumerate((terms_0, terms_1, terms_2, terms_3)):
+        set_vector(scratch, 4 * (block - first) + index, sum_rows(transpose_block(terms)))
+    total = get_block(upper, block) - transpose_block(get_block(scratch, block - first))
+    return subtract_product(total, multiplier, inverse, column)
+
+
 @compile_in_place
-def _invert_rows(arrays: _Factorization, scratch: FloatArray, start: int, stop: int) -> None:
-    """Overwrite ``upper`` and ``inverse`` with the same blocks of the matrix's inverse, by Takahashi's recurrence.
+def _invert_rows(arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray, start: int, stop: int) -> None:
+    """Overwrite the selected rows of ``upper`` and ``inverse`` with the matrix's inverse, by Takahashi's recurrence.
 
     The rows' ancestors must be inverted already. ``scratch`` holds the blocks of one row.
     """
     pattern, (upper, transform, inverse) = arrays.pattern, arrays.factor
     for position in range(stop - 1, start - 1, -1):
         row = mark_nonnegative(position)
-        first, end = pattern.row_start[row], pattern.row_start[row + 1]
+        if not is_selected[row]:
+            continue
+        first, end = pattern.row_start[row] + 0, pattern.row_start[row + 1] + 0
         scaling = multiply_blocks(transpose_block(get_block(transform, row)), get_block(inverse, row))
         for block in range(first, end):
             keep_loop_rolled()
@@ -318,21 +349,14 @@ def _invert_rows(arrays: _Factorization, scratch: FloatArray, start: int, stop: 
             set_block(upper, block, get_block(_ZERO_BLOCK, 0))
         diagonal = multiply_blocks(scaling, get_block(transform, row))
         for block in range(first, end):
-            column, multiplier = pattern.block_column[block], get_block(scratch, block - first)
-            total = subtract_product(get_block(upper, block), multiplier, inverse, column)
-            source = np.uint64(pattern.row_start[column])
-            for later in range(np.uint32(block + 1), end):
-                while pattern.block_column[source] < pattern.block_column[later]:
-                    source += np.uint64(1)
-                set_block(upper, later, subtract_product(get_block(upper, later), multiplier, upper, source))
-                transposed = transpose_block(get_block(upper, source))
-                total = total - multiply_blocks(get_block(scratch, later - first), transposed)
+            multiplier = get_block(scratch, block - first)
+            total = _subtract_inverse_row(arrays, scratch, block, first, end)
             set_block(upper, block, total)
             diagonal = diagonal - multiply_blocks(multiplier, transpose_block(total))
         set_block(inverse, row, diagonal)
 
 
 @compile_tasks
-def _invert_partition(task: int, arrays: _Factorization, scratch: FloatArray) -> None:
+def _invert_partition(task: int, arrays: _Factorization, is_selected: BoolArray, scratch: FloatArray) -> None:
     starts = arrays.pattern.partition_start
-    _invert_rows(arrays, scratch[task], starts[task] + 0, starts[task + 1] + 0)
+    _invert_rows(arrays, is_selected, scratch[task], starts[task] + 0, starts[task + 1] + 0)
