@@ -99,3 +99,55 @@ verification and publication 0.06 s each.
 | 6 | 1.90 1.85 1.57 1.67 1.61 1.82 1.77 1.98 | 1.97 1.92 1.73 1.81 1.59 1.86 1.80 1.92 |
 | 7 | 1.58 1.72 1.67 1.77 1.74 1.52 1.58 1.68 | 1.77 1.83 1.66 1.74 1.71 1.92 1.62 2.02 |
 | 8 | 1.67 2.08 1.33 1.66 1.39 1.66 1.26 1.73 | 1.85 1.94 1.81 1.84 1.69 1.63 1.77 1.51 |
+
+## Restarts without a fault (1cdeef5)
+
+A study that paused for a forecast between its routing and its setup asked for warm starts which that forecast had replaced on every
+replica. A simulated cluster reproduces this, for single studies too. A worker now pins the warm starts that it reports. On real
+processes, 24 study coordinators beside 15 forecasts 0.4 s apart then logged no restart.
+
+## Shards (305359d, 5c29020)
+
+Balancing had failed because it moved feeders. But eight groups already hold eight copies, so if they all divide the feeders alike, a
+study can take each shard from any group. A queueing model of 32 hosts at 70-100% speed, with 500 studies and four seeds, compared the signals:
+
+| A study chooses | Busy, of 2 / 3 / 8 candidates |
+|---|---|
+| Its own group | 85% |
+| The fewest open studies | 85 / 86 / 83% |
+| The shortest queue, averaged over a second | 84 / 82 / 78% |
+| The shortest queue | 87 / 88 / 88% |
+| **The least sum of open studies and queued jobs** | 88 / 88 / 89% |
+
+Weights by a host's true speed, and four or six coordinators per host, gained nothing in the model. One host per group was
+not built: a copy takes 22 ms per feeder, or 53 core-seconds, which would be 14% of such a batch.
+
+The same two commits have the first study start every group's copying, and upload ten tables at once while the queue is short. Their
+gains were not measured apart. `benchmarks.batch_hosts --hosts 28 --studies 330 --tables 6 --forecasts 5 --gap 1 --background-studies 250`
+with 1,500 buses, 300 feeders and seed 1503, alternately on an idle 32-core machine:
+
+| | Studies/s | Busy, % | Forecast alone, s | Beside a batch, s |
+|---|---|---|---|---|
+| 1cdeef5 | 6.26, 6.62, 6.45 | 95, 95, 95 | 0.53, 0.50, 0.49 | 0.77, 0.75, 0.68 |
+| 5c29020 | 6.82, 6.73, 7.16 | 97, 95, 96 | 0.47, 0.47, 0.45 | 0.91, 0.74, 0.68 |
+
+That is 6% more studies. This benchmark does not reproduce the 76% of separate machines: it has eight times their coordinators per
+core, and no network. Its forecasts are 38-50% slower beside a batch before the change, and 52-95% after it. Neither was traced; the
+uploader, etcd, the storage nodes and the leader share four cores there.
+
+## Watches of the queue (a3d525f)
+
+With 96 watchers, a write took 25 ms of the first etcd member's CPU instead of 3 ms, since every process started with that member. A study
+makes four writes to the queue, so ten studies a second would by estimate take that member's one core. Now a coordinator stops watching
+during a study of over a second, a supervisor polls while it runs all of its coordinators, study coordinators prefer the other members,
+and a batch's study reports its progress every 5 s.
+
+`batch_hosts --hosts 16 --studies 160 --tables 4 --forecasts 0` with 200 feeders, alternately at a load average of 16-39:
+
+| bd4b3fb | Core-seconds of all etcd members | Upload, s | Studies/s |
+|---|---|---|---|
+| Without a3d525f | 14.1, 15.1, 13.5 | 5.7, 5.4, 4.7 | 7.66, 7.55, 7.80 |
+| With it | 14.7, 12.6, 11.7 | 4.6, 4.5, 5.0 | 7.18, 7.94, 8.53 |
+
+The ranges overlap, and the estimate had been a saving of 6 core-seconds. With 48 coordinators, polling the claim and reading the queue again
+probably cost most of what the watch did, but their cost per study does not grow with the cluster. The members were not measured apart.
