@@ -37,7 +37,7 @@ def _is_balanced(arrays: PackedArrays) -> bool:
 def minimize_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost, cutoff: float, cost_tolerance: float) -> bool:
     """Iterate until the cost converges, or two consecutive steps end above ``cutoff``; return whether it converged."""
     scalars, options, by_voltage = get_scalars(arrays), get_options(arrays), get_response(arrays)[0]
-    (relaxed_voltage, penalty, smallest, largest), cost, is_losing = voltage_cost, math.inf, False
+    (relaxed_voltage, penalty, smallest, largest), cost = voltage_cost, math.inf
     linearize_iterate(arrays)
     for step_count in range(int(options.trial_step_limit)):
         curvature = max(by_voltage[BY_VOLTAGE], 0.0)
@@ -48,9 +48,7 @@ def minimize_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost, cutoff:
         is_step_small = length == 1 and abs(scalars.voltage_step) <= options.trial_tolerance_pu
         if is_step_small and abs(cost - previous_cost) < cost_tolerance and _is_balanced(arrays):
             return True
-        uncertainty = options.abandonment_error_fraction * scalars.stationarity_error
-        was_losing, is_losing = is_losing, step_count > 0 and cost - uncertainty > cutoff
-        if was_losing and is_losing:
+        if step_count > 1 and min(cost, previous_cost) > cutoff:
             return False
         take_step(arrays, options.rounding_barrier, length)
         linearize_iterate(arrays)
