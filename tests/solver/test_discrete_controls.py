@@ -19,7 +19,7 @@ from tdopf.solver.master import two_stage
 from tdopf.solver.protocol import Action, Reply
 from tdopf.solver.warmup import load_kernels
 from testbed.discrete_controls import enable_discrete_controls
-from testbed.grids import write_grid_directory
+from testbed.grids import SMALL_GRID_DIRECTORY, write_grid_directory
 from testbed.secondary_costs import count_device_steps, set_secondary_cost_scale
 from tests.support.solving import RecordingPool, select_feeder
 
@@ -138,6 +138,16 @@ def read_tap_changer_grid(directory, seed):
 def test_moves_never_cost_more_than_holding_at_another_bus_voltage(tmp_path, seed):
     grid = read_tap_changer_grid(tmp_path, seed)
     held, optimized = (solve_grid(grid, create_forecast(grid, hold=np.full(2, x)), process_count=1) for x in (1.0, 0.0))
+    assert compute_total_cost(optimized) <= (1 + 1e-7) * compute_total_cost(held)
+
+
+@pytest.mark.parametrize("voltage_min_pu", [0.987, 0.993, 0.995])
+def test_gain_of_a_capacitor_does_not_hide_the_loss_of_a_tap(voltage_min_pu):
+    grid = read_grid_directory(SMALL_GRID_DIRECTORY.with_name("tap_and_capacitor"), process_count=1)
+    limits = {"voltage_min_pu": np.array([voltage_min_pu]), "ampacity_scale": np.array([2.0])}
+    held, optimized = (
+        solve_grid(grid, create_forecast(grid, hold=np.array([x, 0.0]), **limits), process_count=1) for x in (1.0, 0.0)
+    )
     assert compute_total_cost(optimized) <= (1 + 1e-7) * compute_total_cost(held)
 
 

@@ -1,6 +1,9 @@
 import numpy as np
 import pytest
 
+from tdopf.solver.master import two_stage
+from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.protocol import Reply
 from testbed.optimality import compare_with_oracle
 from testbed.oracle.classification import Verdict
 from testbed.oracle.monolithic import solve_monolithic_grid
@@ -28,3 +31,15 @@ def test_limit_with_a_wrong_multiplier_does_not_end_the_solve(grid):
         pool = RecordingPool(update_conditions(grid, "regulators", load_kw=scale * conditions.load_kw))
         pool.solve_grid()
         assert pool.solvers[0].get_solution().der_q_kvar == pytest.approx(expected_kvar, abs=0.1), scale
+
+
+@pytest.mark.parametrize("is_in_iterate", [False, True])
+def test_curvature_does_not_hide_an_error_of_the_iterates_voltage_gradient(grid, monkeypatch, is_in_iterate):
+    iterates = []
+    monkeypatch.setattr(two_stage, "compare_with_holding", lambda iterate, *_: iterates.append(iterate))
+    RecordingPool(select_feeder(grid, "regulators")).solve_grid()
+    iterate, (reply,) = iterates[-1], iterates[-1].replies
+    error = 0.02 * reply[Reply.GRADIENT_V]
+    reply[[Reply.CURVATURE, Reply.GRADIENT_V, Reply.GRADIENT_V_STEP]] += 1e12, error, 0.0 if is_in_iterate else error
+    iterate._evaluate()
+    assert (iterate.residuals.worst_dual > DEFAULT_OPTIONS.worst_dual_tolerance) == is_in_iterate

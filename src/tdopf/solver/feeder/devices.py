@@ -17,8 +17,9 @@ _SETTING_TOLERANCE = 1e-9
 class DeviceRange:
     """The whole positions that one device can reach in this interval. A position is an index into its arrays."""
 
-    def __init__(self, device: Device, conditions: FeederConditions) -> None:
+    def __init__(self, device: Device, conditions: FeederConditions, regulator_count: int) -> None:
         index, settings = device.device_index, device.settings
+        self.is_regulator = index < regulator_count
         lowest, highest = conditions.device_setting_min[index], conditions.device_setting_max[index]
         allowed = settings[(settings > lowest - _SETTING_TOLERANCE) & (settings < highest + _SETTING_TOLERANCE)]
         self.values: list[float] = convert_to_control(device, allowed).tolist()  # Of the control.
