@@ -117,6 +117,30 @@ The limit of 32 feeders was a size rule. Three replacements were built.
 The free voltage needs a small penalty. With 1,000 per MVA instead of 10, 51 of 57 grids wrongly skipped the comparison.
 So a large grid still has no proof that its moves beat holding; it has the summed bound.
 
+## Twelve options instead of 25, 10f8560
+
+The replay has 912 recorded roundings of the real day (8 intervals) and 1,690 of the as-found day (19), with 100 or 200 feeders and many cold
+starts. The loss is the net rise of all merits in $/h, over all those intervals, as judged by a far more accurate trial; about 10 is noise as found.
+Each row is one change.
+
+| Change | Factorizations: real; as found | Loss: real; as found | Kept |
+|---|---|---|---|
+| None | 11.0; 23.0 | | |
+| Trials at the rounding barrier, 3e-4, instead of 1e-3 | 10.8; 21.8 | 4; −12 | Yes |
+| One tolerance for a settled cost, an unsettled one and the voltage step | 10.8; 22.3 | 0; −1 | Yes |
+| That tolerance for feasibility too | 11.1; 23.0 | 0; 0 | Yes |
+| Convergence only by a settled cost, not by a small decrease of the slacks | 11.0; 23.1 | 0; 0 | Yes |
+| A settled cost is not relative to the operation cost | 11.1; 23.0 | 0; 0 | Yes |
+| Abandonment ignores the stationarity error | 10.3; 20.9 | −1; 1 | Yes |
+| No growing proximal weight in a long trial | 11.1; 23.1 | 0; −16 | Yes |
+| One beam width of 300, instead of 30 and 1,000; no limit on a repair's rounds | 11.0; 23.2 | 0; −2 | Yes |
+| All of these, with one repair pass | 10.1; 19.6 | −1; −7 | The passes share the search's budget instead |
+| Nearly that, and abandonment after one iterate | 9.8; 18.5 | 0; 78 | No |
+| The limits' penalty for the voltage too | 11.9; 23.6 | 0; 12 | No |
+
+Of about 483 solvable regulator chains, 10 needed a second run before and 10 to 15 after, and no further one was lost. In six of seven traced, a trial
+within 6e-6 pu of feasible was chosen for a feeder without DERs at a fixed bus voltage.
+
 ## Open
 
 A repeated forecast takes 12 iterations with devices against 8 without, because the solve returns to a barrier of 3e-3

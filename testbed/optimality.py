@@ -9,7 +9,7 @@ from tdopf.formats.result.files import SUMMARY_FILE, decode_table
 from tdopf.local.solve import solve_grid
 from testbed.oracle.classification import Verdict, classify_solution
 from testbed.oracle.local_minimum import decode_combined_solution
-from testbed.oracle.monolithic import INITIAL_EDGE_WIDTH_PU, resolve_forecast, solve_monolithic
+from testbed.oracle.monolithic import INITIAL_EDGE_WIDTH_PU, IpoptError, resolve_forecast, solve_monolithic
 from testbed.random_grids import create_random_grid, detect_features
 
 OBJECTIVE_TOLERANCE = 1e-6
@@ -69,7 +69,10 @@ def compare_with_oracle(directory, seed, has_many_feeders=False):
 
 
 def _compute_cost_without_ders(network, feeders, conditions):
-    """Hold every DER at zero. The feeders' limits are lifted, since some feeders need their DERs to meet them."""
+    """Hold every DER at zero. The feeders' limits are lifted, since some feeders need their DERs to meet them.
+
+    The cost is infinite if the transmission network needs them too. It only scales a gap, so it needs few digits.
+    """
     idle_conditions = []
     for each in conditions:
         zero = np.zeros_like(each.der_p_max_kw)
@@ -77,7 +80,13 @@ def _compute_cost_without_ders(network, feeders, conditions):
         idle_conditions.append(
             replace(each, der_p_min_kw=zero, der_p_max_kw=zero, der_q_min_kvar=zero, der_q_max_kvar=zero, **limits)
         )
-    return solve_monolithic(network, feeders, idle_conditions, edge_width_pu=INITIAL_EDGE_WIDTH_PU).objective
+    try:
+        result = solve_monolithic(network, feeders, idle_conditions, edge_width_pu=INITIAL_EDGE_WIDTH_PU, tol=1e-6)
+    except IpoptError as error:
+        if str(error) != "Infeasible_Problem_Detected":
+            raise
+        return np.inf
+    return result.objective
 
 
 def _compute_cost_with_added_load(grid, forecast, bus, load_mw):
