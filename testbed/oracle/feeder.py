@@ -21,10 +21,11 @@ _SOURCE_POWER = define_function("source_power", 3, 0, lambda voltage, p, q: [vol
 class FeederModel:
     """``program`` has the variable group ``boundary``: the transmission bus's voltage, and the draw in MW and Mvar."""
 
-    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None, region_voltage_pu=None):
+    def __init__(self, feeder, conditions, edge_width_pu=1e-3, pricing=None, load_origin=None):
         """With ``pricing``, a ``PricedLimits``, the voltage and current limits are ``limit_groups``.
 
-        ``region_voltage_pu`` has a value per load port, and confines the port to that value's side of each edge.
+        ``load_origin`` holds node voltages and an offset. Each load port then keeps the formula of its voltage there
+        plus that offset, and stays within that formula's range, extended to that voltage.
         """
         scale = conditions.rating_scale
         self._circuit = circuit = feeder.circuit if scale is None else scale_ratings(feeder.circuit, scale)
@@ -69,7 +70,7 @@ class FeederModel:
                 self.voltage[source.node] + source_drop - sparse.csr_array(source.phasor[:, None]) @ magnitude,
             ]
         )
-        load_current, linearized_load_current = self._add_loads(edge_width_pu, region_voltage_pu)
+        load_current, linearized_load_current = self._add_loads(edge_width_pu, load_origin)
         self.program.add_constraints(outflow, load_current, -self._add_ders())
         self.program.add_constraints(voltage_laws)
         unit_draw = sparse.csr_array(source.phasor[None]) @ source_current.conj()
@@ -127,7 +128,7 @@ class FeederModel:
         (squared,) = self.program.apply_function(SQUARED_MAGNITUDE, [relative.real, relative.imag])
         return self.program.add_constraints(squared, lower=squared_min, upper=squared_max)
 
-    def _add_loads(self, edge_width_pu, region_voltage_pu):
+    def _add_loads(self, edge_width_pu, load_origin):
         """Return the current that the loads draw from each node, and the same for constant admittances."""
         loads, port_counts = self._circuit.loads, np.diff(self._circuit.loads.offset)
         owner = np.repeat(np.arange(len(port_counts)), port_counts)
@@ -136,12 +137,16 @@ class FeederModel:
         parameters = np.column_stack([power.real, power.imag, loads.rated_voltage_pu, *edges, loads.parameters])
         ports = self._build_port_matrix(loads.port)
         voltage = ports @ self.voltage
-        parameters = np.insert(parameters[owner], 3, 0.0 if region_voltage_pu is None else region_voltage_pu, axis=1)
-        if region_voltage_pu is not None:
+        region_voltage_pu = 0.0
+        if load_origin:
+            origin_pu = _compute_load_voltages_pu(loads, load_origin[0])
+            region_voltage_pu = origin_pu + load_origin[1]
             ends = np.array([0 * loads.vmin_pu, loads.vmin_pu, loads.vmax_pu, np.inf + loads.vmax_pu])
             region = (region_voltage_pu > ends[1:3, owner]).sum(axis=0)
-            bounds = ends[[region, region + 1], owner] ** 2 + [[-_REGION_OVERLAP], [_REGION_OVERLAP]]
+            lower, upper = np.minimum(ends[region, owner], origin_pu), np.maximum(ends[region + 1, owner], origin_pu)
+            bounds = lower**2 - _REGION_OVERLAP, upper**2 + _REGION_OVERLAP
             self._limit_magnitudes(voltage, loads.rated_voltage_pu[owner], *bounds)
+        parameters = np.insert(parameters[owner], 3, region_voltage_pu, axis=1)
         currents = [sparse.csr_array(self.voltage.shape)]
         for model in np.unique(loads.model).tolist():
             rows = np.flatnonzero(loads.model[owner] == model)
@@ -181,7 +186,7 @@ class FeederModel:
         return ports.T @ (real + 1j * imaginary)
 
 
-def compute_load_voltages_pu(loads, voltage_pu):
+def _compute_load_voltages_pu(loads, voltage_pu):
     """Return the voltage magnitude of each load port, over its rated voltage."""
     rated_voltage_pu = np.repeat(loads.rated_voltage_pu, np.diff(loads.offset))
     return np.abs(np.append(voltage_pu, 0)[loads.port] @ [1, -1]) / rated_voltage_pu
@@ -190,7 +195,7 @@ def compute_load_voltages_pu(loads, voltage_pu):
 def compute_edge_distance_pu(loads, voltage_pu):
     """Return the least distance of a load's voltage from ``vminpu`` or ``vmaxpu``; model 2 has no edges."""
     owner = np.repeat(np.arange(len(loads.model)), np.diff(loads.offset))
-    distance = np.abs(compute_load_voltages_pu(loads, voltage_pu) - [loads.vmin_pu[owner], loads.vmax_pu[owner]])
+    distance = np.abs(_compute_load_voltages_pu(loads, voltage_pu) - [loads.vmin_pu[owner], loads.vmax_pu[owner]])
     return distance[:, loads.model[owner] != 2].min(initial=np.inf)
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from tdopf.formats.result.decoding import decode_feeder_tables, decode_transmission_tables
 from tdopf.model.result import build_feeder_solution, build_transmission_solution
-from testbed.oracle.feeder import FeederModel, compute_load_voltages_pu
+from testbed.oracle.feeder import FeederModel
 from testbed.oracle.monolithic import CombinedModel, CombinedSolution
 
 _EDGE_TOLERANCE_PU = 1e-6  # A load this near to an edge is on it.
@@ -33,10 +33,10 @@ def solve_adjacent_regions(origin, network, feeders, conditions, pricings=None, 
     rows = list(zip(feeders, conditions, pricings or [None] * len(feeders), origin.feeders, strict=True))
     results = []
     for offset_pu in (-_EDGE_TOLERANCE_PU, _EDGE_TOLERANCE_PU) if is_on_edge else (0.0,):
-        models = []
-        for feeder, each, pricing, solution in rows:
-            region_voltage_pu = compute_load_voltages_pu(feeder.circuit.loads, solution.voltage_pu) + offset_pu
-            models.append(FeederModel(feeder, each, _EDGE_WIDTH_PU, pricing, region_voltage_pu))
+        models = [
+            FeederModel(feeder, each, _EDGE_WIDTH_PU, pricing, (solution.voltage_pu, offset_pu))
+            for feeder, each, pricing, solution in rows
+        ]
         combined = CombinedModel(network, feeders, conditions, models)
         master_x = _compute_transmission_variables(combined.master, network, origin)
         x = np.concatenate([master_x, *map(FeederModel.compute_variables, models, origin.feeders, origin.boundaries)])
