@@ -13,7 +13,9 @@ from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.forecast import FeederOverrides, Forecast, apply_overrides, create_empty_forecast, pack_overrides
+from tdopf.solver.feeder.devices import DeviceRange
 from tdopf.solver.feeder.trial_problem import minimize_trial_cost
+from tdopf.solver.feeder.trials import TrialSolver
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
 from tdopf.solver.protocol import Action, Reply
@@ -226,6 +228,30 @@ def test_isolated_feasible_positions_are_found(tmp_path, seed, voltage_min_pu):
     """The widest margin of any positions is between 0.00007 and 0.0022 pu, and a step is 0.00625 pu."""
     grid = read_grid_directory(write_regulator_chain(tmp_path, seed, voltage_min_pu=voltage_min_pu), process_count=1)
     assert read_summary(solve_grid(grid, None, process_count=1))["held_device_count"] == 0
+
+
+def test_holding_starts_from_the_last_solution_and_unprofitable_steps_get_no_trial(grid, monkeypatch):
+    grid = enable_discrete_controls(set_secondary_cost_scale(select_feeder(grid, "regulators"), 3))
+    pool, conditions = RecordingPool(grid), apply_overrides(grid.feeders[0], FeederOverrides({}), grid.header.settings)
+    (solver,) = pool.solvers
+    solver.begin_case(conditions, None)
+    result = pool.solve_grid()
+    trials, solve_trial = [], TrialSolver.solve_trial
+
+    def record_trial(self, positions, start):
+        expected_merit = solve_trial(self, positions, self.relaxed).merit
+        self.trials.clear()
+        trials.append(trial := solve_trial(self, positions, start))
+        assert positions != tuple(map(DeviceRange.find_nearest_position, self.ranges, self.relaxed.values))
+        assert start is not self.relaxed
+        assert trial.merit == pytest.approx(expected_merit, abs=0.1 * self.operation_cost)
+        return trial
+
+    monkeypatch.setattr(TrialSolver, "solve_trial", record_trial)
+    solver.begin_case(conditions, solver.get_warm_start())
+    pool.solve_grid(warm_start=result.warm_start)
+    assert len(trials) == 1
+    np.testing.assert_allclose(solver.get_solution().device_setting, conditions.device_setting)
 
 
 def fail_runs(monkeypatch, failure_count, feeder_index):

@@ -17,10 +17,12 @@ from testbed.discrete_controls import enable_discrete_controls
 from tests.support.solving import RecordingPool
 
 
-@pytest.fixture(scope="module", params=["cold", "warm", "discrete", "exact", "rejected steps", "second start"])
+@pytest.fixture(
+    scope="module", params=["cold", "warm", "discrete", "warm discrete", "exact", "rejected steps", "second start"]
+)
 def recording(request, grid):
     """Return a function that creates the solvers of a case, and the exchanges of its solve."""
-    grid = enable_discrete_controls(grid) if request.param == "discrete" else grid
+    grid = enable_discrete_controls(grid) if "discrete" in request.param else grid
     options = {
         "exact": get_coupling_options(Coupling.EXACT),
         "rejected steps": replace(DEFAULT_OPTIONS, accepted_error=0.0, level_tolerance=1.0, accepted_error_growth=0.9),
@@ -38,7 +40,7 @@ def recording(request, grid):
             solver.begin_case(feeder.conditions, warm_start)
         return solvers
 
-    if request.param == "warm":
+    if "warm" in request.param:
         warm_starts = [solver.get_warm_start() for solver in pool.solvers]
         pool.solvers, pool.exchanges = create_solvers(), []
         pool.solve_grid(warm_start=result.warm_start)

@@ -16,8 +16,8 @@ def create_trial(cost, values, gradient, is_feasible=True):
     return Trial(cost, cost, (), is_feasible, list(values), list(gradient), None)
 
 
-def find_minimum(trials):
-    return TangentModel(RANGES, [2, 0, 1], OPERATION_COST).find_minimum(trials, 30)[:2]
+def find_minimum(trials, cutoff=np.inf):
+    return TangentModel(RANGES, [2, 0, 1], OPERATION_COST).find_minimum(trials, 30, cutoff)[:2]
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -33,6 +33,8 @@ def test_minimum_matches_enumeration(seed):
 
     expected = min(itertools.product(*(range(len(steps)) for steps in STEPS)), key=compute_bound)
     assert find_minimum(trials) == (expected, pytest.approx(compute_bound(expected)))
+    assert find_minimum(trials, compute_bound(expected) + 1e-9) == find_minimum(trials)
+    assert find_minimum(trials, compute_bound(expected) - 1)[1] >= compute_bound(expected) - 1e-9
 
 
 def test_tried_positions_are_not_proposed_again():

@@ -12,12 +12,13 @@ from tdopf.solver.linalg.primitives import select_larger
 
 @compile_kernel
 def minimize_maximum(
-    constants: FloatArray, terms: FloatArray, offsets: IntegerArray, width: int
+    constants: FloatArray, terms: FloatArray, offsets: IntegerArray, width: int, cutoff: float
 ) -> tuple[IntegerArray, FloatArray]:
     """Choose one row of ``terms`` per device, to minimize the largest element of ``constants`` plus those rows.
 
-    Devices are fixed in order, and after each the ``width`` choices with the smallest lower bound are kept. Return the
-    last choices, best first, and their largest elements. A choice counts each row from its device's ``offsets`` entry.
+    Devices are fixed in order, and after each the ``width`` choices with the smallest lower bound are kept. Except for
+    the best one, that bound must be below ``cutoff``. Return the last choices, best first, and their largest elements.
+    A choice counts each row from its device's ``offsets`` entry.
     """
     device_count, function_count = len(offsets) - 1, len(constants)
     # Per choice and function: its value if each device that is not yet fixed did what is best for that function.
@@ -37,9 +38,9 @@ def minimize_maximum(
             for function in range(function_count):
                 bound = select_larger(bound, old[parent, function] + (rows[row, function] - smallest[device, function]))
             bounds[choice] = bound
-        kept_count = min(len(bounds), width)
+        kept_count = min(max(int((bounds < cutoff).sum()), 1), width)
         best = np.flatnonzero(~(bounds > np.partition(bounds, kept_count - 1)[kept_count - 1]))
-        for rank, choice in enumerate(best[np.argsort(bounds[best], kind="mergesort")[:width]]):
+        for rank, choice in enumerate(best[np.argsort(bounds[best], kind="mergesort")[:kept_count]]):
             kept[device, rank], (parent, row) = choice, divmod(choice, len(rows))
             for function in range(function_count):
                 new[rank, function] = old[parent, function] + (rows[row, function] - smallest[device, function])

@@ -39,16 +39,14 @@ def compute_relaxed_move_cost(subproblem: Subproblem) -> float:
     return float(costs @ (controls["lower"] < controls["upper"]))
 
 
-def fix_device(subproblem: Subproblem, device: int, value: float) -> None:
-    index = subproblem.first_ratio + device
-    control = subproblem.problem.controls[index]
-    control["lower"] = control["upper"] = subproblem.control[index] = value
+def fix_devices(subproblem: Subproblem, values: Sequence[float]) -> None:
+    controls = subproblem.problem.controls[subproblem.first_ratio :]
+    controls["lower"] = controls["upper"] = subproblem.control[subproblem.first_ratio :] = values
 
 
 def hold_devices(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> None:
     """Fix each device at the allowed whole setting nearest to its present one."""
-    for device, device_range in enumerate(ranges):
-        fix_device(subproblem, device, device_range.values[device_range.present])
+    fix_devices(subproblem, [each.values[each.present] for each in ranges])
 
 
 def count_device_moves(subproblem: Subproblem, ranges: Sequence[DeviceRange]) -> tuple[float, float]:

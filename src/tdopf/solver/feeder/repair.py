@@ -36,4 +36,4 @@ def _search_beam(
     # The sufficient margin is a further limit, which no device changes.
     terms = _STEP_PENALTY_PU * abs(steps) - steps * np.vstack([gain, np.zeros(len(counts))]).T.repeat(counts, axis=0)
     offsets = compute_offsets(counts).astype(np.int64)
-    return bounds[0] + minimize_maximum(-np.append(slack, sufficient_margin), terms, offsets, width)[0][0]
+    return bounds[0] + minimize_maximum(-np.append(slack, sufficient_margin), terms, offsets, width, np.inf)[0][0]

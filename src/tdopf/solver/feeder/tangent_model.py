@@ -23,8 +23,11 @@ class TangentModel:
         self._costs = operation_cost * np.array([count for each in ordered for count in each.step_counts])
         self._step_sizes = np.array([each.values[1] - each.values[0] for each in ranges])
 
-    def find_minimum(self, trials: Sequence[Trial], beam_width: int) -> tuple[Positions, float, Trial]:
-        """Return the untried positions with the lowest bound, that bound, and the nearest feasible trial."""
+    def find_minimum(self, trials: Sequence[Trial], beam_width: int, cutoff: float) -> tuple[Positions, float, Trial]:
+        """Return the untried positions with the lowest bound, that bound, and the nearest feasible trial.
+
+        If that bound is not below ``cutoff``, return tried positions, or others whose bound is not below it either.
+        """
         trials = [trial for trial in trials if math.isfinite(trial.merit)]
         feasible = [index for index, trial in enumerate(trials) if trial.is_feasible]
         costs = np.array([trial.cost for trial in trials])
@@ -33,7 +36,7 @@ class TangentModel:
         # Where the cost is not convex, a plane can lie above a known cost. It is lowered to that cost.
         constants -= (constants + points[feasible] @ gradients.T - costs[feasible, None]).max(axis=0, initial=0.0)
         terms = self._values[:, None] * gradients.T[self._devices] + self._costs[:, None]
-        choices, bounds = minimize_maximum(constants, np.ascontiguousarray(terms), self._offsets, beam_width)
+        choices, bounds = minimize_maximum(constants, np.ascontiguousarray(terms), self._offsets, beam_width, cutoff)
         tried = {trial.positions for trial in trials}
         index = next((index for index, each in enumerate(choices) if tuple(each[self._ranks].tolist()) not in tried), 0)
         positions, bound = choices[index], float(bounds[index])
