@@ -4,6 +4,7 @@ Every device that may move is relaxed to fractional settings. See journal/diagno
 """
 
 import math
+from collections import deque
 from dataclasses import replace
 
 import numpy as np
@@ -44,7 +45,13 @@ def minimize_violations(
     softness, final_weight, refinement_count = threshold / PRICE_SCALE, 0.0, 0
     weights = ObjectiveWeights(0.0, softness, threshold / options.largest_limit_multiplier)
     iterate.start(barrier, None, weights, dispatch=dispatch)
+    barriers: deque[float] = deque(maxlen=options.stall_limit)
     for _ in range(options.search_iteration_limit):
+        barriers.append(iterate.barrier)
+        is_stalled = len(barriers) == barriers.maxlen and iterate.barrier > options.progress_ratio * barriers[0]
+        if is_stalled and not refinement_count:  # A restoration, as in a run.
+            barriers.clear()
+            iterate.recenter(options.centered_tolerance * iterate.barrier)
         iterate.take_step(options.final_barrier_range[0], options, final_weight)
         report_iteration(iterate, observe)
         certificate = build_certificate(iterate)
