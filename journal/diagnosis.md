@@ -92,3 +92,33 @@ every cause and no bystander. The cold solve takes 13-14 iterations, and its tim
 
 The meshed feeder's iterations are dearer with hundreds of monitored current limits. The slow threshold case was not analysed.
 Full scale was not run.
+
+## Causes, constants and stalls
+
+These figures are from the 40 scenarios of `benchmarks.infeasible --buses 300 --feeders 60` with seeds 241-244; one of them is in fact feasible.
+[False verdicts](false-verdicts.md) have their own entry.
+
+| Change | Effect |
+|---|---|
+| Each violated feeder minimizes its violation at a free voltage, where the master had guessed from its quadratic model (7dfa865) | One missed cause and one bystander fewer; none is left. Two calls of the level solver, without reweighting, misjudged 7 |
+| The opponent in a conflict is chosen by the gradients after the bus's remaining step | One missed conflict fewer |
+| The Huber threshold, the initial softness and the final barrier follow from the tolerance; twelve options are deleted (cf669ab) | The same verdicts, in about 5% more iterations of the search |
+| Deleting `gross_violation` too (rejected) | 8 more wrong lists or missing verdicts |
+| A bus voltage may always move by 0.01 pu (7819f0e) | One more verdict; 607 iterations instead of 688 |
+| A restoration after 16 iterations at one barrier (a55d747) | A prototype gave a surplus of about 0.4 MW its verdict, after feeders had cycled for 50 iterations |
+
+## Priced excesses (6584be8)
+
+The search used to drop every limit of a priced feeder. At 2,400 feeders as found (seed 9211, 19:05), it called a branch overload feasible whose prices diverged beyond
+10⁶ $/MWh, and each fallback then ran for minutes.
+
+| Option | Outcome |
+|---|---|
+| A cold run with 0.003 of the costs | Its prices pass 5·10⁶ |
+| The search keeps each kind of emergency limit that the feeder meets at 1 pu, and drops the others | Feasible |
+| It widens the unmet voltage limits instead | Feasible |
+| It widens the unmet current limits too (**chosen**) | Infeasible, after 17 + 36 iterations, with the branch named |
+| The signs of infeasibility also end the fallbacks | Rejected: they would end runs whose optimum has such prices |
+
+The penalty was only 1.6 times the gap while one feeder's mismatch held the barrier for 30 iterations. The gap is known and only the error is an estimate,
+so the margin of 2 now multiplies the error alone.

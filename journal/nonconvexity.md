@@ -46,6 +46,7 @@ Eight cold starts from 01:30 to 04:50 now end there, in 50-64 iterations in all.
 - **A chain from midnight is not cured.** At midnight the minimum that later becomes dear is the cheaper one, by 0.9% with fixed feeder draws. From then on,
   starts at barriers of 10 to 1,000 all find one optimum within the ramp limits. Both on f67f48f and after it, the chain loses four intervals from 02:00. They
   exceed 400 iterations, or are called infeasible because of the ramp limits. Leaving that minimum needs foresight over several intervals.
+  [A later check](false-verdicts.md) found the other minimum's cause, and replaced this second start.
 
 ## False signs of infeasibility (20af490, f67f48f)
 

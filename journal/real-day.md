@@ -76,7 +76,7 @@ The outcome is chaotic. The cold solve of 12:00 took 92 iterations on one machin
 - **The night of `case2000_goc` is probably infeasible from about 03:15 to 04:35.** An area around bus 1728 has more
   `Pmin` than it can export. Without feeders the network solves at 55% load, the day's minimum, with prices of -26 $/MWh
   and voltages at 0.9 pu, and is called infeasible at 52%. With feeders, the diagnosis finds a surplus of 14 MW at 03:45
-  and 21 MW at 04:00; the two ends are extrapolated from that slope. These are local results, not proofs. The workload
+  and 21 MW at 04:00; the two ends are extrapolated from that slope. These are local results, not proofs, and [such verdicts were later found false](false-verdicts.md). The workload
   was left as it is. With `--load-floor 0.1`, 03:55 and 04:00 are published (ba2652b). `case10192_epigrids`,
   `case2312_goc` and `case3970_goc` solve without feeders down to 50% load.
 - **Later versions solve a tighter problem** from the same files: transformer ratings are limits since 1200039, and the PV
