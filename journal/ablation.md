@@ -1,0 +1,123 @@
+# The third ablation
+
+## Problem
+
+`SolverOptions` had 170 fields, and 23 mechanisms altered a step. The [first](globalization.md#each-safeguard-switched-off) and
+[second](fewer-rounds.md#safeguards-switched-off) ablations ran each variant once, on about 150 solves. Iteration counts are chaotic, so
+they could not see an effect below a tenth, and every constant of unknown worth stayed.
+
+## Method
+
+`benchmarks.ablation` (171f923) solves *chains*: one cold solve and up to eight warm ones. A solve that exceeds 150 iterations fails and
+counts as 150; at full scale the limit was 200.
+
+| Workload | Chains of one seed |
+|---|---|
+| PGLib | Nine networks of 300-3,022 buses, under changing, zero, negative and capped offers |
+| Generated | 120 feeders under their own, zero, negative and changing offers |
+| Flat | Generated and real feeders without secondary costs, at zero prices |
+| Real | The real day at 200 feeders on two networks: night, morning, noon and evening |
+| Found | The as-found day at 100 and 200 feeders (300 in the first sweep): the line outage, the generator trip and the peak |
+| Infeasible | 30 small feeders with one of five defects |
+
+In a *sweep*, each run gets a random subset of the variants, and least squares on the logarithm of its mean iterations, with one
+intercept per chain, separates their effects. Every run thus informs about every variant, and harmless changes are tested together.
+Both sweeps used seeds 610-619.
+
+| Sweep | Code | Variants; probability of each | Runs; with feeders | Standard error with feeders; on PGLib |
+|---|---|---|---|---|
+| 1 | 9294ff6 | 71; 0.1 | 6,117; 1,922 | 2.3%; 0.8% |
+| 2 | f013eb3 | 44; 0.55 | 4,610; 1,485 | 1.6%; 0.4% |
+
+The error of a single workload is two to three times larger. With this many variants, some reach two standard errors by chance.
+
+## One set of rules for all grids
+
+d370934 gave grids with priced limits three rules of their own. If they suited every grid, the barrier's rise, the switch at extreme prices
+and the second start could go. They do not. Figures are changes of the mean iterations.
+
+| On every grid | Outcome |
+|---|---|
+| Costs divided by 10 | Real +17%, Generated +30%, Flat +78%; 2.3 percentage points more chains fail |
+| No barrier floor from `Δs·Δz` | PGLib +7%, Flat +33%; 1.9 points more fail |
+| 15, 10 or 8 local steps | −1%, +4% and +2% overall. Real has +4%, +9% and −2%, and the slowest feeder sets a round's duration, so 5 and 15 stayed |
+| A `limit_weight` of 0.003, 0.01 or 0.03 | −1%; −5% in the first sweep but +1% in the second; 0% |
+| A `voltage_inverse_penalty` of 2·10⁻⁵ | Found +20% |
+
+## What 8c26476 deleted
+
+Figures are for all chains with feeders, in the first and the second sweep. A dash was not run.
+
+| Change | Fields | Effect, % |
+|---|---|---|
+| No clipping of a feeder's balance multipliers | 1 | −1.0; −1.9 |
+| No repeated reply after a negligible step. CPU time: +1.4 ± 0.9% | 2 | -; +1.1 |
+| One decay, 3, for the final proximal term, a feeder's weight and a kink's curvature | 2 | −3.8; −1.9 |
+| The same decay for a feeder's proximal floor | 1 | −1.8; +2.3 |
+| One growth, 10, and one cap for those weights and the feeders' inertia correction | 3 | −3.8; −0.4 |
+| One radius, 0.6, for a control's step, its weight and its overshoot | 2 | -; −3.1 |
+| One neighbourhood, `40μ`, for centering, restoration, the mismatch and `Δs·Δz` | 3 | -; −0.5 |
+| One monitored distance, 0.002 pu, for retained and eliminated nodes | 1 | −0.8; −0.5 |
+| The same for currents | 1 | −4.5; +0.1 |
+| No allowance for the DERs' range in a current's distance | 1 | −3.4; −0.9 |
+| That distance as a new limit's least slack, and as the cold power flow's tolerance | 3 | −3.4; −0.6 |
+| One ratio that marks an active control or limit | 1 | −1.8; −1.0 |
+| A solved level needs no least step length | 1 | −3.1; +0.2 |
+| One level tolerance for stationarity and violations. The figures include the balances too, which cost Real 8%, so those keep `3μ` | 1 | −0.5; +3.7 |
+| No crossing of a limit in proportion to its slack | 1 | 0.0; +0.6 |
+| No exemption of small changes of priced limits | 1 | −1.8; +0.8 |
+| No compliance of an excess response | 1 | −0.9; −1.5 |
+| A window's allowance does not depend on the controls' size, and a window has no largest width | 2 | −0.6; +0.3 |
+| The late barrier is the rounding barrier | 1 | +0.6; −1.9 |
+| A run is late after as many iterations as make a stall | 1 | −2.6; +1.5 |
+| The progress ratio also applies to the objective's gap | 1 | +2.9; −1.0 |
+| It also defines a final barrier, and the relative gap a settled objective | 2 | +0.6; +1.0 |
+| A corrector is dropped if it shortens the step at all | 1 | −3.3; +0.3 |
+| No extra growth of the balances' relaxation | 1 | −0.7; +1.3 |
+| No cap on a blocking dual's growth | 1 | +1.6; +0.2 |
+| A change of offers counts relative to the reference price | 1 | -; +0.5 |
+| Flow limits start like all others | 1 | −1.1; −1.8 |
+| Tested only together: `√μ` replaces the voltage radius's exemption; one admitted length for voltages and slacks; one least window; `--coupling exact` needs no fields of its own | 5 | |
+
+These looked as dispensable, and are not:
+
+| Without | Effect |
+|---|---|
+| The limit on the next step's decrease in a solved level | +22% |
+| Damping by the barrier; by the violation | +19%; +9% |
+| A limit's crossing margin of `0.03√μ` | +9% |
+| The late control of the proximal term | 0% in the first sweep, but +10% in the second, and Flat +27% |
+| The discount of primal residuals at zero prices | +7% |
+| The radius of feeders' buses | +1% in the first sweep, but +7% in the second |
+| The barrier's rise | +6% |
+
+The price radius costs PGLib 12% more iterations, and five times the radius saves 7% of them. Flat loses 17% and 9%, so it is unchanged.
+
+## All deletions together
+
+The parent bc76c7b against these changes, on unseen seeds: 700-707 at full scale, and nine others. Pairs are before and after.
+
+| Workload | Solves | Mean cold | Mean warm | p95 | Failures |
+|---|---|---|---|---|---|
+| 2,400 generated feeders: own, zero and negative offers | 54 | 29.7, 29.2 | 19.8, 20.0 | 39, 38 | 0, 0 |
+| The same at zero offers without secondary costs | 3 | 124, 157 | 117, 80 | | 0, 0 |
+| 2,400 real feeders | 90 | 21.6, 24.2 | 13.4, 13.7 | 23, 26 | 0, 0 |
+| 2,400 as found: outage, trip and peak | 60 | 45.4, 49.3 | 27.6, 27.4 | 60, 64 | 0, 0 |
+| PGLib | 648 | 26.7, 25.7 | 14.5, 14.6 | 45, 41 | 0, 0 |
+| Generated | 288 | 18.5, 17.4 | 10.8, 10.5 | 20, 18 | 0, 0 |
+| Flat | 63 | 45.0, 49.0 | 33.8, 37.0 | 54, 62 | 0, 0 |
+| Real; five more solves fail in both | 269 | 29.0, 27.6 | 14.4, 14.9 | 27, 30 | 0, 0 |
+| Found | 259 | 32.2, 30.1 | 20.3, 16.1 | 45, 37 | 4, 0 |
+| PGLib's 198 baselines; the maximum rose from 139 to 193 | 198 | 21.9, 21.6 | | | 0, 0 |
+
+Two differences exceed twice their standard error: Found gains 8 ± 3%, and Flat loses 9 ± 4%.
+
+## A fault that this exposed
+
+One diagnosis test failed after the deletions, and three of 160 small infeasible solves failed before or after them, all with exclusive windows.
+The least violation lets one feeder's violation grow, but that feeder's window held its bus to 10⁻⁴ pu per iteration. In the diagnosis,
+a step may now double a violation. That made the rule for limits that hardly depend on the voltage unnecessary, which is the 44th field.
+On 80 grids, the failures fell from 2 to 0, and the mean iterations from 26 to 21.
+
+The search could then stop while the opposing feeder's voltage still differed from the bus's, so that its gradient showed no conflict.
+It now waits for every feeder at a violated one's bus.
