@@ -22,12 +22,13 @@ counts as 150; at full scale the limit was 200.
 
 In a *sweep*, each run gets a random subset of the variants, and least squares on the logarithm of its mean iterations, with one
 intercept per chain, separates their effects. Every run thus informs about every variant, and harmless changes are tested together.
-Both sweeps used seeds 610-619.
+The first two sweeps used seeds 610-619, and the third 1205-1209.
 
 | Sweep | Code | Variants; probability of each | Runs; with feeders | Standard error with feeders; on PGLib |
 |---|---|---|---|---|
 | 1 | 9294ff6 | 71; 0.1 | 6,117; 1,922 | 2.3%; 0.8% |
-| 2 | f013eb3 | 44; 0.55 | 4,610; 1,485 | 1.6%; 0.4% |
+| 2 | e49fa79 | 44; 0.55 | 4,610; 1,485 | 1.6%; 0.4% |
+| 3 | 91eebd3 | 23; 0.4, or 0.04 if known to be harmful | 3,781; 1,108 | 1.7%; 0.5%, or about 4%; 1% |
 
 The error of a single workload is two to three times larger. With this many variants, some reach two standard errors by chance.
 
@@ -46,7 +47,8 @@ and the second start could go. They do not. Figures are changes of the mean iter
 
 ## What 8c26476 deleted
 
-Figures are for all chains with feeders, in the first and the second sweep. A dash was not run.
+Figures are for all chains with feeders, in the first and the second sweep. A dash was not run. In three rows, a sweep had a slightly different
+value from the chosen one.
 
 | Change | Fields | Effect, % |
 |---|---|---|
@@ -121,3 +123,70 @@ On 80 grids, the failures fell from 2 to 0, and the mean iterations from 26 to 2
 
 The search could then stop while the opposing feeder's voltage still differed from the bus's, so that its gradient showed no conflict.
 It now waits for every feeder at a violated one's bus.
+
+## After the coupling by the network's compliance
+
+91eebd3 replaced the kink curvature, and removed the cause of many bad steps. The third sweep therefore switched off whole mechanisms
+again, and three more could go.
+
+| Deleted | Sweep 1; 2 | Sweep 3 |
+|---|---|---|
+| Step rejection, with each feeder's copy of its previous state | −2%; +2% | −4% |
+| The radius of feeders' buses | +1%; +7% | −1% |
+| The radius of all voltages | −3%; +3% | 0%; PGLib +1% |
+
+Without all three, on unseen seeds (1200-1204 at full scale, and nine others), no solve failed that had succeeded with them:
+
+| Workload | Solves | Mean cold | Mean warm | p95 |
+|---|---|---|---|---|
+| 2,400 generated feeders | 18 | 22.0, 22.3 | 16.3, 16.1 | 28, 28 |
+| The same at zero offers without secondary costs | 2 | 47, 45 | 32, 36 | |
+| 2,400 real feeders | 32 | 19.5, 19.2 | 10.8, 10.7 | 19, 18 |
+| 2,400 as found | 35 | 36.0, 31.7 | 18.5, 17.4 | 39, 32 |
+| PGLib | 624 | 23.7, 23.9 | 14.7, 14.6 | 38, 39 |
+| Generated | 280 | 15.9, 15.9 | 10.1, 10.2 | 16, 17 |
+| Flat | 56 | 40.1, 37.9 | 29.1, 30.2 | 48, 44 |
+| Real; two more solves fail in both | 257 | 25.2, 25.4 | 12.4, 12.4 | 27, 25 |
+| Found; one more fails in both | 265 | 26.5, 26.8 | 13.5, 13.6 | 28, 30 |
+
+`benchmarks.pglib` matches 198 of 198, in at most 93 iterations. Whole tap positions and bands depend on the path, so costs differ too: in Found,
+50 solves are dearer by more than 10⁻⁴ and 22 are cheaper. A chain's solves share their taps, and other variants gave 47 to 43 and 46 to 59.
+A feeder whose step is not finite now ends its run at once, and the next stage follows.
+
+Two candidates passed every small workload, and failed elsewhere. Test a deletion at full scale and on the largest networks.
+
+| Without | Small workloads | Elsewhere |
+|---|---|---|
+| The price radius | PGLib −9%, Infeasible −12%, with feeders −2% | `case30000_goc__sad` ends 0.55% above its baseline, and `case24464_goc__api` takes 247 iterations instead of about 30 |
+| The three rules for priced limits | Found: +7% for the costs, +2% for the barrier, +3% for the local steps | The cold start at 18:25 with 2,400 feeders exceeds 150 iterations on three seeds, against 48, 86 and 78 |
+
+On the first of those seeds, five local steps take 47 iterations, or 123 with a rising barrier, or 73 with undivided costs. The 15 local
+steps gain only 3-4% in each of three samples, two of which also lacked the price radius and the growing floor.
+
+## The remaining mechanisms
+
+`SolverOptions` has 94 fields, and 18 mechanisms alter a step; the aim was 100 and 15. The effect is on all chains with feeders in sweep 3,
+unless stated. A dagger marks a rare variant, whose error is 4% overall and 6-14% in one workload.
+
+| Mechanism | Without it |
+|---|---|
+| Overshoot of limits, in both stages | +640%, and a quarter of all chains fail. PGLib +7% |
+| **Master:** the corrector | +11%†; PGLib +34% |
+| Voltage windows | +8%; Found +13%, Infeasible +24% |
+| The barrier's floor from the residuals | +7%†; Generated +18% |
+| Its floor from `Δs·Δz` | Flat +29%†, and +33% in sweep 1 |
+| Larger duals of blocking limits | Found +25%†; PGLib +16% |
+| The final proximal term | Flat +45%†. Its late control alone: Flat +29% |
+| The price radius | A PGLib baseline is missed |
+| The inertia correction | Not run: the direction would be no descent direction |
+| The move along negative curvature | Not run: [a result 3% above the minimum](nonconvexity.md) |
+| **Feeders:** damping of the limits' curvature | +190%† |
+| The elastic coupling | Not run as a whole. Without the shift of the marginal values +4%; without the gradient's cap 0% |
+| The control radius | +4%†; +8% and +6% for its two parts in sweep 1 |
+| Marginal values that stop short | +2%; Found +6% |
+| The proximal floor that grows in a cycle | +1%; Real +6%. [One interval](degraded-results.md#what-stopped-the-as-found-day) took 298 iterations instead of 28 |
+| The proximal floor `10√μ` | 0%† at `10⁻⁶√μ`. The inertia correction and the control radius multiply the weight, so it must be positive |
+| The inertia correction | Not run, as above |
+| Loads held on their edges | Not run: it defines stationarity at a kink |
+
+The next candidates are the gradient's cap and one of the two proximal floors. Neither the cap nor the smaller floor was tried at full scale.
