@@ -324,13 +324,14 @@ class Client:
             self._gateways.send_request, "PUT", format_path("tokens", scope), httpx.Response.read, body=body
         )
         headers = {"Content-Type": types.JSON_MEDIA_TYPE}
+        new_authorization = {"Authorization": f"Bearer {token}"} if scope == "admin" and token.isascii() else {}
         try:
-            send_update(headers=headers)
+            send_update(headers=headers, cancellation_headers=new_authorization)
         except AccessDeniedError as error:
             if scope != "admin" or error.status_code != 401:
                 raise
             # An attempt whose response was lost may have revoked this client's own token.
-            send_update(headers=headers | {"Authorization": f"Bearer {token}"})
+            send_update(headers=headers | new_authorization)
         return token
 
     def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:

@@ -10,7 +10,10 @@ import pytest
 
 from tdopf.api import gateways
 from tdopf.api.errors import UnavailableError
+from tdopf.api.types import REQUEST_ID_HEADER
 from testbed.cluster import wait_until
+
+TRANSPORT_ERRORS = {"stopped": httpx.ConnectError, "timed out": httpx.ReadTimeout}
 
 
 class SimulatedGateways:
@@ -19,7 +22,7 @@ class SimulatedGateways:
     def __init__(self, states):
         self.states = states
         self.may_respond = threading.Event()
-        self.requests, self.probe_counts = [], Counter()
+        self.requests, self.cancelled_ids, self.probe_counts = [], [], Counter()
         urls = [f"http://127.0.0.1:{8000 + index}" for index in range(len(states))]
         self.pool = gateways.GatewayPool(urls, "token", None, 10.0)
 
@@ -28,10 +31,14 @@ class SimulatedGateways:
         state = self.states[index]
         if is_probe:
             self.probe_counts[index] += 1
+        elif request.method == "DELETE":
+            self.cancelled_ids.append(request.url.path.removeprefix("/v1/requests/"))
         else:
             self.requests.append(request)
         if state == "silent" or (state in ("isolated", "busy") and not is_probe):
             assert self.may_respond.wait(60)
+        if state in TRANSPORT_ERRORS:
+            raise TRANSPORT_ERRORS[state](state)
         if is_probe:
             return httpx.Response(503 if state in ("isolated", "read-only") else 200)
         return httpx.Response(429 if state == "refusing" else 200, text=str(index))
@@ -100,3 +107,24 @@ def test_request_fails_after_three_passes(simulate_gateways):
     with pytest.raises(UnavailableError) as raised:
         simulated.send_request()
     assert (raised.value.status_code, simulated.list_attempts()) == (429, [0, 1] * 3)
+
+
+@pytest.mark.parametrize(
+    ("state", "is_cancelled"),
+    [("silent", True), ("timed out", True), ("ready", False), ("refusing", False), ("stopped", False)],
+)
+def test_only_a_write_with_an_unanswered_attempt_is_cancelled(simulate_gateways, state, is_cancelled):
+    simulated = simulate_gateways(state, "ready")
+    simulated.send_request()
+    [request_id] = {request.headers[REQUEST_ID_HEADER] for request in simulated.requests}
+    assert simulated.cancelled_ids == [request_id] * is_cancelled
+
+
+def test_failed_write_is_cancelled_after_the_next_answered_write(simulate_gateways):
+    simulated = simulate_gateways("timed out")
+    with pytest.raises(UnavailableError):
+        simulated.send_request()
+    simulated.states = ["ready"]
+    simulated.send_request()
+    simulated.send_request()
+    assert simulated.cancelled_ids == [simulated.requests[0].headers[REQUEST_ID_HEADER]]

@@ -17,6 +17,7 @@ T = TypeVar("T")
 _PROBE_INTERVAL_SECONDS = 0.4  # While a response is pending.
 # The delay before each pass over all the gateways.
 _RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
+_GATEWAY_REFUSALS = (429, 503)  # After a proxy's 502 or 504, the gateway may still hold the request.
 
 
 class Failover(Generic[T]):
@@ -30,6 +31,12 @@ class Failover(Generic[T]):
         self._running: dict[str, Future[T]] = {}
         self._failures: dict[str, str] = {}
         self._status_code: int | None = None
+        self._has_abandoned_attempt = False
+
+    @property
+    def has_unanswered_attempt(self) -> bool:
+        """Whether a gateway may still execute an attempt."""
+        return self._has_abandoned_attempt or bool(self._running)
 
     def run_attempts(self, *, may_overlap: bool) -> tuple[str, Future[T]]:
         """Return the first attempt that neither fails in transport nor is refused as unavailable, after its URL."""
@@ -44,7 +51,7 @@ class Failover(Generic[T]):
             while next_url is None:
                 next_url = self._wait_for_attempt_or_better_gateway(url)
                 if winner := self._collect_attempts():
-                    return winner, self._running[winner]
+                    return winner, self._running.pop(winner)
                 if url not in self._running:
                     next_url = self._wait_for_next_gateway()
             url = next_url
@@ -66,7 +73,10 @@ class Failover(Generic[T]):
             error = self._running[url].exception()
             if isinstance(error, UnavailableError):
                 self._status_code = error.status_code
-            elif not isinstance(error, httpx.TransportError):
+                self._has_abandoned_attempt |= error.status_code not in _GATEWAY_REFUSALS
+            elif isinstance(error, httpx.TransportError):
+                self._has_abandoned_attempt |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            else:
                 return url
             self._failures[url] = str(error) or type(error).__name__
             del self._running[url]

@@ -4,8 +4,10 @@ import copy
 import ipaddress
 import ssl
 import time
+import uuid
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from os import PathLike
 from typing import Any, BinaryIO, TypeVar
 from urllib.parse import quote
@@ -13,14 +15,15 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from tdopf.api.errors import InvalidRequestError, create_error
+from tdopf.api.errors import InvalidRequestError, ServiceError, UnavailableError, create_error
 from tdopf.api.failover import Failover
 from tdopf.api.probes import GatewayProbes
-from tdopf.api.types import ErrorReply
+from tdopf.api.types import REQUEST_ID_HEADER, ErrorReply
 
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
+_MAX_UNCANCELLED_WRITES = 16
 
 
 def quote_segment(name: str) -> str:
@@ -52,6 +55,7 @@ class GatewayPool:
             headers={"Authorization": f"Bearer {token}"}, verify=tls, mounts=direct_mounts, limits=limits
         )
         self._probes = GatewayProbes(self._session)
+        self._uncancelled_ids: deque[str] = deque(maxlen=_MAX_UNCANCELLED_WRITES)
 
     def close(self) -> None:
         self._session.close()
@@ -80,11 +84,16 @@ class GatewayPool:
         headers: Mapping[str, str] | None = None,
         body: bytes | BinaryIO = b"",
         wait_seconds: float = 0.0,
+        cancellation_headers: Mapping[str, str] | None = None,
     ) -> T:
         """Return ``read_response`` of the first successful response. A response that breaks off is requested again.
 
         ``wait_seconds`` is how long the gateways may hold the request, over all attempts; it is added to the timeout.
+        A write's unanswered attempts are cancelled, by a request with ``cancellation_headers``, before it returns.
         """
+        request_id = None if method == "GET" or path.startswith(format_path("requests")) else uuid.uuid4().hex
+        if request_id:
+            headers = {**(headers or {}), REQUEST_ID_HEADER: request_id}
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_end_time = time.monotonic() + wait_seconds
 
@@ -109,9 +118,31 @@ class GatewayPool:
 
         first_index = self._preferred_index
         failover = Failover(self._urls[first_index:] + self._urls[:first_index], self._probes, send_attempt)
-        url, attempt = failover.run_attempts(may_overlap=isinstance(body, bytes))  # Attempts cannot share a file.
+        try:
+            url, attempt = failover.run_attempts(may_overlap=isinstance(body, bytes))  # Attempts cannot share a file.
+        except UnavailableError:
+            if request_id and failover.has_unanswered_attempt:
+                self._uncancelled_ids.append(request_id)
+            raise
         self._preferred_index = self._urls.index(url)
+        if request_id:
+            self._cancel_requests(request_id if failover.has_unanswered_attempt else None, cancellation_headers)
         return attempt.result()
+
+    def _cancel_requests(self, request_id: str | None, headers: Mapping[str, str] | None) -> None:
+        """Cancel ``request_id``, then the earlier writes that could not be cancelled because of an outage."""
+        with suppress(IndexError):  # The queue is empty.
+            while request_id := request_id or self._uncancelled_ids.pop():
+                try:
+                    self.send_request(
+                        "DELETE", format_path("requests", request_id), httpx.Response.read, headers=headers
+                    )
+                except UnavailableError:
+                    self._uncancelled_ids.append(request_id)
+                    return
+                except ServiceError:  # The token is refused, or the gateway's release has no cancellation.
+                    pass
+                request_id = None
 
 
 def _is_direct(url: httpx.URL) -> bool:

@@ -16,6 +16,8 @@ BUNDLE_MEDIA_TYPE = "application/zstd"
 JSON_MEDIA_TYPE = "application/json"
 JSON_LINES_MEDIA_TYPE = "application/x-ndjson"
 
+REQUEST_ID_HEADER = "Tdopf-Request-Id"  # The same in every attempt of one write, so that they can be cancelled.
+
 DEFAULT_DEADLINE_SECONDS = 90.0
 LATEST = "latest"  # Accepted in place of a forecast time.
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from tdopf.cluster.catalog.cancellations import enter_request
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.service.access import Access
 from tdopf.service.admission import REQUEST_ACCESS
@@ -20,6 +21,7 @@ from tdopf.service.handlers import (
     feeders,
     grids,
     monitoring,
+    requests,
     results,
     tokens,
 )
@@ -41,6 +43,7 @@ ROUTES = (
     *batches.ROUTES,
     *grids.ROUTES,
     *tokens.ROUTES,
+    *requests.ROUTES,
     *monitoring.ROUTES,
 )
 
@@ -86,7 +89,8 @@ class _Dispatcher:
                 level = await self._gateway.access.authorize_request(authorization, route.access)
             REQUEST_ACCESS.set(level)
             grid = request.match_info.get("grid", "")
-            with enter_work_class(self._classify_request(route, grid)):
+            request_id = None if is_read else requests.parse_request_id(request)
+            with enter_work_class(self._classify_request(route, grid)), enter_request(request_id):
                 await self._gateway.admission.admit_request(level, grid, is_read=is_read)
                 response = await self._call_handler(route, request)
         except Exception as error:

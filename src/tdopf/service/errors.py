@@ -12,7 +12,7 @@ from tdopf.cluster.catalog.errors import (
     NotFoundError,
     QueueFullError,
 )
-from tdopf.cluster.etcd.messages import EtcdError, EtcdOverloadedError
+from tdopf.cluster.etcd.messages import EtcdError, EtcdOverloadedError, WriteCancelledError
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.model.errors import InputError
 
@@ -25,6 +25,7 @@ _STATUS_CODES: dict[type[Exception], int] = {
     web.RequestPayloadError: 400,
     NotFoundError: 404,
     ConflictError: 409,
+    WriteCancelledError: 409,
     ExpiredError: 410,
     QueueFullError: 429,
     EtcdOverloadedError: 429,

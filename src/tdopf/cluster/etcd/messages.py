@@ -24,6 +24,10 @@ class EtcdOverloadedError(EtcdUnavailableError):
     """The client's own queue is full, so the request was not sent."""
 
 
+class WriteCancelledError(Exception):
+    """The key of ``fence_writes`` exists. Unlike after an ``EtcdError``, a retry cannot succeed."""
+
+
 def encode_bytes(value: str | bytes) -> str:
     return b64encode(value.encode() if isinstance(value, str) else value).decode()
 

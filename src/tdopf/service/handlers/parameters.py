@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta
 
+REQUEST_ID_PATTERN = r"^[a-z0-9-]{1,64}$(?!\n)"
+
 GridName = Annotated[str, Meta(pattern=r"^[^/]+$", max_length=128, description="The name in grid.toml.")]
 CaseName = Annotated[
     str,
@@ -17,5 +19,5 @@ Deadline = Annotated[float, Meta(gt=0, le=86400, description="Seconds from the a
 Wait = Annotated[float, Meta(ge=0, le=600, description="The longest time, in seconds, to hold the request.")]
 PageSize = Annotated[int, Meta(ge=1, le=1000, description="The largest count of entries to return.")]
 RequestId = Annotated[
-    str, Meta(pattern=r"^[a-z0-9-]{1,64}$(?!\n)", description="Repeating a request with this ID gives the same case.")
+    str, Meta(pattern=REQUEST_ID_PATTERN, description="Repeating a request with this ID gives the same case.")
 ]
