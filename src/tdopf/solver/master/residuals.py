@@ -13,6 +13,7 @@ from tdopf.solver.units import PRICE_SCALE
 # A voltage's residual at this curvature counts half: a stationarity tolerance is then a voltage tolerance too.
 _PINNING_CURVATURE = 10 * PRICE_SCALE
 _GRADIENT_WEIGHT = 10.0  # ``worst_dual_tolerance`` then admits an error of 0.1% of the feeders' voltage gradient.
+_VOLTAGE_ROUNDING_PU = 1e-13  # Of a sweep through a feeder. An active limit's curvature multiplies it by up to 1e13.
 
 
 class Residuals(NamedTuple):
@@ -43,7 +44,8 @@ def _compute_gradient_error(point: MasterPoint, models: FeederModels, curvature:
     """
     replies, sum_by_bus, buses = models.replies, models.attachment.sum_by_bus, models.attachment.bus_index
     step, cost = replies[:, Reply.GRADIENT_V_STEP], PRICE_SCALE * point.dual_scale * replies[:, Reply.SIZE]
-    residual = models.compute_voltage_residuals(point) - sum_by_bus(step)
+    residual = abs(models.compute_voltage_residuals(point) - sum_by_bus(step))
+    residual = np.maximum(residual - _VOLTAGE_ROUNDING_PU * curvature, 0.0)
     scale = sum_by_bus(cost + _GRADIENT_WEIGHT * abs(replies[:, Reply.GRADIENT_V] - step))
     return compute_max_norm((residual * curvature / (curvature + _PINNING_CURVATURE))[buses] / scale[buses])
 
