@@ -21,6 +21,9 @@ infeasible. The center of the generators' ranges leads to the import, whose feas
 
 - We first rejected the angles, because they gained little on two-bus networks. An unseen night (80 feeders, seed 822) then had 17 false verdicts.
   Random dispatches found its feasible point in 1 of 15 searches.
+- Three further unseen nights (seeds 831-833) had one more false verdict, in a third local minimum. A third search now mirrors only the generators
+  whose price is below half of the most negative one. It found 5 of the 5 known feasible points, with or without ramp limits; a tenth of that price found 1.
+  Further minima can exist, so a verdict of a surplus remains local.
 - A small barrier does not hold a run near its start. At 0.1 and 0.01, 15 of 16 cases were not published.
 - The second search runs only if the prices' sum is negative. Counting only the negative ones also started it for plain congestion.
 
@@ -37,7 +40,7 @@ That fallback also solves `case60_c` at 10% load. As the first fallback it lost 
 
 ## The intervals that remain lost are true verdicts
 
-A chain that imports still fails for two or three intervals, until the widening ramp limits reach the export. With those limits, and each other constraining feeder's
+A chain that imports still fails for two to four intervals, until the widening ramp limits reach the export. With those limits, and each other constraining feeder's
 lowest bus voltage from Ipopt, the least surplus of three Ipopt starts is as follows. The other feeders' draws are the diagnosis's, so this is evidence and no proof.
 
 | Grid | Interval | Least surplus, MW plus Mvar |

@@ -40,18 +40,21 @@ def diagnose_case(
 
     The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
     """
-    if not (first := minimize_violations(iterate, observe, dispatch)):
+    if not (certificate := minimize_violations(iterate, observe, dispatch)):
         return None
-    error = _explain_infeasibility(iterate, first)
-    if first.loss_gain > first.penalty:
-        # The first search's barrier could draw this one back into the same minimum.
-        barrier = iterate.options.barrier_ratio * iterate.options.cold_barrier
-        dispatch = mirror_dispatch(iterate.problem, iterate.master)
-        with suppress(ConvergenceError):
-            if not (second := minimize_violations(iterate, observe, dispatch, barrier)):
+    options, least_penalty, error = iterate.options, certificate.penalty, _explain_infeasibility(iterate, certificate)
+    # The first search's barrier could draw the second one back into the same minimum.
+    for is_regional, barrier in ((False, options.barrier_ratio * options.cold_barrier), (True, options.cold_barrier)):
+        if certificate.loss_gain <= certificate.penalty:
+            break
+        dispatch = mirror_dispatch(iterate.problem, iterate.master, is_regional=is_regional)
+        try:
+            if not (certificate := minimize_violations(iterate, observe, dispatch, barrier)):
                 return None
-            if second.penalty < first.penalty:
-                return _explain_infeasibility(iterate, second)
+        except ConvergenceError:
+            break
+        if certificate.penalty < least_penalty:
+            least_penalty, error = certificate.penalty, _explain_infeasibility(iterate, certificate)
     return error
 
 
