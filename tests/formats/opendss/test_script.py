@@ -122,11 +122,24 @@ def test_names_do_not_depend_on_the_encoding(tmp_path, encoding):
         ("New Load.b\x1b bus1=a", r"control character U\+001B"),
         ("New Load.b bus1='a\u2028'", r"control character U\+2028"),
         ("New XYCurve.c points=[1 2 3]", "must list pairs of numbers"),
+        ("New Fuse.f line.main action=trip", "action=trip must be open or close"),
     ],
 )
 def test_bad_value_is_refused_with_its_cause(tmp_path, commands, message):
     with pytest.raises(InputError, match=message):
         read_script(locate_model(write_model(tmp_path, commands)))
+
+
+@pytest.mark.parametrize("phase_count", [1, 3])
+@pytest.mark.parametrize(("action", "load_count"), [("action=close", 2), ("\n~ Act=Open", 1)])
+def test_fuse_action_sets_the_state_of_every_phase(tmp_path, phase_count, action, load_count):
+    path = write_model(
+        tmp_path,
+        f"New Line.lateral bus1=a bus2=b phases={phase_count}\nNew Load.b bus1=b.{phase_count} phases=1 kv=7.2\n"
+        f"New Fuse.f monitoredobj=line.lateral ratedcurrent=100 {action}",
+    )
+    assert "state=" in read_script(locate_model(path)).commands[-1]
+    assert len(import_in_process(path).circuit.loads.name) == load_count
 
 
 def test_shape_file_is_read_only_if_a_snapshot_needs_it(tmp_path):

@@ -28,7 +28,7 @@ _INTERPRETED_OPTIONS = frozenset({"class", "datapath", "element", "object", "sea
 FORWARDED_OPTIONS = frozenset(OPTIONS) - frozenset(list_names(OPTIONS, Treatment.NO_EFFECT)) - _INTERPRETED_OPTIONS
 
 # No property of these classes names a file or a library.
-PASSIVE_CLASSES = ("line", "load", "transformer", "linecode", "xfmrcode", "capacitor", "reactor", "fuse")
+PASSIVE_CLASSES = ("line", "load", "transformer", "linecode", "xfmrcode", "capacitor", "reactor")
 
 _PLAIN_DER_PROPERTIES = (
     "bus1|phases|conn|kv|kw|kvar|kva|pf|model|vminpu|vmaxpu|minkvar|maxkvar|kvarmax|kvarmaxabs|pmpp|irradiance|%cutin|"

@@ -97,6 +97,14 @@ def _format_curve_points(target: str, parameter: Parameter) -> str:
     return f"npts={len(values) // 2} xarray=[{' '.join(values[::2])}] yarray=[{' '.join(values[1::2])}]"
 
 
+def _format_fuse_action(target: str, parameter: Parameter) -> str:
+    """Write a fuse's ``Action`` as ``State``, because that property overruns a buffer in the engine."""
+    state = {"c": "closed", "o": "open"}.get(parameter.value[:1].lower())
+    if state is None:
+        raise InputError(f"{target}: action={parameter.format_value()} must be open or close")
+    return f"state=[{state} {state} {state}]"
+
+
 class _ScriptReader:
     def __init__(self, tree: FileTree, reads_shapes: bool) -> None:
         self.script = Script()
@@ -299,6 +307,8 @@ class _ScriptReader:
         if name == "action" and self._active_class not in allow_list.SWITCH_CLASSES:
             is_normalize = self._active_class == "loadshape" and value.lower().startswith("n")
             return "action=normalize" if is_normalize and target not in self.script.missing_shape_files else None
+        if name == "action" and self._active_class == "fuse":
+            return _format_fuse_action(target, parameter)
         self.needs_shapes |= name == "controlsignal" or (name == "useactual" and value.lower()[0] not in "nf")
         is_file = name in allow_list.FILE_PROPERTIES or "=" in value
         if is_file and not self._reads_shapes and self._active_class in allow_list.SHAPE_CLASSES:
