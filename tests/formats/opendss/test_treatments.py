@@ -78,6 +78,13 @@ def test_refusal_names_the_property_or_option(tmp_path, command, name):
         import_in_process(write_model(tmp_path, f"{ELEMENTS}{command} {name}={REFUSED_VALUES.get(name, 3)}"))
 
 
+def test_series_winding_is_refused_only_at_a_tap_of_zero(tmp_path):
+    booster = "New Transformer.booster phases=1 buses=[a.1.0 a.1.4] kvs=[7.2 0.72] kvas=[200 200] wdg=2 tap="
+    import_in_process(write_model(tmp_path, f"{booster}-0.125"))
+    with pytest.raises(InputError, match=r"transformer\.booster: tap=0"):
+        import_in_process(write_model(tmp_path, f"{booster}0"))
+
+
 @pytest.mark.parametrize(
     ("commands", "message"),
     [

@@ -8,7 +8,7 @@ from tdopf.formats.opendss.ders import DER_KINDS, read_curve, read_generator_q_l
 from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
-from tdopf.model.arrays import BoolArray
+from tdopf.model.arrays import BoolArray, expand_counts
 from tdopf.model.der_bounds import MAX_STORAGE_DC_PU, evaluate_curve
 
 _POSITIVE_PROPERTIES = {
@@ -42,6 +42,7 @@ def find_model_problems(engine: Engine, script: Script) -> list[str]:
     return [
         *_find_unsupported_features(engine, script),
         *_find_invalid_values(engine),
+        *_find_zero_taps(engine),
         *_find_unsupported_ders(engine),
         *_find_invalid_curves(engine),
     ]
@@ -117,6 +118,15 @@ def _find_invalid_values(engine: Engine) -> Iterator[str]:
     zip_loads = loads.select_objects(loads.get_integers("model") == 8)
     has_coefficients = zip_loads.get_float_arrays("zipv").reshape(-1, 7).any(axis=1)
     yield from _describe_invalid(zip_loads, np.asarray(has_coefficients), "model=8 needs ZIPV")
+
+
+def _find_zero_taps(engine: Engine) -> Iterator[str]:
+    """The engine replaces a tap of 0 by 1e-4, and the resulting admittance's rounding error prevents convergence."""
+    batch = engine.get_batch("transformer")
+    owner, _ = expand_counts(batch.get_integers("windings"))
+    is_valid = np.bincount(owner[batch.get_float_arrays("taps") == 0], minlength=len(batch)) == 0
+    problem = "tap=0 is not supported; replace a series winding in its neutral position by a Line with switch=yes"
+    yield from _describe_invalid(batch, is_valid, problem)
 
 
 def _find_unsupported_ders(engine: Engine) -> Iterator[str]:
