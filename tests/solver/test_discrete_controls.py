@@ -114,6 +114,20 @@ def test_total_cost_is_never_above_that_of_holding(grid, name, scale):
         assert (count_device_steps(grid, held, optimized) > 0) == (scale < 1)
 
 
+@pytest.mark.parametrize("kv", [24.9, 230])
+@pytest.mark.parametrize("bank", ["kvar=900", "kvar=900 conn=delta", "numsteps=2 kvar=[300 600]"])
+def test_capacitor_is_optimized_at_any_base_voltage(tmp_path, kv, bank):
+    (tmp_path / "f.dss").write_text(f"""New Circuit.f basekv={kv} r1=0 x1=0.1 r0=0 x0=0.1
+        New Line.l bus1=sourcebus bus2=a
+        New Load.a bus1=a kv={kv} kw=3000 kvar=1500
+        New Capacitor.c bus1=a kv={kv} {bank}
+        New CapControl.c capacitor=c element=line.l type=current onsetting=2 offsetting=1 ctratio=1""")
+    rows = [{"feeder": "f", "bus": 2, "model": "f.dss"}]
+    directory = write_grid_directory(tmp_path, feeder_rows=rows, optimize_discrete_controls=True)
+    files = solve_grid(read_grid_directory(directory, process_count=1), None, process_count=1)
+    assert read_summary(files)["held_device_count"] == 0
+
+
 def read_tap_changer_grid(directory, seed):
     """Return a grid in which the substation's tap and the transmission voltage can substitute for each other."""
     rng = np.random.default_rng(seed)

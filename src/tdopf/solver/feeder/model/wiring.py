@@ -13,6 +13,7 @@ from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Circuit, Regulator, SwitchedCapacitor, compute_base_ratios
 
 _EQUIVALENCE_TOLERANCE = 1e-10
+_LEAKAGE_TOLERANCE_SIEMENS = 1e-11  # The OpenDSS engine gives each conductor of an open capacitor 1e-12 S.
 _RANK_TOLERANCE = 1e-9
 _REGULATED_WINDING = 2
 
@@ -148,7 +149,7 @@ def build_wiring(circuit: Circuit, device_setting: FloatArray, is_optimized: Boo
         step_count = round(device_setting[index])
         wiring.get_element(capacitor.element_index)[1][:] = capacitor.admittance_by_setting[step_count]
         if is_optimized[index]:
-            _add_capacitor_stage(wiring, index, capacitor, step_count)
+            _add_capacitor_stage(wiring, circuit, index, capacitor, step_count)
     return wiring
 
 
@@ -267,13 +268,17 @@ def _add_regulator_stages(
         wiring.add_element(np.append(nodes, outer_nodes[conductor]), coupling + coupling.T)
 
 
-def _add_capacitor_stage(wiring: Wiring, index: int, capacitor: SwitchedCapacitor, step_count: int) -> None:
+def _add_capacitor_stage(
+    wiring: Wiring, circuit: Circuit, index: int, capacitor: SwitchedCapacitor, step_count: int
+) -> None:
     """Add ``2 * (ratio**2 - 1)`` times the whole bank, which spans every setting with ratios far from zero."""
     by_setting = capacitor.admittance_by_setting
     whole_bank = by_setting[-1]
     fractions = abs(by_setting).sum(axis=(1, 2)) / abs(whole_bank).sum()
     nodes, admittance = wiring.get_element(capacitor.element_index)
-    is_proportional = np.allclose(by_setting, fractions[:, None, None] * whole_bank, 0, _EQUIVALENCE_TOLERANCE)
+    base_kv = circuit.nodes.base_kv[circuit.elements.node[circuit.elements.offset[capacitor.element_index]]]
+    tolerance = _EQUIVALENCE_TOLERANCE + _LEAKAGE_TOLERANCE_SIEMENS * base_kv**2
+    is_proportional = np.allclose(by_setting, fractions[:, None, None] * whole_bank, 0, tolerance)
     if is_proportional and np.ptp(wiring.node_bus[nodes]) == 0:
         admittance -= 2 * whole_bank
         inner_nodes = wiring.add_bus(len(nodes))
