@@ -44,6 +44,13 @@ Without that hysteresis all three match within 10⁻⁸, so `band_hysteresis` is
 | 2,400 feeders, 18 intervals from 07:00 | 21.6 | 22.9 | −15 |
 | 2,400 feeders, 8 intervals from 11:00 | 23.4 | 27.3 | −8 |
 
+| Unseen seeds, with the solver of about c0ad8d8 | Ipopt's minimum | Another local minimum | A local minimum; Ipopt's cold start fails |
+|---|---|---|---|
+| `degraded_optimality --first-seed 7300` | 50, within 7.6·10⁻⁶ | 0 | 0 |
+| `optimality --first-seed 7100`, in parts | 93 | 4, all dearer, by up to 4.1·10⁻⁵ | 3 |
+
+Four of the large grids first failed in the local solve, and were repeated after 391d02f. A load just above its `vminpu` had been confined below it, against a voltage limit.
+
 Ipopt treats a group of limits that holds as constraints. The benchmark therefore does not test whether exceeding one would be cheaper, which the
 solver deliberately forgoes up to eight times its price.
 

@@ -117,7 +117,7 @@ The limit of 32 feeders was a size rule. Three replacements were built.
 The free voltage needs a small penalty. With 1,000 per MVA instead of 10, 51 of 57 grids wrongly skipped the comparison.
 So a large grid still has no proof that its moves beat holding; it has the summed bound.
 
-## Twelve options instead of 25, 10f8560
+## Thirteen options instead of 25, 10f8560
 
 The replay has 912 recorded roundings of the real day (8 intervals) and 1,690 of the as-found day (19), with 100 or 200 feeders and many cold
 starts. The loss is the net rise of all merits in $/h, over all those intervals, as judged by a far more accurate trial; about 10 is noise as found.
@@ -126,7 +126,7 @@ Each row is one change.
 | Change | Factorizations: real; as found | Loss: real; as found | Kept |
 |---|---|---|---|
 | None | 11.0; 23.0 | | |
-| Trials at the rounding barrier, 3e-4, instead of 1e-3 | 10.8; 21.8 | 4; −12 | Yes |
+| Trials at the rounding barrier, 3e-4, instead of 1e-3 | 10.8; 21.8 | 4; −12 | No; see below |
 | One tolerance for a settled cost, an unsettled one and the voltage step | 10.8; 22.3 | 0; −1 | Yes |
 | That tolerance for feasibility too | 11.1; 23.0 | 0; 0 | Yes |
 | Convergence only by a settled cost, not by a small decrease of the slacks | 11.0; 23.1 | 0; 0 | Yes |
@@ -140,6 +140,10 @@ Each row is one change.
 
 Of about 483 solvable regulator chains, 10 needed a second run before and 10 to 15 after, and no further one was lost. In six of seven traced, a trial
 within 6e-6 pu of feasible was chosen for a feeder without DERs at a fixed bus voltage.
+
+The replay missed an interaction. In `benchmarks.discrete intervals --seed 7773 --grids 1`, seven feeders of one bus leave it almost no common voltage. With
+all changes, three of 200 intervals took 203-252 iterations and two held devices; with the old rules, the most was 125-139 and none was held. No single change did that.
+With the trials' own barrier restored, the most was 61 and 76 in two runs.
 
 ## Open
 

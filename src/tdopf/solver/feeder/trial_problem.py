@@ -43,13 +43,13 @@ def minimize_trial_cost(arrays: PackedArrays, voltage_cost: VoltageCost, cutoff:
         curvature = max(by_voltage[BY_VOLTAGE], 0.0)
         gradient = by_voltage[-1] + by_voltage[NEWTON] - curvature * (scalars.voltage - relaxed_voltage)
         voltage = relaxed_voltage - (gradient - min(max(gradient, smallest), largest)) / (penalty + curvature)
-        length, _ = compute_step(arrays, options.rounding_barrier, voltage, 0j, 1.0)
+        length, _ = compute_step(arrays, options.trial_barrier, voltage, 0j, 1.0)
         previous_cost, cost = cost, compute_trial_cost(arrays, voltage_cost)
         is_step_small = length == 1 and abs(scalars.voltage_step) <= options.trial_tolerance_pu
         if is_step_small and abs(cost - previous_cost) < cost_tolerance and _is_balanced(arrays):
             return True
         if step_count > 1 and min(cost, previous_cost) > cutoff:
             return False
-        take_step(arrays, options.rounding_barrier, length)
+        take_step(arrays, options.trial_barrier, length)
         linearize_iterate(arrays)
     return _is_balanced(arrays)
