@@ -10,32 +10,27 @@ from testbed.service import encode_forecast, format_interval, open_http
 
 
 @contextmanager
-def delay_first_write(cluster):
+def delay_first_write(cluster, method, path):
     """Yield a client whose first write also reaches a paused gateway. On exit, that gateway has handled it."""
     name = cluster.get_node_names(Role.GATEWAY)[0]
-
-    def count_writes():
-        return cluster.read_log(name).count('"request"')
-
     with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client:
-        write_count = count_writes()
         cluster.pause_node(name)
         try:
             yield client
         finally:
             cluster.resume_node(name)
-        wait_until(lambda: count_writes() > write_count)
+        wait_until(lambda: f'"method":"{method}","path":"/v1/{path}' in cluster.read_log(name))
 
 
 def test_delayed_deletion_keeps_the_next_grid_of_that_name(cluster, client, grid, tmp_path):
-    with delay_first_write(cluster) as delayed_client:
+    with delay_first_write(cluster, "DELETE", f"grids/{grid}") as delayed_client:
         delayed_client.delete_grid(grid)
         delayed_client.add_grid(tmp_path / "grid")
     assert client.get_grid(grid).name == grid
 
 
 def test_delayed_forecast_is_not_accepted_by_the_next_grid_of_that_name(cluster, client, grid, tmp_path):
-    with delay_first_write(cluster) as delayed_client:
+    with delay_first_write(cluster, "PUT", f"grids/{grid}/forecasts") as delayed_client:
         delayed_client.submit_forecast(grid, encode_forecast(), format_interval(9))
         delayed_client.delete_grid(grid)
         delayed_client.add_grid(tmp_path / "grid")
@@ -43,7 +38,7 @@ def test_delayed_forecast_is_not_accepted_by_the_next_grid_of_that_name(cluster,
 
 
 def test_delayed_policy_update_does_not_restore_a_retention_period(cluster, client, grid):
-    with delay_first_write(cluster) as delayed_client:
+    with delay_first_write(cluster, "PATCH", f"grids/{grid}/policy") as delayed_client:
         delayed_client.update_policy(grid, result_retention_seconds=60)
         delayed_client.update_policy(grid, result_retention_seconds=None)
     assert client.get_grid(grid).policy.result_retention_seconds is None
@@ -51,7 +46,7 @@ def test_delayed_policy_update_does_not_restore_a_retention_period(cluster, clie
 
 def test_delayed_rotation_does_not_restore_a_revoked_admin_token(cluster):
     """The first rotation revokes the token of the client that has to cancel it."""
-    with delay_first_write(cluster) as delayed_client:
+    with delay_first_write(cluster, "PUT", "tokens/admin") as delayed_client:
         revoked_token = delayed_client.rotate_token("admin", overlap_seconds=0)
         with Client(cluster.urls[1:], revoked_token, timeout=60) as next_client:
             next_client.rotate_token("admin", cluster.tokens.admin, overlap_seconds=0)
