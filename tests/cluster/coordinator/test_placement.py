@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tdopf.cluster.coordinator.replication.placement import plan_placement, update_costs
+from tdopf.cluster.coordinator.replication.placement import Replicas, plan_placement, update_costs
 
 COSTS = {f"f{index}": cost for index, cost in enumerate(np.random.default_rng(1).lognormal(7, 0.6, 2400))}
 DOMAINS = {f"w{index}": f"d{index % 8}" for index in range(32)}
@@ -76,3 +76,13 @@ def test_standby_is_always_separated_from_its_primary(cost_values, memberships):
             assert primary in domains and primary != standby
             assert standby in domains or len(domains) == 1
             assert len(set(domains.values())) == 1 or domains[primary] != domains[standby]
+
+
+def test_many_joining_workers_are_filled_without_single_moves(monkeypatch):
+    """Single moves take seconds on a large grid, in which each new leader would lose its lease."""
+    first_workers = plan_placement(COSTS, {}, dict(list(DOMAINS.items())[:4]))
+    monkeypatch.setattr("tdopf.cluster.coordinator.replication.placement._balance_load", lambda *_: None)
+    placement = plan_placement(COSTS, first_workers, DOMAINS)
+    assert compute_peak_to_mean_load(placement) < 1.05
+    assert compute_peak_to_mean_load({key: Replicas(*reversed(each)) for key, each in placement.items()}) < 1.5
+    assert all(DOMAINS[primary] != DOMAINS[standby] for primary, standby in placement.values())

@@ -17,6 +17,8 @@ _STANDBY_IMBALANCE_TARGET = 0.5
 # Weights of the load that a standby would inherit from a lost worker or domain, relative to its total standby load.
 _WORKER_LOSS_WEIGHT, _DOMAIN_LOSS_WEIGHT = 4, 2
 _MAX_COST_PER_GAP = 0.75  # A feeder moves only if its cost is below this fraction of the two workers' load difference.
+# Choosing one move takes a pass over all feeders, on the event loop. Many more would outlast the leader's lease.
+_MAX_SINGLE_MOVES = 1000
 _NEWEST_COST_WEIGHT = 0.3
 
 
@@ -94,10 +96,25 @@ def _sort_unplaced_feeders(cost: FloatArray, worker: IntegerArray) -> list[int]:
     return order[worker[order] == _NO_WORKER].tolist()
 
 
+def _unplace_excess(cost: FloatArray, worker: IntegerArray, base_load: FloatArray, imbalance_trigger: float) -> None:
+    """Remove the feeders that put a worker above the mean load, if they are too many for ``_balance_load``."""
+    load = base_load + _sum_load(cost, worker, len(base_load))
+    mean_load = (base_load.sum() + cost.sum()) / len(load)
+    if np.ptp(load) <= imbalance_trigger * mean_load:
+        return
+    excess_feeders = []
+    for index in np.flatnonzero(load > mean_load):
+        feeders = np.flatnonzero(worker == index)
+        excess_feeders += feeders[cost[feeders].cumsum() <= load[index] - mean_load].tolist()
+    if len(excess_feeders) > _MAX_SINGLE_MOVES:
+        worker[excess_feeders] = _NO_WORKER
+
+
 def _place_primaries(cost: FloatArray, primary: IntegerArray, capacity: FloatArray) -> None:
     worker_count = len(capacity)
     primary[capacity[primary] == 0] = _NO_WORKER
     base_load = (1 - capacity) * cost.sum() / capacity.sum()  # Stands for the capacity that a worker lacks.
+    _unplace_excess(cost, primary, base_load, _PRIMARY_IMBALANCE_TRIGGER)
     load = base_load + _sum_load(cost, primary, worker_count)
     for feeder in _sort_unplaced_feeders(cost, primary):
         primary[feeder] = load.argmin()
@@ -110,6 +127,7 @@ def _place_standbys(cost: FloatArray, primary: IntegerArray, standby: IntegerArr
     """Spread standbys so that the loss of a worker, or of a domain, adds about the same load to each survivor."""
     worker_count = len(domain)
     is_allowed = domain[primary][:, None] != domain
+    _unplace_excess(cost, standby, np.zeros(worker_count), _STANDBY_IMBALANCE_TARGET)
     is_placed = standby != _NO_WORKER
     load = _sum_load(cost, standby, worker_count)
     inherited_from_worker = np.zeros((worker_count, worker_count))
