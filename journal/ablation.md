@@ -127,7 +127,7 @@ It now waits for every feeder at a violated one's bus.
 ## After the coupling by the network's compliance
 
 91eebd3 replaced the kink curvature, and removed the cause of many bad steps. The third sweep therefore switched off whole mechanisms
-again, and three more could go.
+again. Three looked dispensable, and 21ade78 deleted them. **That was wrong, and is reverted.**
 
 | Deleted | Sweep 1; 2 | Sweep 3 |
 |---|---|---|
@@ -151,9 +151,18 @@ Without all three, on unseen seeds (1200-1204 at full scale, and nine others), n
 
 `benchmarks.pglib` matches 198 of 198, in at most 93 iterations. Whole tap positions and bands depend on the path, so costs differ too: in Found,
 50 solves are dearer by more than 10⁻⁴ and 22 are cheaper. A chain's solves share their taps, and other variants gave 47 to 43 and 46 to 59.
-A feeder whose step is not finite now ends its run at once, and the next stage follows.
 
-Two candidates passed every small workload, and failed elsewhere. Test a deletion at full scale and on the largest networks.
+But no workload has a limit that is barely met. `infeasible --buses 300 --feeders 60 --defects threshold` has nine on seeds 241-243, and three became far worse.
+
+| Feeder | With all three | Without them | Without rejection | Without the radius of feeders' buses |
+|---|---|---|---|---|
+| Seed 241, f0009 | 151 | Not converged in 591 | 148 | Stopped after 130 s |
+| Seed 242, f0043 | 26 | 105 | 105 | 26 |
+| Seed 243, f0028 | 47 | 121 | 47 | 47 |
+
+A bisection over the solver's own results sets each limit, so it can differ between columns. The benchmark needs such a workload before the next attempt.
+
+Two more candidates passed every small workload, and failed elsewhere. Test a deletion at full scale and on the largest networks.
 
 | Without | Small workloads | Elsewhere |
 |---|---|---|
@@ -165,7 +174,7 @@ steps gain only 3-4% in each of three samples, two of which also lacked the pric
 
 ## The remaining mechanisms
 
-`SolverOptions` has 94 fields, and 18 mechanisms alter a step; the aim was 100 and 15. The effect is on all chains with feeders in sweep 3,
+`SolverOptions` has 100 fields, and 21 mechanisms alter a step; the aim was 100 and 15. The effect is on all chains with feeders in sweep 3,
 unless stated. A dagger marks a rare variant, whose error is 4% overall and 6-14% in one workload.
 
 | Mechanism | Without it |
@@ -177,6 +186,7 @@ unless stated. A dagger marks a rare variant, whose error is 4% overall and 6-14
 | Its floor from `Δs·Δz` | Flat +29%†, and +33% in sweep 1 |
 | Larger duals of blocking limits | Found +25%†; PGLib +16% |
 | The final proximal term | Flat +45%†. Its late control alone: Flat +29% |
+| Step rejection; the radius of feeders' buses; that of all voltages | Barely met limits take several times longer, or fail |
 | The price radius | A PGLib baseline is missed |
 | The inertia correction | Not run: the direction would be no descent direction |
 | The move along negative curvature | Not run: [a result 3% above the minimum](nonconvexity.md) |

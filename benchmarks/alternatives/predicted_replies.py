@@ -50,20 +50,23 @@ def measure_step(arrays: PackedArrays) -> tuple[float, float]:
 
 
 class PredictingFeederSolver(FeederSolver):
-    # The marginal values' steps that the iterate has skipped.
+    # The marginal values' steps that the iterate has skipped, after the last request and before it.
     _skipped_step: FloatArray | None = None
+    _previous_skipped_step: FloatArray | None = None
 
     def execute_command(self, command: FeederCommand, row: FloatArray) -> FloatArray:
         parameters = AdvanceParameters(*command.parameters)
         if command.operation == Operation.START or parameters.action >= Action.RECENTER:
             self._skipped_step = None
             return super().execute_command(command, row)
-        skipped_step, self._skipped_step, row = self._skipped_step, None, row.copy()
-        if skipped_step is not None:
-            row[_MARGINAL_STEP] = skipped_step + parameters.length * row[_MARGINAL_STEP]
+        if parameters.action == Action.STEP:
+            self._previous_skipped_step = self._skipped_step
+        self._skipped_step, row = None, row.copy()
+        if self._previous_skipped_step is not None:
+            row[_MARGINAL_STEP] = self._previous_skipped_step + parameters.length * row[_MARGINAL_STEP]
             row[Request.STEP_V], parameters = row[Request.BOUNDARY_V], parameters._replace(length=1.0)
-        if self._is_predictable(command.barrier, parameters, row):
-            self._skipped_step = row[_MARGINAL_STEP]
+        if parameters.action == Action.STEP and self._is_predictable(command.barrier, parameters, row):
+            self._skipped_step, self._checkpoint = row[_MARGINAL_STEP], self._state
             return self._predict_reply(command.penalty)
         return super().execute_command(
             FeederCommand(command.operation, command.barrier, command.penalty, parameters), row

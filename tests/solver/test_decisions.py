@@ -1,7 +1,10 @@
-"""The master's pure decisions: stopping, progress, the barrier and recovery."""
+"""The master's pure decisions: stopping, progress, acceptance, the barrier and recovery."""
+
+import math
 
 import pytest
 
+from tdopf.solver.master.acceptance import is_step_acceptable
 from tdopf.solver.master.barrier_update import is_centered, lower_barrier, raise_barrier
 from tdopf.solver.master.recovery import choose_restoration_barrier
 from tdopf.solver.master.residuals import Residuals
@@ -77,6 +80,22 @@ def test_cycle_leads_to_restorations_and_then_to_failure():
 )
 def test_steady_decrease_is_no_stall(create_step):
     assert set(list_statuses(map(create_step, range(100)))) == {Status.PROGRESSING}
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "barrier", "expected"),
+    [
+        (0.1, 0.2, 1e-8, True),
+        (1e-6, 1e-2, 1e-8, True),
+        (0.1, 1.0, 1e-8, False),
+        (0.1, 1.0, 1e-2, True),
+        (1.0, math.inf, 10.0, False),
+    ],
+)
+@pytest.mark.parametrize("name", ["primal", "mismatch", "violation", "dual"])
+def test_step_is_rejected_if_it_leaves_the_central_path_and_raises_the_error(name, start, end, barrier, expected):
+    residuals = [SOLVED._replace(**{name: value}) for value in (start, end)]
+    assert is_step_acceptable(*residuals, barrier, OPTIONS) == expected
 
 
 @pytest.mark.parametrize("name", ["primal", "mismatch", "dual", "complementarity", "relative_mismatch"])

@@ -11,7 +11,7 @@ from tdopf.solver.interface import ConvergenceError, Coupling, FeederStateLostEr
 from tdopf.solver.master import diagnosis, two_stage
 from tdopf.solver.master.certificate import Certificate
 from tdopf.solver.options import DEFAULT_OPTIONS
-from tdopf.solver.protocol import Reply
+from tdopf.solver.protocol import Action, AdvanceParameters, Reply
 from testbed.oracle.monolithic import solve_monolithic_grid
 from tests.support.solving import RecordingPool
 
@@ -88,9 +88,24 @@ def list_actions(pool):
     return [command.parameters[0] if command.operation == Operation.ADVANCE else None for command, *_ in pool.exchanges]
 
 
-def test_diverged_feeder_leads_to_another_run(grid, expected_objective):
+@pytest.mark.parametrize(("column", "value"), [(slice(None), np.nan), (Reply.PRIMAL_RESIDUAL, 1e9)])
+def test_step_that_a_feeder_cannot_follow_is_rejected_and_shortened(grid, expected_objective, column, value):
     def corrupt_reply(index, replies):
         if index == 4:
+            replies[2, column] = value
+
+    pool = RecordingPool(grid, corrupt_reply)
+    assert pool.solve_grid().statistics.objective == expected_objective
+
+    rejected, repeated = (AdvanceParameters(*pool.exchanges[index][0].parameters) for index in (4, 5))
+    assert (rejected.action, repeated.action) == (Action.STEP, Action.RETRY)
+    assert repeated.length < rejected.length
+    assert list_actions(pool).count(None) == 1
+
+
+def test_feeder_that_stays_diverged_leads_to_another_run(grid, expected_objective):
+    def corrupt_reply(index, replies):
+        if 4 <= index <= 4 + DEFAULT_OPTIONS.rejection_limit:
             replies[2] = np.nan
 
     pool = RecordingPool(grid, corrupt_reply)
@@ -139,7 +154,7 @@ def test_feasible_case_whose_attempts_all_fail_is_not_reported_infeasible(grid, 
     strategies = fail_attempts(monkeypatch, failure_count=100)
     with pytest.raises(ConvergenceError, match=r"^did not converge"):
         RecordingPool(grid).solve_grid()
-    assert strategies[-1].overshoot < strategies[0].overshoot
+    assert strategies[-1].voltage_radius_pu < strategies[0].voltage_radius_pu
 
 
 def test_run_at_extreme_prices_scales_its_dual_tolerances_with_its_costs(grid, expected_objective, monkeypatch):

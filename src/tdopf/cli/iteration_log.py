@@ -6,7 +6,10 @@ import click
 
 from tdopf.solver.interface import IterationReport
 
-_HEADER = "iter        objective   barrier    primal  mismatch violation      dual  inertia factor length  worst feeder"
+_HEADER = (
+    "iter        objective   barrier    primal  mismatch violation      dual  "
+    "inertia factor reject length  worst feeder"
+)
 _LINES_PER_HEADER = 25
 
 
@@ -24,7 +27,7 @@ class IterationLog:
             f"{report.iteration:4d} {report.objective:16.9e}",
             *(f"{value:9.2e}" for value in (report.barrier, *residuals)),
             f"{details.regularization:8.1e}" if details.regularization else f"{'-':>8}",
-            f"{details.factorization_count:6d} {report.step_length:6.3f} ",
+            f"{details.factorization_count:6d} {details.rejection_count:6d} {report.step_length:6.3f} ",
             "-" if details.worst_feeder_index is None else self._feeder_names[details.worst_feeder_index],
         ]
         click.echo(" ".join(columns), err=True)

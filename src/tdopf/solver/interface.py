@@ -60,6 +60,7 @@ class StepDetails:
     violation: float  # Of the feeders' limits.
     regularization: float  # Of the master's inertia correction.
     factorization_count: int  # The directions computed until one lay within the trust region.
+    rejection_count: int  # The rounds whose replies rejected the step.
     worst_feeder_index: int | None  # Of the feeder with the largest residual.
 
 

@@ -100,10 +100,12 @@ class FeederModels:
         residuals[buses] = point.stationarity[2 * buses + 1]
         return residuals
 
-    def compute_window_distances(self, voltage_step: FloatArray, smallest_pu: float) -> FloatArray:
+    def compute_window_distances(
+        self, voltage_step: FloatArray, smallest_pu: float, radius_pu: FloatArray
+    ) -> FloatArray:
         """Return how far each bus's voltage can move in the direction of ``voltage_step`` within its feeders' windows.
 
-        It can always move by ``smallest_pu``, or remove its mismatch.
+        A bus with a feeder also stays within ``radius_pu``, but it can always remove its mismatch.
         """
         replies, bus_index = self.replies, self.attachment.bus_index
         voltage, distances = self._voltage[bus_index], np.full(len(voltage_step), np.inf)
@@ -112,6 +114,7 @@ class FeederModels:
             replies[:, Reply.VOLTAGE_MAX] - voltage,
             voltage - replies[:, Reply.VOLTAGE_MIN],
         )
+        distance = np.minimum(distance, radius_pu[bus_index])
         np.minimum.at(distances, bus_index, np.maximum(distance, np.maximum(abs(self.voltage_mismatch), smallest_pu)))
         return distances
 

@@ -3,6 +3,7 @@
 Every device that may move is relaxed to fractional settings. See journal/diagnosis.md.
 """
 
+import math
 from collections import deque
 from dataclasses import replace
 
@@ -30,11 +31,13 @@ def minimize_violations(
 
     It starts cold, near ``dispatch`` and at ``barrier``. Raise ``ConvergenceError`` if it reaches neither.
     """
-    # Without costs the powers are almost free, so their large steps are no reason to raise the barrier.
+    # Without costs the powers are almost free, so their large steps are no reason to reject a step or raise a barrier.
     options = replace(
         iterate.options,
+        rejection_limit=0,
         # Limits are soft, so a feeder that rests on one must not stop the bus voltage that its neighbour needs.
         smallest_window_distance_pu=iterate.options.gross_violation,
+        feeder_radius_factor=math.inf,
         barrier_growth=0.0,
     )
     barrier = barrier or options.cold_barrier
