@@ -145,6 +145,49 @@ The replay missed an interaction. In `benchmarks.discrete intervals --seed 7773 
 all changes, three of 200 intervals took 203-252 iterations and two held devices; with the old rules, the most was 125-139 and none was held. No single change did that.
 With the trials' own barrier restored, the most was 61 and 76 in two runs.
 
+## Holding first, from the last solution, 7ae8260
+
+On EPRI J1, the relaxation moves several taps in most intervals, and holding then wins. The search tried the nearest positions, and then
+took up to 19 Newton steps from the relaxed solution back to the present ones. It now tries holding first, from the warm start, and the nearest
+positions only if the relaxed tangent plane allows a gain. The beam search drops choices above the best merit.
+
+These are replays of recorded roundings on a loaded machine, one run each.
+
+| Day, feeders | Factorizations | Of J1 | CPU, s | Infeasible choices |
+|---|---|---|---|---|
+| As found, 100 | 35,314 → 25,652 | 3,830 → 1,156 | 9.3 → 6.3 | 19 → 19 |
+| As found, 200 | 28,010 → 22,524 | 4,369 → 2,610 | 7.1 → 4.6 | 16 → 9 |
+
+The choices change in both directions. Judged by repeated trials from the relaxed solution, 57 are cheaper and 20 dearer on the first day, and about
+two in three are cheaper on the second. Its five largest losses are cases in which the old search found no feasible trial and the new one finds holding
+feasible. The next is 76 operation costs, on IEEE 123.
+
+| Variant, on part of the first day | Factorizations | Kept |
+|---|---|---|
+| Before | 22,386 | |
+| Holding first | 18,354 | |
+| Also from the warm start | 15,247 | Yes. It is repeated from the relaxed solution if infeasible, without which one choice lost 230 operation costs |
+| Also abandoning the trial of the nearest positions | 14,271 | No: little CPU time saved |
+
+`real_day --as-found --feeders 2400 --seed 9411 --hours 13.5-14.75` on 32 idle cores, three alternating runs. The baseline also lacks 7bfdc80.
+
+| | Before | After |
+|---|---|---|
+| Warm latency, p50, s | 4.22, 3.98, 3.42 | 3.64, 3.58, 3.13 |
+| Warm latency, maximum, s | 7.12, 6.79, 6.14 | 7.87, 7.73, 6.82 |
+| Core-seconds per interval, p50 | 105, 98, 96 | 93, 92, 83 |
+| Warm iterations: p50; maximum | 17; 27 | 17; 36 |
+| Tap steps | 3,909 | 3,141 |
+| Sum of the objectives, without secondary costs | 9,193,727 | 9,193,976 |
+| Selected inversion on eight threads, 10,192 buses, ms | 4.5, 4.3, 4.0 | 4.0, 4.7, 4.2 |
+| The same, 78,484 buses | 23.0, 27.4, 22.7 | 21.3, 22.6, 21.6 |
+
+7bfdc80 inverts only the rows that feeders' buses depend on, but those hold 95% of the block products. The third that it saved at
+78,484 buses on a loaded machine did not recur here. The inversion costs twice a factorization; its separator is serial.
+
+A placement simulated from each feeder's CPU time per round gives the slowest of 32 workers 1.3 times the mean, and the slowest of 128 twice the mean.
+Balancing each past round separately, or knowing the solve's costs in advance, gives 1.21 to 1.25 and 1.8 to 1.9, so the cost model stays.
+
 ## Open
 
 A repeated forecast takes 12 iterations with devices against 8 without, because the solve returns to a barrier of 3e-3
