@@ -23,6 +23,7 @@ from tdopf.solver.transmission.report import list_violated_limits
 from tdopf.solver.transmission.start import mirror_dispatch
 
 _QUOTED_COUNT = 3
+_SEARCH_ATTEMPT_LIMIT = 2
 
 
 class Causes(NamedTuple):
@@ -33,6 +34,23 @@ class Causes(NamedTuple):
     voltage_limited_indices: list[int]  # Those that another bus voltage would relieve, with no such conflict.
 
 
+def _find_certificate(
+    iterate: CoupledIterate, observe: Observer | None, dispatch: FloatArray | None, barrier: float | None = None
+) -> Certificate | None:
+    """Run ``minimize_violations``, and repeat it from its own dispatch if a branch's angle difference exceeds pi.
+
+    Flows are periodic in the angles but angle limits are not, so such a point is a spurious local minimum.
+    """
+    for _ in range(_SEARCH_ATTEMPT_LIMIT):
+        certificate = minimize_violations(iterate, observe, dispatch, barrier)
+        end_angles = iterate.master.angle[iterate.problem.formulation.terminal_bus].reshape(-1, 2)
+        differences = np.ptp(end_angles[iterate.problem.formulation.angle_terminal >> 1], axis=1)
+        if not certificate or (differences <= np.pi).all():
+            return certificate
+        dispatch = iterate.master.generation[:, 0].copy()
+    raise ConvergenceError("did not converge: the least violation has an angle difference above 180 degrees")
+
+
 def diagnose_case(
     iterate: CoupledIterate, observe: Observer | None = None, dispatch: FloatArray | None = None
 ) -> SolveError | None:
@@ -40,7 +58,7 @@ def diagnose_case(
 
     The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
     """
-    if not (certificate := minimize_violations(iterate, observe, dispatch)):
+    if not (certificate := _find_certificate(iterate, observe, dispatch)):
         return None
     options, least_penalty, error = iterate.options, certificate.penalty, _explain_infeasibility(iterate, certificate)
     # The first search's barrier could draw the second one back into the same minimum.
@@ -49,7 +67,7 @@ def diagnose_case(
             break
         dispatch = mirror_dispatch(iterate.problem, iterate.master, is_regional=is_regional)
         try:
-            if not (certificate := minimize_violations(iterate, observe, dispatch, barrier)):
+            if not (certificate := _find_certificate(iterate, observe, dispatch, barrier)):
                 return None
         except ConvergenceError:
             break
