@@ -69,3 +69,21 @@ The diagnosis ignored all feeder limits, so it called the case feasible, and eve
 
 Solves remain slow just before that edge: 53 iterations at 37,000 $/MWh. Dividing the costs by 100 or 1,000 instead of 10 made a solve at
 14,000 $/MWh worse, from 19 iterations to over 60.
+
+## At the edge of the transmission network
+
+One chain of that day ran from midnight to 20:35, shortly after 91eebd3. Up to 18:50 its warm solves took 10-53 iterations. From 18:55 to 20:10, the same branch
+kept the largest price at 13,000-89,000 $/MWh. Thirteen of those 16 intervals took 28-174 iterations, and three were stopped at 200. The traces showed four more causes.
+
+| Cause | Change |
+|---|---|
+| A curvature of 7·10¹² turned a rounding error of 5·10⁻¹⁵ pu into a gradient error above the tolerance, so a converged run stalled | The stopping test subtracts that floor (c42039d) |
+| At extreme prices, the offset of a reply's anchor looked like an excess response, and held the marginal values of a feeder that could not respond | The coupling includes the offset and a least slope |
+| The late proximal term still denied feeders their own steps | Only the larger weights of a stationary run do |
+| Negative prices behind the congested branch led to second starts of 60-66 iterations, one of three with a gain | None while the positive prices are larger |
+
+The last three together left the means of 400 small solves within 6%; they were not measured singly. What remains is the concave cost of an excess.
+Prices climb until one feeder gives up a limit, fall, and climb again until the next does, at a few iterations for each.
+
+The remedy is probably a price for a transmission overload, as markets have. The branch misses its rating by little, and that price would end
+the regime. It was not built, because results promise never to exceed a transmission limit.

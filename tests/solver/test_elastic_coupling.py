@@ -9,6 +9,7 @@ from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.linalg.compilation import compile_in_place
 from tdopf.solver.options import DEFAULT_OPTIONS
+from tdopf.solver.units import PRICE_SCALE
 
 SIZE_MVA = 3.0
 INVERSE_PENALTY = DEFAULT_OPTIONS.voltage_inverse_penalty / SIZE_MVA
@@ -64,5 +65,13 @@ def test_voltage_and_marginal_value_satisfy_both_couplings():
     """At a limit near the source, Q follows the voltage closely, so each coupling disturbs the other."""
     shift, step = solve_coupling(BOUNDARY._replace(marginal_step=5j), 0.0, curvature=1e6, q_slope=1e3, q_error=-0.2)
     assert -5 < step.imag < 0
-    assert -0.2 + 1e3 * shift - 0.1 * step.imag == pytest.approx(0.0, abs=1e-9)
+    assert -0.2 + 1e3 * shift - 0.1 * step.imag == pytest.approx(SIZE_MVA / PRICE_SCALE * step.imag, abs=1e-9)
     assert shift == pytest.approx(-BOUNDARY.network_compliance * (1e6 * shift + 1e3 * step.imag))
+
+
+def test_feeder_that_cannot_respond_follows_an_extreme_price():
+    """It draws nothing, and the master's power has the offset of the reply's anchor, and a rounding error."""
+    price = 7000.0
+    power = -SIZE_MVA / DEFAULT_OPTIONS.boundary_penalty * price - 1e-14
+    boundary = BOUNDARY._replace(power=complex(power), marginal=complex(price), marginal_step=complex(-20.0))
+    assert solve_coupling(boundary, 0.0)[1] == pytest.approx(price, abs=1e-9)

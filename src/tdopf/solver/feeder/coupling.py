@@ -16,6 +16,7 @@ from tdopf.solver.feeder.kernels.layout import BY_MARGINAL_P, BY_MARGINAL_Q, BY_
 from tdopf.solver.feeder.kernels.newton import predict_response, predict_step_response
 from tdopf.solver.linalg.compilation import compile_subroutine
 from tdopf.solver.linalg.packing import PackedArrays
+from tdopf.solver.units import PRICE_SCALE
 
 
 class Boundary(NamedTuple):
@@ -67,17 +68,20 @@ def _compute_marginal_step(arrays: PackedArrays, boundary: Boundary, rise: float
     p_compliance = max(-p[BY_MARGINAL_P], 0.0) + voltage_compliance * p_slope * p_slope
     q_compliance = -q[BY_MARGINAL_Q] + voltage_compliance * q_slope * q_slope
     mutual = -p[BY_MARGINAL_Q] + voltage_compliance * p_slope * q_slope
-    p_excess = predict_response(p, 0.0, rise, step) - boundary.power.real
-    q_excess = predict_response(q, 0.0, rise, step) - boundary.power.imag
+    options, size = get_options(arrays), get_context(arrays).size_mva
+    power = boundary.power + size / options.boundary_penalty * boundary.marginal  # A reply's anchor has this offset.
+    p_excess = predict_response(p, 0.0, rise, step) - power.real
+    q_excess = predict_response(q, 0.0, rise, step) - power.imag
     # A DER that is marginal switches fully within a small change of price. If the feeder would respond more than it
     # predicted, its marginal values stop short, along their own step, where it draws the master's power.
     unit = boundary.marginal_step * (1 / radius)
     excess_response = -(p_excess * unit.real + q_excess * unit.imag)
     if excess_response > 0:
         slope = (p_compliance * unit.real + 2 * mutual * unit.imag) * unit.real + q_compliance * unit.imag**2
-        return step - unit * (excess_response / slope if excess_response < slope * radius else radius)
+        # Without the added slope, a rounding error would hold the marginal values of a feeder that cannot respond.
+        return step - unit * min(excess_response / (max(slope, 0.0) + size / PRICE_SCALE), radius)
 
-    compliance = get_options(arrays).power_inverse_penalty * get_context(arrays).size_mva
+    compliance = options.power_inverse_penalty * size
     p_pivot = compliance + p_compliance
     ratio = mutual / p_pivot
     q_shift = (q_excess - ratio * p_excess) / (compliance + max(q_compliance - ratio * mutual, 0.0))

@@ -3,7 +3,7 @@
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.feeder.barrier_problem import solve_barrier_problem
 from tdopf.solver.feeder.coupling import predict_boundary
-from tdopf.solver.feeder.kernels.context import get_scalars
+from tdopf.solver.feeder.kernels.context import get_options, get_scalars
 from tdopf.solver.feeder.kernels.excesses import Revision
 from tdopf.solver.feeder.kernels.linearization import linearize_iterate
 from tdopf.solver.feeder.kernels.newton import compute_step, take_step
@@ -35,4 +35,5 @@ def follow_master(arrays: PackedArrays, barrier: float, parameters: FloatArray, 
     take_step(arrays, barrier, length)
     revise_pricing(arrays, Revision.ADAPT.value)
     linearize_iterate(arrays)
-    solve_barrier_problem(arrays, boundary, overshoot, int(step_limit), final_weight > 0)
+    is_stationary = final_weight > get_options(arrays).final_weight_range[0]  # No other rule raises it that far.
+    solve_barrier_problem(arrays, boundary, overshoot, int(step_limit), is_stationary)
