@@ -86,15 +86,16 @@ async def test_faulty_relay_is_bypassed_without_a_hedge_or_repeated_work(fault, 
     assert max(audit.seconds for audit in second.audits) < 0.5  # Virtual time.
 
 
+@pytest.mark.parametrize("delay_seconds", [0.04, 0.045])
 @pytest.mark.parametrize("slow_worker_count", [1, 4])
 @simulate
-async def test_machine_loses_its_primaries_only_while_most_of_its_workers_are_slow(slow_worker_count):
+async def test_machine_loses_its_primaries_only_while_most_of_its_workers_are_slow(slow_worker_count, delay_seconds):
     cluster, leader, previous = await start_relayed_cluster()
     machine = cluster.names[::4]
 
     async def delay_replies(_round_index):
         for name in machine[:slow_worker_count]:
-            cluster.hold_replies(name, 0.04)
+            cluster.hold_replies(name, delay_seconds)
 
     async def solve_cases(case_count, before_round):
         nonlocal previous
@@ -106,10 +107,13 @@ async def test_machine_loses_its_primaries_only_while_most_of_its_workers_are_sl
         return sum(replicas.primary in machine for replicas in leader.placement.values())
 
     primary_count = await solve_cases(2, delay_replies)
-    if slow_worker_count > 1:
+    if slow_worker_count > 1 and delay_seconds == 0.04:
         # Each case halves the capacity, so two leave it at MIN_PRIMARY_CAPACITY, on either side by jitter.
-        assert list(leader.membership.domain_capacities.values()) == [pytest.approx(0.25, abs=0.04)]
-        primary_count = primary_count and await solve_cases(1, delay_replies)
+        (capacity,) = leader.membership.domain_capacities.values()
+        assert capacity == pytest.approx(0.25, abs=0.04)
+        if capacity >= 0.25:
+            assert primary_count <= 4  # One per worker.
+            primary_count = await solve_cases(1, delay_replies)
     assert primary_count == (12 if slow_worker_count == 1 else 0)
     assert await solve_cases(16, None) == 12
 

@@ -159,7 +159,9 @@ async def test_paused_worker_with_the_only_new_warm_starts_is_replaced_from_the_
     started = cluster.loop.time()
     third = await leader.solve_case(before_round=run_at_round(3, lambda: cluster.pause_worker("worker-0", 60)))
     assert (third.origins == np.where(is_paused, first.states, second.states)).all()
-    lost_seconds = cluster.loop.time() - started - sum(audit.seconds or 0.0 for audit in third.audits)
+    round_seconds = [audit.seconds for audit in third.audits if audit.seconds is not None]
+    assert len(round_seconds) == 11 and np.mean(round_seconds) < 0.06  # Two simulated hops take 56 ms on average.
+    lost_seconds = cluster.loop.time() - started - sum(round_seconds)
     assert lost_seconds < 0.44  # Virtual time. A heartbeat times out after 3 s.
 
 
