@@ -17,7 +17,7 @@ Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max
 Hostname = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._:-]+\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
-# The storage group that every cluster has. It holds everything except the node voltages in added groups.
+# The storage group that every cluster has. It has the same role as any other.
 FIRST_GROUP = 0
 
 

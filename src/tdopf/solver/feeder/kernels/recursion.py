@@ -75,7 +75,7 @@ from tdopf.solver.linalg.blocks import (
     transpose_block,
     view_block,
 )
-from tdopf.solver.linalg.compilation import compile_in_place, compile_inline, keep_loop_rolled
+from tdopf.solver.linalg.compilation import compile_in_place, compile_inline
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.prefetch import prefetch_range
 from tdopf.solver.linalg.primitives import (
@@ -110,13 +110,6 @@ def _prefetch_cluster(arrays: PackedArrays, index: int, cluster: Record, size: i
 @compile_inline
 def _add_rows(blocks: FloatArray, offset: int, stride: int, rows: Size, width: Size, addend: Block) -> None:
     store_block(blocks, offset, stride, load_block(blocks, offset, stride, rows, width) + addend)
-
-
-@compile_inline
-def _add_range(blocks: FloatArray, offset: int, addends: FloatArray, start: int, count: int) -> None:
-    for index in range(0, count, len(FOUR)):
-        keep_loop_rolled()
-        _add_rows(blocks, offset + index, 0, ONE, FOUR, load_block(addends, start + index, 0, ONE, FOUR))
 
 
 @compile_in_place
