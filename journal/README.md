@@ -10,6 +10,9 @@ names; [docs/](../docs) describes the present.
 - [The master's barrier and step rules](master-steps.md)
 - [Nonconvexity: the inertia correction, saddle points and second starts](nonconvexity.md)
 - [Fewer rounds, and a second ablation](fewer-rounds.md)
+- [The third ablation](ablation.md)
+- [Coupling a feeder's voltage by the network's compliance](network-compliance.md)
+- [Results that were not minima](optimality.md)
 - [How far feeders solve between master steps](coupling.md)
 - [Deferring feeders' steps](deferral.md)
 - [The master's linear algebra](master-factorization.md)
@@ -23,6 +26,7 @@ names; [docs/](../docs) describes the present.
 - [Secondary costs](secondary-costs.md)
 - [Rounding taps and capacitors](rounding.md)
 - [Explaining infeasible cases](diagnosis.md)
+- [Checking the verdict "infeasible"](false-verdicts.md)
 - [Degraded results](degraded-results.md)
 - [Multipliers that are not prices](degenerate-prices.md)
 - [Explaining a result](explained-results.md)
@@ -54,6 +58,7 @@ names; [docs/](../docs) describes the present.
 - [Garbage collection](garbage-collection.md)
 - [Segment files with group commit](segment-files.md)
 - [Sharding results over storage groups](storage-groups.md)
+- [Giving every storage group the same role](symmetric-storage-groups.md)
 - [Cluster time](cluster-time.md)
 - [Starting etcd safely](etcd-gate.md)
 - [Restarting etcd with a majority](etcd-majority.md)
@@ -61,6 +66,7 @@ names; [docs/](../docs) describes the present.
 - [Keeping the standby warm](standbys.md)
 - [When to hedge](hedging.md)
 - [A thousand workers: flat fan-out against relays](fan-out.md)
+- [Packed forecasts: the leader's work per feeder](packed-forecasts.md)
 - [Transport, blob transfer and idle cost](transport.md)
 - [Losing a machine at the worst time](machine-loss.md)
 - [Busy is not dead](liveness.md)
@@ -68,6 +74,7 @@ names; [docs/](../docs) describes the present.
 - [Study grids beside the priority grid](priority.md)
 - [Concurrent studies](concurrent-studies.md)
 - [The gateway](gateway.md)
+- [One mechanism for leaving a gateway](client-failover.md)
 - [Corrections, withdrawals, deletion and token rotation](undo.md)
 - [Backup and restore](backup.md)
 - [Upgrading one host at a time, and a worker that raises](rolling-upgrades.md)

@@ -26,7 +26,7 @@ negative offers now take 26-29 warm iterations (f67f48f, seed 545); 2ed56e9 took
 
 Two identical generators at negative offers stopped at −3,051.86 $/h, where 0.01 MW of asymmetry gave −3,159.12. The trace showed `δ > 0` up to
 the last iteration. A centered iterate now also moves along its most negative curvature. By itself that changed the set above from 36; 23
-(maximum 143) to 35; 20 (52). Doing so at every convexified iterate gave 35; 23. Saddle points [among the feeders' controls](optimality.md#identical-ders) came later.
+(maximum 143) to 35; 20 (52). Doing so at every convexified iterate gave 35; 23. Saddle points [among the feeders' controls](optimality.md#identical-ders-8d46e9e) came later.
 
 ## The night with a reactive surplus (c9efa95, fc04121)
 

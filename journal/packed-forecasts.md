@@ -97,3 +97,15 @@ lease. In one process, moving 24,000 feeders one by one from the first 8-64 work
 | Change of the p50 | -2% | +21% | 15%: missed on 256 cores |
 
 Of the added 0.23 s, 0.10 s is ingest, through the gateway that also receives the batch's tables. The rounds add 0.07 s, and the master 0.06 s.
+
+## Review of two replaced assertions
+
+The confirmation round shifted the simulation's random sequence, and 6787d6c replaced two assertions that lay on their limits. An independent
+review found that both old ones depended on jitter, and that both replacements were weaker. Times are virtual.
+
+| Test | The old limit | What the replacement admitted | Now |
+|---|---|---|---|
+| A paused worker with the only new warm starts | 1.0 s. Eight seeds take 0.974-1.002 s without the confirmation | Any number of completed rounds, of any length | Also exactly 11 rounds, with a mean below 60 ms |
+| A slow machine | No primaries after two cases. Eight seeds end at a capacity of 0.250-0.278, against the threshold of 0.25 | A third case, even below the threshold | A third case only at or above it. A further delay of 45 ms must need two, as it did on 16 seeds that also delayed the confirmation |
+
+A machine without primaries is not measured, so its capacity recovers. While it stays slow, it can therefore regain one feeder per worker after one case.
