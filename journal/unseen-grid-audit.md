@@ -95,3 +95,59 @@ Still refused, although the engine solves them:
    warm-started day. With negative prices, a failed second start repeats the first run: 396 + 77 + 396 iterations.
 4. **Open: that night still loses an interval.** At 206ccab, 03:10 ended as `did not converge` after 1,276 iterations and 63 s, although the
    diagnosis found it feasible with fractional taps and its neighbours published.
+
+## A second check, after the solver changed
+
+Two further grids were built by the same method, again without reading the solver. Their networks had been solved before only in the PGLib
+benchmarks, without feeders.
+
+| Repository and commit | Models |
+|---|---|
+| Team-Nando/MV-LV-Networks `8429f8a` | Two urban and two rural Australian feeders with their low-voltage networks, of 22,000-41,000 nodes; half-hourly residential and commercial loads |
+| NREL/disco `d95fa67` | SMART-DS p12udt1277, p1rdt12732 and p7udt173 with their PV deployments; p1udt5257 with and without its substation; two variants of a 20 MW district |
+| hasalaid/DEROpenDSSTestFeeder `c69a97a` | A variant of IEEE 34 with eight PV plants and a battery |
+| pnnl/i2x `4c55387` | A radial feeder with fuses and reclosers |
+| tshort/OpenDSS `5005c66`, NREL/ditto `9a5cb71`, PauloRadatz/HostingCapacity_OpenDSS `50f5b40` | Civanlar's system, a variant of IEEE 13 with storage, IEEE 4 and a three-bus circuit |
+
+| Grid | Transmission | Feeders | Nodes | Line and generator out |
+|---|---|---|---:|---|
+| RTE | PGLib case1951_rte | 90 of 14 models, with the urban ones | 100,340 | About 1,100 MW; 1,380 MW |
+| SDET | PGLib case4661_sdet | 110 of 15 models, with the rural ones and i2x | 123,141 | About 800 MW; 1,090 MW |
+
+The Australian models are the commands of their repository's builder, with each load at the day's peak. The rural regulators are fixed at the engine's taps, and
+those at 0 are replaced by switches (fault 3). The i2x fuses use `State`, so that the replay's engine survives (fault 2). The load follows a July and a January day
+of the Australian curves, scaled to 60-97% for the transmission network. The PV profiles are further draws from the first check's.
+
+| Grid | Commit | Published | Warm iterations: p50, p99, maximum | Failed warm starts | Slowest |
+|---|---|---|---|---:|---:|
+| RTE | 391d02f | 288 of 288 | 14, 77, 214 | 1 | 21 s |
+| RTE | 046f82f | 288 of 288 | 13, 60, 125 | 0 | 12 s |
+| RTE | bbc27ac | 288 of 288 | 13, 70, 143 | 0 | 14 s |
+| SDET, 00:00-19:10 | a55d747 with the fixes of faults 2 and 3 | 220 of 230 | 14, 52, 66 | 2 | 166 s |
+| SDET, 00:00-20:00 | 046f82f | 229 of 240 | 14, 73, 106 | 0 | 8.2 s |
+| SDET, 20:00-24:00 | d3556d2 | 31 of 48 | 17, 66, 68 | 0 | 4.7 s |
+| Main | cfdee04 | 288 of 288 | 15, 47, 63 | 1, of 442 iterations in all | 10 s |
+| Main | ef8c9c2 | 288 of 288 | 12, 29, 74 | 0 | 2.7 s |
+
+Only the first row of each new grid is on unseen data. The clusters had three or four workers, and the deadline was 300 s. The iteration figures also omit an interval whose second start won.
+
+At 046f82f, 2,270 replays agree within 1.6e-6 pu and 0.005 kVA of draw, and their 970,484 listed violations within 4e-6; none was missing. The largest
+voltage difference is in the IEEE 34 variant, whose DERs the script replaces by generators because it has an `InvControl`. All other setpoints are on the original devices.
+
+**SDET is infeasible in the evening.** Bus 2402 has three feeders and one line of 62 MVA. The engine solved those feeders at 0.9-1.1 pu, with every DER at its full
+active and reactive power at once, capacitors closed and taps lowest. The least flow still exceeds the rating at 18:20-19:05 and 20:40-22:00, which confirms those 27 verdicts.
+A verdict took 10-55 s.
+
+### Faults
+
+1. **Switched capacitors above about 15 kV were never optimized**, only reported as held. The engine's 1e-12 S of an open conductor exceeded
+   an absolute per-unit tolerance. Fixed in ef8c9c2.
+2. **A fuse with `Action` crashed the import**, because the engine writes six states into an array of three. Since cef0a01 it gets `State` instead.
+3. **A series winding at `Tap=0` was imported, and then did not converge.** The engine substitutes 1e-4, which gives about 2e9 pu within one bus. At
+   a tap of -0.125 both rural feeders take 12 iterations, and an ordinary regulator converges at `XHL=1e-9`. Since 984764b the import refuses it by name. **Open:** such
+   regulators are not modelled, so both rural feeders are refused as found.
+4. **A false `infeasible`** lost SDET's 19:10, and other reasons named a healthy branch, 315 degrees beyond its angle limit. The diagnosis had rotated the angle of a 294 MW generator behind a 10 MVA
+   line by a whole turn. Since d3556d2 it searches again from that point's dispatch.
+5. **Open: a feasible interval within about 1% of that line's rating is slow.** SDET's 18:15 took 1,417 iterations at a55d747 and 106 at 046f82f. A cold start
+   of 19:10 took 1,139 at d3556d2 and 309 at bbc27ac.
+6. **RTE's first cold start took 709 iterations** at 3da7b18, which lacked step rejection and the voltage radii, and 138 at 046f82f, which restored them.

@@ -40,3 +40,12 @@ that `apt-get download` gave; Debian's index has the pinned URL and SHA-256. The
 
 The documented rolling restart, change of a setting and replacement of a host ran on loopback addresses, with `tdopf node` in place of
 the systemd unit. A forecast was published while each of three hosts was down, and after each returned.
+
+## Repetition
+
+New directories of 234be93 and 2ed56e9, with the same kinds of content, were opened with d3556d2. Of 121 and 220 recorded reads, no file or JSON field
+differed except the OpenDSS scripts, also after a restoration. Every other row of the first table passed again. The degraded result was read and followed by a new
+forecast, but not verified or replayed.
+
+`scripts/demo` passed in a fresh clone of 21515e3, and `scripts/check-install` for a wheel and a git URL of ef8c9c2, each with an empty cache and etcd on `PATH`.
+The README's commands for a user's own grid passed at d3556d2.
