@@ -59,3 +59,20 @@ def test_isolated_gateway_does_not_call_an_unknown_token_invalid(tmp_path):
         assert (connected.value.reply.status_code, isolated.value.reply.status_code) == (401, 503)
 
     asyncio.run(check_statuses())
+
+
+def test_gateway_that_was_paused_during_a_revocation_refuses_the_token(tmp_path):
+    async def check_revocation():
+        context = SimpleNamespace(etcd=EtcdWithStalledWatches(), tokens=generate_tokens(), data_directory=tmp_path)
+        running, paused, isolated = gateways = [AccessControl(context) for _ in range(3)]
+        await asyncio.gather(*(gateway.refresh_rotations() for gateway in gateways))
+        await running.rotate_token("read", generate_tokens().read, overlap_seconds=0)
+        with pytest.raises(HttpError, match="not valid"):
+            await paused.authorize_request(f"Bearer {context.tokens.read}", Access.READ)
+
+        isolated.refresh_rotations = AsyncMock(return_value=False)
+        for _ in range(3):
+            assert await isolated.authorize_request(f"Bearer {context.tokens.submit}", Access.READ) == Access.SUBMIT
+        assert isolated.refresh_rotations.await_count == 1
+
+    asyncio.run(check_revocation())

@@ -2,6 +2,8 @@
 
 import asyncio
 import hmac
+import math
+import time
 from contextlib import suppress
 from enum import IntEnum
 
@@ -25,7 +27,7 @@ from tdopf.service.errors import HttpError
 
 _REFRESH_TIMEOUT_SECONDS = 1.0
 _REFRESH_INTERVAL_SECONDS = 0.5
-# This long after its commit, a rotation is known to every gateway whose refreshes take no longer than their interval.
+# A gateway that reaches etcd checks no token against rotations that it read longer ago than this.
 _PROPAGATION_SECONDS = 3 * _REFRESH_INTERVAL_SECONDS
 _POLL_INTERVAL_SECONDS = 1.0
 
@@ -56,6 +58,9 @@ class AccessControl:
         self._copy_lock = asyncio.Lock()
         self._needs_members, self._has_polled_members = asyncio.Event(), asyncio.Event()
         self._has_read_majority = False
+        self._refreshed_at = -math.inf  # The monotonic time at which the newest successful refresh began.
+        self._is_etcd_unreachable = False
+        self._refresh_lock = asyncio.Lock()
         self._stored = self._copy or {}
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
 
@@ -68,11 +73,13 @@ class AccessControl:
 
     async def refresh_rotations(self, timeout: float | None = _REFRESH_TIMEOUT_SECONDS) -> bool:
         """Return whether etcd answered."""
+        started_at = time.monotonic()
         with suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(timeout):
                 items = await asyncio.gather(*(self._etcd.get(keys.TOKENS + scope) for scope in self._rotations))
             self._adopt_rotations(decode_rotations(filter(None, items)))
-            self._has_read_majority = True
+            self._has_read_majority, self._is_etcd_unreachable = True, False
+            self._refreshed_at = max(self._refreshed_at, started_at)
             return True
         return False
 
@@ -84,6 +91,10 @@ class AccessControl:
         if not self._has_read_majority:
             self._needs_members.set()
             await self._has_polled_members.wait()
+        elif self._needs_refresh:
+            async with self._refresh_lock:
+                if self._needs_refresh:
+                    self._is_etcd_unreachable = not await self.refresh_rotations()
         if not (level := self._find_level(token.strip())) or not self._knows_rotations:
             is_current = await self.refresh_rotations()  # Another gateway may have just accepted the token.
             level = self._find_level(token.strip())
@@ -119,6 +130,11 @@ class AccessControl:
     @property
     def _knows_rotations(self) -> bool:
         return self._has_read_majority or self._copy is not None
+
+    @property
+    def _needs_refresh(self) -> bool:
+        """Whether a revocation may have returned since the last refresh, as after a pause of this process."""
+        return time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS and not self._is_etcd_unreachable
 
     async def _poll_members(self) -> None:
         """Learn, without a quorum, what was rotated while this gateway was down.
