@@ -1,8 +1,10 @@
 """What health, metrics and readiness say about the storage nodes' disks. The reserve setting simulates a full one."""
 
+import errno
 import os
 import shutil
 from contextlib import contextmanager
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,9 +16,11 @@ from tdopf.cluster.catalog import case_sweep
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.supervisor import status
+from tdopf.formats.grid.bundle import pack_grid_bundle, unpack_grid_bundle
+from tdopf.service.errors import describe_error
 from tdopf.service.health import _find_filling_disks
 from testbed.cluster import wait_until
-from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf
+from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf, write_grid
 
 
 @contextmanager
@@ -115,3 +119,11 @@ def test_empty_replica_is_not_ready_until_it_has_copied_everything(cluster, http
         assert http.get("/readyz").status_code == 200
     assert get_report().state == "ready"
     assert cluster.get_blob_copy("storage-2", ref).exists()
+
+
+def test_full_gateway_disk_makes_a_grid_upload_unavailable_instead_of_invalid(tmp_path, monkeypatch):
+    pack_grid_bundle(write_grid(tmp_path / "grid", "grid"), tmp_path / "bundle")
+    monkeypatch.setattr(os, "mkdir", Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+    with pytest.raises(OSError, match="No space") as raised:
+        unpack_grid_bundle(tmp_path / "bundle", tmp_path / "files")
+    assert describe_error(raised.value).status_code == 503

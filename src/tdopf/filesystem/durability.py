@@ -1,5 +1,6 @@
 """File operations that survive a power loss."""
 
+import errno
 import os
 import tempfile
 from pathlib import Path
@@ -45,3 +46,7 @@ def write_durably(path: Path, *parts: bytes | memoryview) -> None:
         Path(name).unlink(missing_ok=True)
         raise
     sync_path(path.parent)
+
+
+def is_disk_full_error(error: BaseException) -> bool:
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)

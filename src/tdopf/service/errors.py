@@ -14,6 +14,7 @@ from tdopf.cluster.catalog.errors import (
 )
 from tdopf.cluster.etcd.messages import EtcdError, EtcdOverloadedError, WriteCancelledError
 from tdopf.cluster.storage.messages import StorageError
+from tdopf.filesystem.durability import is_disk_full_error
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,8 @@ def describe_error(error: Exception) -> ErrorReply:
         return ErrorReply(422, str(error), error.problems)
     if isinstance(error, web.HTTPException):
         return ErrorReply(error.status, error.reason.lower())
+    if is_disk_full_error(error):
+        return ErrorReply(503, "this gateway's disk is full")
     for error_type, status_code in _STATUS_CODES.items():
         if isinstance(error, error_type):
             return ErrorReply(status_code, str(error))

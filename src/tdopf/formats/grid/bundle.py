@@ -15,6 +15,7 @@ from typing import Any
 
 import pyarrow as pa
 
+from tdopf.filesystem.durability import is_disk_full_error
 from tdopf.formats.file_tree import FileTree
 from tdopf.formats.grid.configuration import CONFIGURATION_FILE
 from tdopf.formats.grid.definition import raise_problems, read_grid_definition
@@ -134,6 +135,8 @@ def unpack_grid_bundle(bundle_path: Path, output_directory: Path) -> Path:
         with pa.input_stream(bundle_path, compression="zstd") as stream:
             _extract_members(_LimitedReader(stream), output_directory)
     except (tarfile.TarError, OSError, RecursionError) as error:
+        if is_disk_full_error(error):
+            raise
         raise InputError(f"the bundle cannot be unpacked: {getattr(error, 'strerror', None) or error}") from error
     tree = FileTree(str(output_directory.absolute()))
     reference = CONFIGURATION_FILE
