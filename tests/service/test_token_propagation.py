@@ -15,8 +15,10 @@ from tdopf.service.errors import HttpError
 class EtcdWithStalledWatches:
     def __init__(self):
         self.items = {}
+        self.read_delay_seconds = 0
 
     async def get(self, key):
+        await asyncio.sleep(self.read_delay_seconds)
         return self.items.get(key)
 
     async def transact(self, _, puts):
@@ -67,6 +69,7 @@ def test_gateway_that_was_paused_during_a_revocation_refuses_the_token(tmp_path)
         running, paused, isolated = gateways = [AccessControl(context) for _ in range(3)]
         await asyncio.gather(*(gateway.refresh_rotations() for gateway in gateways))
         await running.rotate_token("read", generate_tokens().read, overlap_seconds=0)
+        context.etcd.read_delay_seconds = 1.2  # Its etcd member was paused too.
         with pytest.raises(HttpError, match="not valid"):
             await paused.authorize_request(f"Bearer {context.tokens.read}", Access.READ)
 

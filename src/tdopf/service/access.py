@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.tokens import (
     rotate_token,
 )
 from tdopf.cluster.config.schema import Role, compute_majority
+from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Put
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
@@ -94,7 +95,7 @@ class AccessControl:
         elif self._needs_refresh:
             async with self._refresh_lock:
                 if self._needs_refresh:
-                    self._is_etcd_unreachable = not await self.refresh_rotations()
+                    self._is_etcd_unreachable = not await self.refresh_rotations(DEFAULT_TIMEOUT)
         if not (level := self._find_level(token.strip())) or not self._knows_rotations:
             is_current = await self.refresh_rotations()  # Another gateway may have just accepted the token.
             level = self._find_level(token.strip())
