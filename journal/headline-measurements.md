@@ -1,5 +1,7 @@
 # The main job against 2ed56e9
 
+The [last section](#the-repeat-at-6fac3aa) has the latest figures.
+
 The goal was a warm p50, a p99 and core-seconds of at most 0.5 times those of 2ed56e9. **It is missed:** the p50 is 0.63 times
 on both workloads, and core-seconds per interval are 0.55 times on the real day and 0.65-0.71 times on the generated grid.
 
@@ -164,3 +166,35 @@ The feeder sizes ran with `--tuning-limit 2`, so the larger two used only the fa
 | case9241_pegase | 1.00, 0.89, 0.55 | 23.37, 25.81, 25.26 | 6,243,115; 6,243,092 |
 | case10000_goc | 0.74, 1.18, 0.98 | 17.11, 19.92, 17.17 | 1,354,045; 1,354,031 |
 | case10192_epigrids | 0.75, 1.13, 1.08 | 20.21, 19.31, 19.83 | 1,686,926; 1,686,923 |
+
+## The repeat at 6fac3aa
+
+Three alternating runs on a machine that ran nothing else. The first run of 2ed56e9 had a busy host, and each version used its default etcd.
+
+| | 2ed56e9 | 6fac3aa | Ratio of medians |
+|---|---|---|---|
+| Generated, seed 9506, nine warm forecasts: p50, s | 3.29, 3.02, 2.87 | 1.75, 1.58, 1.67 | 0.55 |
+| Maximum, s | 4.09, 3.24, 3.18 | 1.95, 1.78, 1.78 | 0.55 |
+| Cold, s | 8.84, 4.76, 4.50 | 5.18, 2.99, 3.18 | 0.67 |
+| Core-seconds per interval | 78, 76, 73 | 53, 52, 59 | 0.70 |
+| Real day, seed 9502, 12:00-12:55: p50, s | 3.28, 3.14, 3.30 | 1.36, 1.32, 1.36 | 0.41 |
+| Maximum, s | 3.51, 3.54, 3.70 | 2.77, 2.67, 2.61 | 0.75 |
+| Cold, s | 4.69, 4.00, 4.29 | 3.83, 3.68, 3.62 | 0.86 |
+| Iterations: p50; maximum; cold | 19; 21; 23 | 11; **30; 33** | |
+| Core-seconds per interval | 78, 80, 81 | 43, 43, 44 | 0.54 |
+
+The whole days ran once each on a faster machine, beside editing and about a minute of two processes at the lowest priority.
+
+| Target | Measured | |
+|---|---|---|
+| Every interval of both days at 2,400 feeders | 576 of 576 | Met |
+| Real day: p50 1.5 s, p99 2.5 s; iterations 15, 40 | 0.91 s, 1.90 s; 10, 26 | Met |
+| As-found day: p50 2.5 s and 25 iterations | 1.55 s; 13 | Met |
+| Its p99 5 s and 60 iterations; maximum 100 | 12.6 s; 128; 188 | Missed |
+| As-found day at 100 feeders: 25, 60, 100 iterations | 11, 26, 39 | Met |
+| Real day at 200 feeders: every feasible interval; p99 40 iterations | 01:20 did not converge; 133 | Missed |
+| `infeasible --buses 300 --feeders 60 --seed 241`: 9 of 10 | 9. The other is barely feasible, and did not converge. Seed 251 had 8 against 9 at 7819f0e | Met on this seed |
+
+The as-found day's warm forecasts above 4 s, with their iterations: 13:05, 7.3 s (41); 18:55, 5.5 (65); 19:00, 8.3 (92); 19:20, 6.0 (73); 19:25, 8.8 (87); 19:35, 12.6 (155);
+19:40, 5.0 (64); 19:45, 10.7 (128); 19:50, 16.0 (115); 19:55, 23.2 (188); 20:00, 8.4 (74). Two warm starts were abandoned. This seed was not traced;
+[another](network-compliance.md#at-the-edge-of-the-transmission-network) was slow in the same hour.
