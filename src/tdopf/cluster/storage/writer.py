@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
-from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.cluster.config.schema import ClusterConfig, compute_majority
 from tdopf.cluster.storage.digest import BlobRef, Buffer
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.storage.replica_group import ReplicaGroup
@@ -31,7 +31,7 @@ class BlobWriter:
         self._get_config = get_config
         self._get_group = get_group
         self._tasks = BackgroundTasks()
-        self._pending_mirrors: dict[asyncio.Future[bool], int] = {}  # With their sizes.
+        self._pending_mirrors: dict[asyncio.Future[None], int] = {}  # With their sizes.
         self._writer_index: int | None = None
         # Each is tried last, until a write succeeds there or its task's probe finds it writable.
         self.demoted_groups: dict[int, asyncio.Future[None]] = {}
@@ -53,16 +53,14 @@ class BlobWriter:
         _, ref = await self._write_to_first_group(data, self._rank_groups(index), _STRIPE_HEDGE_BYTES_PER_SECOND)
         return ref
 
-    async def write_mirror(self, data: Buffer, holders: Collection[int], *, uses_reserve: bool = False) -> bool:
-        """Return whether a group outside ``holders`` has stored ``data``."""
+    async def write_mirror(self, data: Buffer, holders: Collection[int], *, uses_reserve: bool = False) -> None:
+        """Write ``data`` to a group outside ``holders``. A failure is only logged."""
         excluded = {*self.demoted_groups, *holders}
         if ranked := [number for number in self._rank_by_content(data) if number not in excluded]:
             try:
                 await self._write_to_first_group(data, ranked, _HEDGE_BYTES_PER_SECOND, uses_reserve)
-                return True
             except StorageUnavailableError as error:
                 logger.warning("cannot mirror a blob", extra={"error": str(error)})
-        return False
 
     async def wait_for_mirrors(self) -> None:
         if self._pending_mirrors:
@@ -143,7 +141,7 @@ class BlobWriter:
 
 
 def _is_majority(flags: Sequence[bool]) -> bool:
-    return 2 * sum(flags) > len(flags)
+    return sum(flags) >= compute_majority(len(flags))
 
 
 def rank_groups(numbers: list[int], index: int) -> list[int]:

@@ -60,9 +60,9 @@ class ClusterStatus(msgspec.Struct, frozen=True):
 
 async def get_process_states(context: ClusterContext) -> dict[str, ProcessState]:
     """Return the state of each node whose supervisor answers."""
-    calls = [context.rpc.call(host.address, GET_PROCESSES, None, timeout=3.0) for host in context.config.hosts]
-    replies = await asyncio.gather(*calls, return_exceptions=True)
-    return {state.name: state for reply in replies if isinstance(reply, list) for state in reply}
+    addresses = [host.address for host in context.config.hosts]
+    replies = await context.rpc.gather_replies(addresses, GET_PROCESSES, None, timeout=3.0)
+    return {state.name: state for reply in replies.values() for state in reply}
 
 
 async def get_cluster_status(context: ClusterContext) -> ClusterStatus:

@@ -16,7 +16,7 @@ from tdopf.api.types import CSV_MEDIA_TYPE, Case
 from tdopf.cluster.catalog.batches import is_past_deadline
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
-from tdopf.cluster.config.schema import Role
+from tdopf.cluster.config.schema import Role, compute_majority
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import NODES_FILE
@@ -156,7 +156,8 @@ async def _check_disk_space(gateway: Gateway, grid: GridRecord, request: BatchRe
     group_free_bytes = []
     for nodes in config.storage_groups.values():
         details = [status.details for node in nodes if (status := statuses[node.name])]
-        if 2 * len(node_free_bytes := [each["free_bytes"] for each in details if "free_bytes" in each]) > len(nodes):
+        node_free_bytes = [each["free_bytes"] for each in details if "free_bytes" in each]
+        if len(node_free_bytes) >= compute_majority(len(nodes)):
             group_free_bytes.append(max(median_low(node_free_bytes), 0))
     needed_bytes = request.study_count * (node_bytes + table_bytes * min(len(group_free_bytes), 2))  # With a mirror.
     if group_free_bytes and needed_bytes > _MAX_FREE_SPACE_FRACTION * sum(group_free_bytes):

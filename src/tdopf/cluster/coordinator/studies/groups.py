@@ -6,6 +6,7 @@ a study can take any of them. See journal/concurrent-studies.md.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Collection
 
 from tdopf.cluster.config.schema import NodeConfig
@@ -17,12 +18,15 @@ _MIN_STUDIES_PER_GROUP = 16  # Fewer do not repay the loading of the copies.
 
 def divide_workers(workers: Collection[NodeConfig], node_count: int, study_count: int) -> list[list[NodeConfig]]:
     """Return the workers of each group, for a batch of ``study_count`` studies of ``node_count`` nodes."""
-    hosts = list(dict.fromkeys(worker.host for worker in workers))
+    workers_by_host = defaultdict(list)
+    for worker in workers:
+        workers_by_host[worker.host].append(worker)
+    hosts = list(workers_by_host)
     min_host_count = math.ceil(max(node_count, 1) / _MAX_NODES_PER_HOST)
     group_count = min(
         len(workers) // _MIN_WORKERS_PER_GROUP, len(hosts) // min_host_count, study_count // _MIN_STUDIES_PER_GROUP
     )
     groups: list[list[NodeConfig]] = [[] for _ in range(max(group_count, 1))]
     for index, host in enumerate(hosts):
-        groups[index * len(groups) // len(hosts)] += [worker for worker in workers if worker.host == host]
+        groups[index * len(groups) // len(hosts)] += workers_by_host[host]
     return groups
