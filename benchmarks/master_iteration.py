@@ -5,7 +5,6 @@ python -m benchmarks.master_iteration case10192_epigrids case78484_epigrids
 
 import argparse
 import time
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +14,7 @@ from tdopf.formats.matpower.reader import read_matpower
 from tdopf.solver.master.two_stage import solve_two_stage
 from tdopf.solver.serial_pool import SerialPool
 from tdopf.solver.warmup import load_kernels
+from testbed.loads import scale_loads
 
 _LOAD_TREND, _LOAD_NOISE = -0.004, 0.003  # Relative, per forecast.
 
@@ -24,10 +24,7 @@ def measure_case(case: str, forecast_count: int) -> str:
     result, iteration_count = solve_two_stage(network, [], [], SerialPool([])), 0
     started = np.array([time.perf_counter(), time.process_time()])
     for _ in range(forecast_count):
-        buses = network.buses
-        scale = rng.normal(1 + _LOAD_TREND, _LOAD_NOISE, len(buses.number))
-        buses = replace(buses, load_mw=scale * buses.load_mw, load_mvar=scale * buses.load_mvar)
-        network = replace(network, buses=buses)
+        network = scale_loads(network, rng.normal(1 + _LOAD_TREND, _LOAD_NOISE, len(network.buses.number)))
         result = solve_two_stage(network, [], [], SerialPool([]), warm_start=result.warm_start)
         iteration_count += result.statistics.master_iterations
     wall_ms, cpu_ms = 1e3 * ([time.perf_counter(), time.process_time()] - started) / iteration_count

@@ -29,6 +29,7 @@ from tdopf.synthetic.feeder_plan import plan_feeders
 from tdopf.synthetic.forecasts import ForecastSeries
 from tdopf.synthetic.generate import generate_grid
 from testbed.infeasible_grids import inject_defect
+from testbed.loads import scale_loads
 from testbed.offers import OfferScenarios, append_offers, apply_offers, encode_forecast_table
 from testbed.random_grids import write_planned_grid
 from testbed.real_day.as_found import AS_FOUND_OPTIONS
@@ -113,8 +114,7 @@ def _open_network_solver(chain: Chain, options: SolverOptions, *_: object) -> It
     def solve_interval(interval: int, observe: Observer) -> float:
         nonlocal warm_start
         scale = 1 - _LOAD_DECREASE_PER_INTERVAL * interval
-        buses = replace(network.buses, load_mw=scale * network.buses.load_mw, load_mvar=scale * network.buses.load_mvar)
-        case = apply_offers(replace(network, buses=buses), scenarios.compute_offers(chain.scenario, interval))
+        case = apply_offers(scale_loads(network, scale), scenarios.compute_offers(chain.scenario, interval))
         result = solve_two_stage(
             case, (), (), SerialPool(()), warm_start=warm_start, options=options, observe_iteration=observe
         )

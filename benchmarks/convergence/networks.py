@@ -12,7 +12,7 @@ import math
 import re
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -26,6 +26,7 @@ from tdopf.model.transmission import TransmissionNetwork
 from tdopf.solver.interface import MasterResult, SolveError
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.solver.warmup import load_kernels
+from testbed.loads import scale_loads
 from testbed.offers import OfferScenarios, apply_offers
 from testbed.oracle.monolithic import IpoptError, solve_monolithic
 
@@ -109,8 +110,7 @@ def _solve_scenario(task: tuple[tuple[str, Path], int, str], ipopt_seconds: floa
     dispatch_mw = previous.solution.generator_p_mw if previous else np.full(len(network.generators.bus_index), np.inf)
     scenarios, samples = OfferScenarios(network, dispatch_mw, seed), []
     for interval, scale in enumerate(_LOAD_SCALES):
-        buses = replace(network.buses, load_mw=scale * network.buses.load_mw, load_mvar=scale * network.buses.load_mvar)
-        case = apply_offers(replace(network, buses=buses), scenarios.compute_offers(scenario, interval))
+        case = apply_offers(scale_loads(network, scale), scenarios.compute_offers(scenario, interval))
         cold, cold_reason = _try_solve(case, None)
         warm, warm_reason = _try_solve(case, previous.warm_start) if previous else (None, "")
         is_feasible, details = True, cold_reason or warm_reason

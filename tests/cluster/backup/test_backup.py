@@ -146,14 +146,19 @@ def test_restored_cluster_serves_the_snapshot_and_solves_new_cases(source, targe
         assert read_contents(client) == before
 
 
+def collect_warm_state(source, grid, interval, scale, storage_names):
+    """Supersede the latest result of the snapshot ``grid``, and collect until those nodes lack its warm state."""
+    with connect_client(source) as client:
+        publish_forecast(client, GRID_NAME, interval, encode_forecast(scale))
+    copies = [source.get_blob_copy(name, grid.record.latest.warm_state) for name in storage_names]
+    wait_until(lambda: run_collection(source) == 0 and not any(copy.exists() for copy in copies))
+
+
 def test_blob_that_is_collected_during_a_backup_is_not_lost(source, tmp_path, monkeypatch):
     async def read_then_supersede(etcd, omitted_names):
         monkeypatch.undo()
         grids = await create.read_grid_snapshots(etcd)
-        with connect_client(source) as client:
-            publish_forecast(client, GRID_NAME, 10, encode_forecast(0.85))
-        copy = source.get_blob_copy("storage-0", grids[0].record.latest.warm_state)
-        wait_until(lambda: run_collection(source) == 0 and not copy.exists())
+        collect_warm_state(source, grids[0], 10, 0.85, ["storage-0"])
         return grids
 
     monkeypatch.setattr(create, "read_grid_snapshots", read_then_supersede)
@@ -166,12 +171,7 @@ def test_blob_that_is_collected_while_a_storage_node_is_down_does_not_fail_a_bac
     async def read_then_supersede(etcd, omitted_names):
         monkeypatch.undo()
         grids = await create.read_grid_snapshots(etcd)
-        with connect_client(source) as client:
-            publish_forecast(client, GRID_NAME, 11, encode_forecast(0.8))
-        copies = [
-            source.get_blob_copy(name, grids[0].record.latest.warm_state) for name in source.get_node_names("storage")
-        ]
-        wait_until(lambda: run_collection(source) == 0 and not any(copy.exists() for copy in copies))
+        collect_warm_state(source, grids[0], 11, 0.8, source.get_node_names("storage"))
         source.stop_node("storage-2")
         return grids
 
