@@ -16,7 +16,7 @@ from tdopf.model.errors import InputError
 logger = logging.getLogger(__name__)
 
 # Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
-DIRECTORY_FORMAT_VERSION = 3
+DIRECTORY_FORMAT_VERSION = 4
 
 
 class Tokens(msgspec.Struct, frozen=True):
@@ -36,6 +36,7 @@ class ClusterDirectory:
         self.path = path.resolve()
         self.config_path = self.path / "cluster.toml"
         self.host_name_path = self.path / "host-name"
+        self.common_format_version_path = self.path / "common-format-version"
         self.lock_path = self.path / "supervisor.lock"
         self.nodes_directory = self.path / "nodes"
         self.log_directory = self.path / "logs"
@@ -50,6 +51,7 @@ class ClusterDirectory:
         self._config: ClusterConfig | None = None
         self._config_version: tuple[int, int] | None = None
         self._last_check_time = 0.0
+        self._are_hosts_upgraded = False
 
     def get_node_directory(self, node_name: str) -> Path:
         return self.nodes_directory / node_name
@@ -107,6 +109,22 @@ class ClusterDirectory:
         """Record the current format version, so that earlier releases refuse the data that this one will store."""
         if msgspec.toml.decode(self.config_path.read_bytes()).get("format_version") != DIRECTORY_FORMAT_VERSION:
             self.write_config(self.read_config())
+
+    def read_common_format_version(self) -> int:
+        """Return the directory format version that every host is known to have reached; 0 if unknown."""
+        try:
+            return int(self.common_format_version_path.read_bytes())
+        except (FileNotFoundError, ValueError):
+            return 0
+
+    def are_hosts_upgraded(self) -> bool:
+        """Return whether every host is known to have ``DIRECTORY_FORMAT_VERSION``. It never becomes false again."""
+        if not self._are_hosts_upgraded:
+            self._are_hosts_upgraded = self.read_common_format_version() >= DIRECTORY_FORMAT_VERSION
+        return self._are_hosts_upgraded
+
+    def record_hosts_upgraded(self) -> None:
+        write_durably(self.common_format_version_path, f"{DIRECTORY_FORMAT_VERSION}\n".encode())
 
     def create_tls_context(self, *, server_side: bool) -> ssl.SSLContext:
         """Return a context that presents this host's certificate and accepts only the cluster's own authority.

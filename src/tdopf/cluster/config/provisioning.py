@@ -43,6 +43,7 @@ def _create_secrets(directory: ClusterDirectory, config: ClusterConfig) -> None:
     create_directory(directory.secrets_directory)
     create_authority(directory, config.cluster_id)
     write_durably(directory.tokens_path, msgspec.json.encode(generate_tokens()))
+    directory.record_hosts_upgraded()
 
 
 def _write_host_files(
@@ -59,6 +60,8 @@ def _write_host_files(
     issue_certificate(authority, target, host_name, hostnames)
     write_durably(target.tokens_path, authority.tokens_path.read_bytes())
     write_durably(target.host_name_path, f"{host_name}\n".encode())
+    if authority.are_hosts_upgraded():
+        target.record_hosts_upgraded()
     for node in nodes:
         if is_new_cluster and node.role is Role.ETCD:
             create_directory(target.get_node_directory(node.name))

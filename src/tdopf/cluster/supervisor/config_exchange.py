@@ -11,7 +11,8 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
-from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION, GET_FORMAT_VERSION
+from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
+from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION
 from tdopf.cluster.transport.method import RpcError
 from tdopf.model.errors import InputError
 

@@ -13,6 +13,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
+from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, confirm_upgrade
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_exchange import adopt_config, pull_config
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
@@ -47,7 +48,7 @@ class Supervisor:
         host = self._context.config.get_host(self._host_name)
         address = Address(host.listen_host or host.hostname, host.port)
         # A host that was replaced while it was down must not start the nodes that have moved.
-        await pull_config(self._context)
+        await asyncio.gather(pull_config(self._context), self._confirm_upgrade())
         server = RpcServer(address, self._directory.create_tls_context(server_side=True), self._get_handlers())
         logger.info("supervisor started", extra={"host": host.name, "address": str(address)})
         try:
@@ -55,6 +56,7 @@ class Supervisor:
                 tasks.create_task(_run_periodically(self._reconcile_nodes, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(lambda: pull_config(self._context), _CONFIG_PULL_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._rotate_logs, _LOG_ROTATION_INTERVAL_SECONDS))
+                tasks.create_task(_run_periodically(self._confirm_upgrade, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(self._clock.compare_clocks_periodically())
                 tasks.create_task(_run_periodically(self._run_study_coordinators, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(server.serve())
@@ -70,7 +72,8 @@ class Supervisor:
             messages.GET_PROCESSES: lambda _: list(self._states.values()),
             messages.STOP_NODE: lambda name: self._set_stopped_names(self._stopped_names | {name}),
             messages.START_NODE: lambda name: self._set_stopped_names(self._stopped_names - {name}),
-            messages.GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
+            GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
+            GET_COMMON_FORMAT_VERSION: lambda _: self._directory.read_common_format_version(),
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
@@ -126,6 +129,9 @@ class Supervisor:
 
     async def _run_study_coordinators(self) -> None:
         await run_study_coordinators(self._context, self._host_name, self._get_fork_client(Role.COORDINATOR))
+
+    async def _confirm_upgrade(self) -> None:
+        await confirm_upgrade(self._context, self._host_name)
 
     async def _rotate_logs(self) -> None:
         await asyncio.to_thread(rotate_logs, self._directory.log_directory)

@@ -21,7 +21,6 @@ GET_PROCESSES = Method("supervisor.get_processes", NoneType, list[ProcessState])
 # Both take a node name. A stopped node stays down until it is started or its supervisor restarts.
 STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
-GET_FORMAT_VERSION = Method("supervisor.get_format_version", NoneType, int)  # Of the data directory.
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 ADOPT_CONFIG = Method("supervisor.adopt_config", ClusterConfig, NoneType)

@@ -1,0 +1,38 @@
+"""Finding out whether every host runs this release, so that a node may write its formats."""
+
+import asyncio
+from contextlib import suppress
+from types import NoneType
+
+from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
+from tdopf.cluster.config.schema import HostConfig
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.transport.method import Method, RpcError
+
+GET_FORMAT_VERSION = Method("supervisor.get_format_version", NoneType, int)  # Of the host's data directory.
+GET_COMMON_FORMAT_VERSION = Method("supervisor.get_common_format_version", NoneType, int)
+
+_TIMEOUT_SECONDS = 2.0
+
+
+async def confirm_upgrade(context: ClusterContext, own_host_name: str | None = None) -> bool:
+    """Return ``directory.are_hosts_upgraded()``, after asking the supervisors if it is still false.
+
+    A host cannot return to an earlier version, so one supervisor that has seen all hosts upgraded is sufficient.
+    """
+
+    async def fetch_version(host: HostConfig, method: Method[None, int]) -> int:
+        with suppress(RpcError):
+            return await context.rpc.call(host.address, method, None, timeout=_TIMEOUT_SECONDS)
+        return 0
+
+    if context.directory.are_hosts_upgraded():
+        return True
+    hosts = [host for host in context.config.hosts if host.name != own_host_name]
+    own_versions, common_versions = await asyncio.gather(
+        asyncio.gather(*(fetch_version(host, GET_FORMAT_VERSION) for host in hosts)),
+        asyncio.gather(*(fetch_version(host, GET_COMMON_FORMAT_VERSION) for host in hosts)),
+    )
+    if max([min(own_versions, default=DIRECTORY_FORMAT_VERSION), *common_versions]) >= DIRECTORY_FORMAT_VERSION:
+        context.directory.record_hosts_upgraded()
+    return context.directory.are_hosts_upgraded()

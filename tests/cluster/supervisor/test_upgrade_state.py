@@ -1,0 +1,24 @@
+from testbed.cluster import wait_until
+from testbed.deployment import start_deployment
+
+
+def test_upgrade_is_confirmed_only_once_every_host_has_answered(tmp_path):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=()) as cluster:
+        assert all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc")
+        for name in "abc":
+            wait_until(lambda name=name: "supervisor started" in cluster.get_host(name).read_log("supervisor"))
+            cluster.get_host(name).stop()
+            cluster.get_host(name).directory.common_format_version_path.unlink()
+        for name in "ab":
+            cluster.start_host(name)
+            wait_until(lambda name=name: cluster.get_host(name).read_log("supervisor").count("supervisor started") == 2)
+            assert not cluster.get_host(name).directory.are_hosts_upgraded()
+
+        cluster.start_host("c")
+        wait_until(lambda: all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc"))
+
+        cluster.get_host("c").stop()
+        cluster.get_host("a").stop()
+        cluster.get_host("a").directory.common_format_version_path.unlink()
+        cluster.start_host("a")
+        wait_until(cluster.get_host("a").directory.are_hosts_upgraded)
