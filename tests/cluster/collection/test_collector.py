@@ -21,18 +21,9 @@ from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.messages import LIST_BUCKET, READ_CLOCK, SWEEP_BUCKET, SweepRequest, get_bucket
 from testbed.cluster import wait_until_async
 from testbed.stored_blobs import flip_bit
-from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
+from tests.cluster.catalog.test_catalog import publish_history, use_small_archive_pages
 
 pytestmark = pytest.mark.anyio
-
-
-@pytest.fixture
-async def grid(context):
-    driver = GridDriver(context)
-    await driver.register_model()
-    await driver.elect_leader()
-    yield driver
-    await driver.catalog.store.delete_grid(driver.name)
 
 
 def list_copies(cluster, ref):

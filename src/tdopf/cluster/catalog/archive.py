@@ -13,6 +13,7 @@ from async_lru import alru_cache
 from msgspec import Struct, json
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checked_reads import read_checked_key
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import KeyValue
@@ -55,6 +56,10 @@ class ArchiveRoot(Struct, frozen=True):
 
 def decode_root(item: KeyValue | None) -> ArchiveRoot:
     return json.decode(item.value, type=ArchiveRoot) if item else ArchiveRoot()
+
+
+async def read_root(etcd: EtcdClient, grid: str) -> ArchiveRoot:
+    return decode_root(await read_checked_key(etcd, keys.ARCHIVES + grid))
 
 
 def encode_blob(value: Page | ArchiveIndex) -> bytes:
@@ -106,13 +111,20 @@ class CaseArchive:
 
         return await self._query_current_index(grid, list_cases)
 
+    async def has_key_prefix(self, grid: str, prefix: str) -> bool:
+        async def search_pages(index: ArchiveIndex) -> bool:
+            pages = index.pages[index.find_page_index(prefix) :][:1]
+            return bool(pages) and any(key.startswith(prefix) for key in await self._read_page(pages[0].blob))
+
+        return await self._query_current_index(grid, search_pages)
+
     async def _query_current_index(self, grid: str, query: Callable[[ArchiveIndex], Awaitable[T]]) -> T:
-        root = decode_root(await self._etcd.get(keys.ARCHIVES + grid))
+        root = await read_root(self._etcd, grid)
         while True:
             try:
                 return await query(await self.read_index(root.index))
             except StorageError:
                 # A collection deletes the pages that it has replaced.
-                previous, root = root, decode_root(await self._etcd.get(keys.ARCHIVES + grid))
+                previous, root = root, await read_root(self._etcd, grid)
                 if root == previous:
                     raise

@@ -9,13 +9,23 @@ from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.archive import ArchiveIndex, ArchiveRoot, Page, PageEntry, Records, decode_root, encode_blob
-from tdopf.cluster.catalog.checksums import encode_record
+from tdopf.cluster.catalog.archive import (
+    ArchiveIndex,
+    ArchiveRoot,
+    Page,
+    PageEntry,
+    Records,
+    decode_root,
+    encode_blob,
+    read_root,
+)
+from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_range
+from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_store import GridStore, VersionedGrid
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import apply_retention, get_retention_start
-from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, get_prefix_end
+from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, get_prefix_end
 from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import BlobNotFoundError
@@ -60,7 +70,7 @@ class CaseSweep:
 
     async def iterate_cases(self) -> AsyncIterator[CaseRecord]:
         """Yield at least every unexpired case whose record is not lost, unless the iteration ends with an error."""
-        item = await self._etcd.get(self._root_key)
+        item = await read_checked_key(self._etcd, self._root_key)
         self.root, self._root_revision = decode_root(item), item.mod_revision if item else 0
         self.index = await self._store.archive.fetch_index(self.root.index)
         async for case in self._sweep_archive():
@@ -70,7 +80,7 @@ class CaseSweep:
                 yield case
         await self._store.check_exists(self._grid.id)
         # Another sweep may have archived records before this one reached them.
-        if decode_root(await self._etcd.get(self._root_key)) != self.root:
+        if await read_root(self._etcd, self._grid.name) != self.root:
             raise self._create_conflict_error()
 
     async def _sweep_archive(self) -> AsyncIterator[CaseRecord]:
@@ -90,7 +100,7 @@ class CaseSweep:
 
     async def _sweep_etcd(self, prefix: str) -> AsyncIterator[CaseRecord]:
         start, limit, is_recent = prefix, RECENT_CASE_COUNT, True
-        while items := (await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit))).items:
+        while items := await read_checked_range(self._etcd, Get(start, get_prefix_end(prefix), limit)):
             cases = [json.decode(item.value, type=CaseRecord) for item in items]
             updated = self._expire_cases(cases)
             if is_recent:
@@ -107,8 +117,8 @@ class CaseSweep:
 
     async def _rewrite_cases(self, cases: list[CaseRecord]) -> None:
         if cases:
-            values = {key: encode_record(case) for case in cases for key in _build_records(case)}
-            await self._commit(self.index, [Put(key, value) for key, value in values.items()])
+            writes = [create_record_put(key, case) for case in cases for key in _build_records(case)]
+            await self._commit(self.index, writes)
 
     async def _archive_cases(self, cases: list[CaseRecord]) -> None:
         if not cases:
@@ -142,10 +152,10 @@ class CaseSweep:
                 Compare.mod_revision(self._root_key, self._root_revision),
                 Compare.mod_revision(keys.GRIDS + self._grid.name, self._grid_revision),
             ]
-            writes = [*operations, Put(self._root_key, json.encode(root))]
+            writes = [*operations, create_record_put(self._root_key, root)]
             await self._etcd.transact(comparisons, writes, timeout=_COMMIT_TIMEOUT_SECONDS)
             # This also recognises a transaction that failed because an earlier attempt of it had succeeded.
-            item = await self._etcd.get(self._root_key)
+            item = await read_checked_key(self._etcd, self._root_key)
             if item and decode_root(item) == root:
                 self.root, self._root_revision, self.index = root, item.mod_revision, index
                 return

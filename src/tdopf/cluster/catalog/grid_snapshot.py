@@ -5,6 +5,7 @@ from collections.abc import Container
 from msgspec import Struct
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checked_reads import require_intact
 from tdopf.cluster.catalog.grid_store import decode_grid
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.etcd.client import EtcdClient
@@ -22,7 +23,10 @@ class GridSnapshot(Struct, frozen=True):
 
 
 async def read_grid_snapshots(etcd: EtcdClient, omitted_names: Container[str] = ()) -> tuple[GridSnapshot, ...]:
-    """Return every grid as of the revision of the first read, whatever is written meanwhile."""
+    """Return every grid as of the revision of the first read, whatever is written meanwhile.
+
+    Raises ``DamagedRecordError`` if a record has a wrong checksum.
+    """
     first, grids = await etcd.get_prefix(keys.GRIDS), []
     for item in first.items:
         if item.key.removeprefix(keys.GRIDS) in omitted_names:
@@ -30,7 +34,7 @@ async def read_grid_snapshots(etcd: EtcdClient, omitted_names: Container[str] = 
         record, values = decode_grid(item), dict[str, str]()
         for start, end in keys.list_grid_ranges(record.name):
             while items := (await etcd.get_range(Get(start, end, _PAGE_SIZE, first.revision))).items:
-                values |= {item.key: item.value.decode() for item in items}
+                values |= {item.key: item.value.decode() for item in require_intact(items)}
                 start = items[-1].key + "\0"
         grids.append(GridSnapshot(record, values))
     return tuple(grids)

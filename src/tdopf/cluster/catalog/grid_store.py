@@ -12,7 +12,15 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import CaseArchive
-from tdopf.cluster.catalog.checksums import encode_record, has_wrong_checksum
+from tdopf.cluster.catalog.checked_reads import (
+    confirm_reads,
+    read_checked_key,
+    read_checked_prefix,
+    read_checked_range,
+    read_from_majority,
+    require_intact,
+)
+from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum, is_damaged
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
 from tdopf.cluster.catalog.marks import Mark, check_against_mark, compute_mark, merge_stored_marks
@@ -20,8 +28,8 @@ from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.majority import MajorityReader
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, RangeResult, get_prefix_end
+from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
 
@@ -65,7 +73,7 @@ class UnusedGridId:
 
 def decode_grid(item: KeyValue) -> GridRecord:
     try:
-        if has_wrong_checksum(item.value):
+        if is_damaged(item):
             raise DecodeError("its checksum is wrong")
         return json.decode(item.value, type=GridRecord)
     except (DecodeError, UnicodeDecodeError) as error:
@@ -84,6 +92,9 @@ class GridStore:
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
+        self._majority_reads = ReadBatcher[str, list[KeyValue]](
+            lambda names: read_from_majority(etcd, list(map(Get, names)))
+        )
 
     async def read_grid(self, grid: GridId | str, *, check_mark: bool = True) -> VersionedGrid:
         """Return the grid's record with no overdue case in it: a missed deadline is committed before it is reported.
@@ -94,11 +105,10 @@ class GridStore:
         while True:
             mark = await self._get_mark(name)
             read_started = time.monotonic()
-            item = await self.reread_if_damaged(await self._etcd.get(keys.GRIDS + name))
+            item, tombstone = await self._read_grid_item(name)
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
-                tombstone = 0 if record else decode_tombstone(await self._etcd.get(keys.TOMBSTONES + name))
-                check_against_mark(name, record, tombstone, mark)
+                check_against_mark(name, record, decode_tombstone(tombstone), mark)
             if isinstance(grid, GridId):
                 _check_identity(grid, record)
             if item is None or record is None:
@@ -110,7 +120,7 @@ class GridStore:
 
     async def check_exists(self, grid: GridId) -> None:
         """Raise ``GridDeletedError``, or confirm that every key that was read since ``grid`` was known is its own."""
-        item = await self.reread_if_damaged(await self._etcd.get(keys.GRIDS + grid.name))
+        item, _ = await self._read_grid_item(grid.name)
         _check_identity(grid, decode_grid(item) if item else None)
 
     async def read_all_grids(self) -> list[GridRecord]:
@@ -120,21 +130,26 @@ class GridStore:
     async def read_grids_by_name(self) -> dict[str, GridRecord | None]:
         """Like ``read_all_grids``, with None for each damaged record."""
         read_started, grids = time.monotonic(), dict[str, GridRecord | None]()
-        for item in await self.list_intact_items(await self._etcd.get_prefix(keys.GRIDS)):
+        request = Get(keys.GRIDS, get_prefix_end(keys.GRIDS))
+        result = await self._etcd.get_range(request)
+        [items] = await confirm_reads(self._etcd, [request], [result.items], result.revision)
+        for item in items:
             grids[name := item.key.removeprefix(keys.GRIDS)] = None
             with suppress(DamagedRecordError):
                 grids[name] = self._observe_grid(item, read_started)
         return grids
 
     async def read_models(self, grid: GridId) -> list[ModelVersion]:
-        items = await self.list_intact_items(await self._etcd.get_prefix(keys.format_model_prefix(grid.name)))
+        items = await read_checked_prefix(self._etcd, keys.format_model_prefix(grid.name))
         await self.check_exists(grid)
         return [json.decode(item.value, type=ModelVersion) for item in items]
 
     async def read_case(self, grid: GridId, case_id: str) -> CaseRecord | None:
         key = keys.format_case_key(grid.name, case_id)
-        item = await self.reread_if_damaged(await self._etcd.get(key))
+        item = await read_checked_key(self._etcd, key)
         case = json.decode(item.value, type=CaseRecord) if item else await self.archive.read_case(grid.name, key)
+        if case is None and (item := await self._read_majority_item(key)):  # No checksum covers a key's absence.
+            case = json.decode(item.value, type=CaseRecord)
         await self.check_exists(grid)
         return case
 
@@ -143,7 +158,7 @@ class GridStore:
     ) -> list[CaseRecord]:
         prefix = keys.format_list_prefix(grid.name, studies=studies)
         start = max(prefix, keys.format_list_key(before) + "\0") if before else prefix
-        items = await self.list_intact_items(await self._etcd.get_range(Get(start, get_prefix_end(prefix), limit)))
+        items = await read_checked_range(self._etcd, Get(start, get_prefix_end(prefix), limit))
         end = items[-1].key if items and len(items) == limit else get_prefix_end(prefix)
         cases = await self.archive.read_cases(grid.name, start, end, limit)
         await self.check_exists(grid)
@@ -164,7 +179,7 @@ class GridStore:
             values[keys.format_model_key(grid.name, grid.model.number)] = grid.model
         for case in change.cases:
             values[keys.format_case_key(grid.name, case.case_id)] = values[keys.format_list_key(case)] = case
-        writes: list[Operation] = [Put(key, encode_record(value)) for key, value in values.items()]
+        writes: list[Operation] = [create_record_put(key, value) for key, value in values.items()]
         if not revision:  # An unfinished restoration may have left keys under this name.
             writes += list_range_deletions(grid.name, keys.format_model_key(grid.name, grid.model.number))
         fences = [leadership.fence] if leadership else []
@@ -223,7 +238,7 @@ class GridStore:
     async def find_unused_id(self, name: str, *, continues_lost_grid: bool) -> UnusedGridId:
         """If etcd has lost a grid of ``name``, ``continues_lost_grid`` selects its ID, and so its forecast order."""
         mark = (await self.refresh_marks()).get(name, Mark())
-        tombstone = await self._etcd.get(keys.TOMBSTONES + name)
+        _, tombstone = await self._read_name(name)
         skips_mark = mark.microseconds > 0 and not continues_lost_grid
         incarnation = max(decode_tombstone(tombstone), mark.incarnation + skips_mark)
         return UnusedGridId(GridId(name, incarnation), _require_unchanged_name(name, None, tombstone))
@@ -250,22 +265,21 @@ class GridStore:
         await self._store_marks({grid.name: compute_mark(grid) for grid in grids})
 
     async def advance_deletion_marks(self) -> None:
-        """Raise each stored mark that is behind its name's tombstone."""
-        items = (await self._etcd.get_prefix(keys.TOMBSTONES)).items
-        await self._store_marks(
-            {item.key.removeprefix(keys.TOMBSTONES): Mark(decode_tombstone(item)) for item in items}
-        )
+        """Raise each stored mark that is behind its name's tombstone, but never above an existing grid of that name.
+
+        A tombstone has no checksum and a mark never decreases, so one member's copy only selects the names to read.
+        """
+        stored, marks = await self.get_marks(), {}
+        for item in (await self._etcd.get_prefix(keys.TOMBSTONES)).items:
+            name = item.key.removeprefix(keys.TOMBSTONES)
+            if item.value != json.encode(stored.get(name, Mark()).incarnation):
+                grid, tombstone = await self._read_name(name)
+                with suppress(DamagedRecordError):
+                    marks[name] = Mark(decode_grid(grid).incarnation if grid else decode_tombstone(tombstone))
+        await self._store_marks(marks)
 
     async def reread_if_damaged(self, item: KeyValue | None) -> KeyValue | None:
-        if item is None or not has_wrong_checksum(item.value):
-            return item
-        revision = (await self._etcd.get_range(Get(item.key))).revision
-        reader = MajorityReader(self._etcd.endpoints)
-        try:
-            [items] = await reader.read_keys([Get(item.key, revision=revision)])
-        finally:
-            await reader.close()
-        return next(iter(items), None)
+        return await self._read_majority_item(item.key) if item and is_damaged(item) else item
 
     async def list_intact_items(self, result: RangeResult) -> list[KeyValue]:
         return [intact for item in result.items if (intact := await self.reread_if_damaged(item))]
@@ -281,9 +295,20 @@ class GridStore:
         )
 
     async def _read_name(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
-        """Return the grid record and the tombstone of ``name``, at one revision."""
-        grids, tombstones = (await self._etcd.transact([], [Get(keys.GRIDS + name), Get(keys.TOMBSTONES + name)])).reads
+        """Return the grid record and the tombstone of ``name``, as a majority has them at one revision."""
+        grids, tombstones = await read_from_majority(self._etcd, [Get(keys.GRIDS + name), Get(keys.TOMBSTONES + name)])
         return next(iter(grids), None), next(iter(tombstones), None)
+
+    async def _read_grid_item(self, name: str) -> tuple[KeyValue | None, KeyValue | None]:
+        """Return the grid record of ``name`` and, if a majority confirms that there is none, its tombstone."""
+        key = keys.GRIDS + name
+        if (item := await self._etcd.get(key)) and item.key == key and has_valid_checksum(item):
+            return item, None
+        grids, tombstones = await asyncio.gather(*map(self._majority_reads.read, (key, keys.TOMBSTONES + name)))
+        return (grids[0], None) if grids else (None, next(iter(tombstones), None))
+
+    async def _read_majority_item(self, key: str) -> KeyValue | None:
+        return next(iter(require_intact(await self._majority_reads.read(key))), None)
 
     async def _delete_keys(
         self, name: str, grid: KeyValue | None, tombstone: KeyValue | None, next_incarnation: int
@@ -328,7 +353,10 @@ def _require_unchanged_name(name: str, grid: KeyValue | None, tombstone: KeyValu
 
 
 def decode_tombstone(item: KeyValue | None) -> int:
-    return json.decode(item.value, type=int) if item else 0
+    try:
+        return json.decode(item.value, type=int) if item else 0
+    except DecodeError:  # The storage nodes' mark holds the incarnation too.
+        return 0
 
 
 def _check_identity(expected: GridId, record: GridRecord | None) -> None:
