@@ -141,6 +141,20 @@ async def test_newer_forecast_supersedes_a_queued_case_but_not_a_solving_one(gri
 
 
 @run_with_grid
+async def test_deadline_counts_the_delay_of_the_commit(grid):
+    commit_change, observer = grid.catalog.store.commit_change, grid.create_catalog()
+
+    async def delay_commit(*arguments):
+        await asyncio.sleep(1.5)
+        await observer.get_grid(grid.id)
+        return await commit_change(*arguments)
+
+    with patch.object(grid.catalog.store, "commit_change", delay_commit):
+        case = await grid.submit_case(0, deadline=1.0)
+    assert (await observer.get_case(grid.id, case.case_id)).status == "missed_deadline"
+
+
+@run_with_grid
 async def test_latest_never_moves_back(grid):
     older = await grid.submit_case(0)
     await grid.apply_transition(transitions.start_case, case_id=older.case_id, initial_state=None)

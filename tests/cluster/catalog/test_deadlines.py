@@ -3,8 +3,10 @@ from types import SimpleNamespace
 import pytest
 
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
+from tdopf.cluster.runtime.clock import UNBOUNDED_SECONDS
 
-CASE = SimpleNamespace(case_id="case", received_at=5000.0, accepted_at=5002.0, deadline_seconds=90.0)
+TIMING = {"case_id": "case", "received_at": 5000.0, "accepted_at": 5002.0, "deadline_seconds": 90.0}
+CASE = SimpleNamespace(**TIMING, received_before=None)
 EMPTY, PENDING = SimpleNamespace(pending=()), SimpleNamespace(pending=(CASE,))
 
 
@@ -15,6 +17,18 @@ def test_clock_skew_moves_a_deadline_by_at_most_the_read_interval(skew_seconds):
     tracker.observe_grid(PENDING, read_started=10.5, now=10.5, earliest_time=5002.5 + skew_seconds)
     assert tracker.find_overdue_cases(PENDING, now=97.0) == []
     assert tracker.find_overdue_cases(PENDING, now=99.0) == [CASE]
+
+
+@pytest.mark.parametrize(("received_before", "expiry"), [(5000.0, 70.0), (UNBOUNDED_SECONDS, 97.0)])
+def test_delay_of_the_commit_counts_unless_the_clocks_disagreed_at_the_arrival(received_before, expiry):
+    grid, tracker = (
+        SimpleNamespace(pending=(SimpleNamespace(**TIMING, received_before=received_before),)),
+        DeadlineTracker(),
+    )
+    tracker.observe_grid(EMPTY, read_started=9.0, now=9.0, earliest_time=5029.0)
+    tracker.observe_grid(grid, read_started=10.0, now=10.0, earliest_time=5030.0)
+    assert tracker.find_overdue_cases(grid, now=expiry - 0.1) == []
+    assert tracker.find_overdue_cases(grid, now=expiry) == list(grid.pending)
 
 
 def test_restarted_process_uses_cluster_time():

@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.study_claims import claim_study, is_claim_current, re
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import KeyValue
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_SECONDS, TimeRange
 from tests.cluster.catalog.test_catalog import run_with_grid
 
 fail_case = partial(transitions.mark_failed, reason="infeasible", now=0.0)
@@ -135,6 +136,92 @@ async def test_summary_includes_archived_studies(grid):
     assert await grid.catalog.batches.list_studies(grid.id, batch) == published
 
 
+async def archive_studies(grid):
+    await grid.publish_case(await submit_study(grid))
+    with patch.object(case_sweep, "RECENT_CASE_COUNT", 1):
+        await collect_garbage(grid.context, 3600)
+
+
+async def repeat_transactions(grid, recorded_calls):
+    for call in recorded_calls:
+        await grid.etcd.transact(*call.args, **call.kwargs)
+
+
+@run_with_grid
+async def test_delayed_admission_does_not_queue_an_archived_study_again(grid):
+    with patch.object(grid.etcd, "transact", wraps=grid.etcd.transact) as transact:
+        batch, cases = await submit_batch(grid, study_count=2)
+    ended = [await grid.publish_case(cases[0]), await grid.catalog.withdraw_case(grid.id, cases[1].case_id)]
+    await archive_studies(grid)
+    await repeat_transactions(grid, transact.call_args_list)
+    assert await grid.catalog.batches.list_studies(grid.id, batch) == ended
+    assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 0}
+
+
+async def evict_batch(grid, batch):
+    await grid.catalog.batches.cancel_batch(grid.id, batch.batch_id)
+    with patch.object(batches, "MAX_BATCHES", 1):
+        await submit_batch(grid, "successor", 0)
+
+
+@run_with_grid
+async def test_id_of_an_evicted_batch_is_refused_while_its_studies_remain(grid):
+    await evict_batch(grid, (await submit_batch(grid, "loads"))[0])
+    with pytest.raises(errors.ConflictError, match="studies of an earlier batch loads"):
+        await submit_batch(grid, "loads")
+    await archive_studies(grid)
+    assert not (await grid.etcd.get_prefix(keys.format_case_key(grid.name, "study-loads."))).items
+    with pytest.raises(errors.ConflictError, match="studies of an earlier batch loads"):
+        await submit_batch(grid, "loads")
+    await submit_batch(grid, "load")
+    await submit_batch(grid, "loads2")
+
+
+@run_with_grid
+async def test_delayed_requests_for_an_evicted_batch_change_nothing(grid):
+    with patch.object(grid.etcd, "transact", wraps=grid.etcd.transact) as transact:
+        evicted, _ = await submit_batch(grid, study_count=0)
+    await evict_batch(grid, evicted)
+    await repeat_transactions(grid, transact.call_args_list)
+    assert [batch.batch_id for batch in await grid.catalog.batches.list_batches(grid.id)] == ["successor"]
+    await submit_batch(grid, study_count=0)
+    with pytest.raises(errors.ConflictError, match="cancelled"):
+        await grid.catalog.batches.accept_study(grid.id, evicted, 0, "late", await grid.put_text("late"))
+
+
+@run_with_grid
+async def test_batch_with_another_deadline_is_no_repetition(grid):
+    await submit_batch(grid)
+    with pytest.raises(errors.ConflictError, match="deadline_seconds = 600"):
+        await submit_batch(grid, deadline_seconds=1200.0)
+
+
+@run_with_grid
+async def test_missed_deadline_of_a_batch_holds_for_a_host_without_clock_bounds(grid):
+    batch, _ = await submit_batch(grid, study_count=0, deadline_seconds=1e-9)
+    assert (await grid.catalog.batches.read_progress(grid.id, batch))[0].is_expired
+    with patch.object(CLUSTER_CLOCK, "get_bounds", lambda: TimeRange(-UNBOUNDED_SECONDS, UNBOUNDED_SECONDS)):
+        with pytest.raises(errors.ConflictError, match="past its deadline"):
+            await grid.catalog.batches.accept_study(grid.id, batch, 0, "late", await grid.put_text("late"))
+        assert not (await grid.catalog.batches.cancel_batch(grid.id, batch.batch_id)).is_cancelled
+
+
+@run_with_grid
+async def test_replay_of_a_study_that_never_started_takes_its_batchs_initial_state(grid):
+    _, cases = await submit_batch(grid)
+    replay = partial(grid.catalog.accept_replay, grid.id, received_at=time.time(), deadline_seconds=600.0)
+    await grid.catalog.withdraw_case(grid.id, cases[1].case_id)
+    early = await replay(cases[1].case_id)
+    await grid.catalog.withdraw_case(grid.id, early.case_id)
+    assert early.derives_initial_state and (await replay(early.case_id)).derives_initial_state
+    initial_state = await grid.put_text("initial state")
+    await grid.catalog.studies.start_study(grid.id, await claim_case(grid, cases[0]), initial_state)
+    late = await replay(cases[1].case_id)
+    await grid.catalog.withdraw_case(grid.id, late.case_id)
+    for case in (late, await replay(late.case_id)):
+        assert (case.initial_state, case.derives_initial_state) == (initial_state, False)
+
+
 @run_with_grid
 async def test_restored_batch_continues_from_its_initial_state(grid):
     batch, cases = await submit_batch(grid)
@@ -156,6 +243,9 @@ async def test_new_batch_replaces_the_oldest_idle_one_and_deletion_of_the_grid_l
     with patch.object(batches, "MAX_BATCHES", 2):
         _, cases = await submit_batch(grid, "running")
         finished = await grid.publish_case((await submit_batch(grid, "idle", 1))[1][0])
+        with pytest.raises(errors.QueueFullError, match="2 running batches"):  # Its second table is still to come.
+            await submit_batch(grid, "early")
+        await grid.catalog.batches.cancel_batch(grid.id, "idle")
         await submit_batch(grid, "new")
         with pytest.raises(errors.QueueFullError, match="2 running batches"):
             await submit_batch(grid, "refused")

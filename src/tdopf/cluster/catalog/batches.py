@@ -1,6 +1,7 @@
 """Batches: studies that share a model version, an initial state and a deadline."""
 
 from collections import Counter
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 
@@ -29,7 +30,7 @@ from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.case_status import CaseKind, CaseStatus
 
-# For each grid. A further batch replaces the oldest one without a pending study, whose studies remain.
+# For each grid. A further batch replaces the oldest one that has ended, whose studies remain.
 MAX_BATCHES = 100
 _CONCURRENT_OPERATIONS = 4  # Half of what the etcd client sends at once.
 
@@ -38,21 +39,38 @@ def is_past_deadline(batch: BatchRecord) -> bool:
     return CLUSTER_CLOCK.get_bounds().earliest >= batch.created_at + batch.deadline_seconds
 
 
+def count_final_statuses(counts: Counter[CaseStatus]) -> int:
+    return sum(count for status, count in counts.items() if status.is_final)
+
+
 class BatchStore:
     def __init__(self, etcd: EtcdClient, store: GridStore, queue: StudyQueue) -> None:
         self._etcd, self._store, self._queue = etcd, store, queue
 
     async def create_batch(self, grid: GridId, batch: BatchRecord) -> None:
         """Store ``batch``, unless an equal request has done so."""
-        key = format_batch_key(grid.name, batch.batch_id)
+        key, admission_key = format_batch_key(grid.name, batch.batch_id), f"{keys.STUDY_ADMISSIONS}{grid.name}/batch"
         while True:
+            # In this order, a batch that is created or evicted after the first read makes the commit fail.
+            admission = await self._etcd.get(admission_key)
             current, batches = await self._store.read_grid(grid), await self.list_batches(grid)
             if existing := next((other for other in batches if other.batch_id == batch.batch_id), None):
-                if (existing.study_count, existing.stores_nodes) != (batch.study_count, batch.stores_nodes):
-                    raise ConflictError(f"grid {grid.name!r} already has a different batch {batch.batch_id}")
+                _check_repetition(grid, existing, batch)
                 return
-            writes = [*await self._list_evictions(grid.name, batches), Put(key, encode_record(batch))]
-            conditions = [Compare.mod_revision(keys.GRIDS + grid.name, current.revision), Compare.mod_revision(key, 0)]
+            if await self._has_studies(grid, batch.batch_id) and not await self._etcd.get(key):
+                raise ConflictError(
+                    f"grid {grid.name!r} still has the studies of an earlier batch {batch.batch_id}; choose another ID"
+                )
+            writes = [
+                *await self._list_evictions(grid, batches),
+                Put(key, encode_record(batch)),
+                Put(admission_key, b""),
+            ]
+            conditions = [
+                Compare.mod_revision(keys.GRIDS + grid.name, current.revision),
+                Compare.mod_revision(admission_key, admission.mod_revision if admission else 0),
+                Compare.mod_revision(key, 0),
+            ]
             if (await self._etcd.transact(conditions, writes)).succeeded:
                 return
 
@@ -77,7 +95,7 @@ class BatchStore:
 
     async def count_statuses(self, grid: GridId, batch: BatchRecord) -> Counter[CaseStatus]:
         """Count the submitted studies, after ending those of a ``batch`` that is cancelled or past its deadline."""
-        if batch.is_cancelled or is_past_deadline(batch):
+        if batch.is_closed or is_past_deadline(batch):
             prefix = format_queue_prefix(grid.name, is_batch=True) + format_batch_study_prefix(batch.batch_id)
             case_ids = [StudyName.from_key(item.key).case_id for item in (await self._etcd.get_prefix(prefix)).items]
             end_study = self._queue.withdraw_study if batch.is_cancelled else self._queue.expire_study
@@ -85,15 +103,24 @@ class BatchStore:
         counts = await self._etcd.count_keys([format_status_prefix(grid.name, batch.batch_id, s) for s in CaseStatus])
         return Counter(dict(zip(CaseStatus, counts, strict=True)))
 
+    async def read_progress(self, grid: GridId, batch: BatchRecord) -> tuple[BatchRecord, Counter[CaseStatus]]:
+        """Return ``batch``, expired if it is incomplete at its deadline, and the counts of its studies' statuses."""
+        counts = await self.count_statuses(grid, batch)
+        if count_final_statuses(counts) < batch.study_count and batch != (
+            batch := await self.apply_deadline(grid, batch)
+        ):
+            counts = await self.count_statuses(grid, batch)
+        return batch, counts
+
+    async def apply_deadline(self, grid: GridId, batch: BatchRecord) -> BatchRecord:
+        """Commit that ``batch`` is past its deadline, so that no host with other clock bounds accepts a study."""
+        if batch.is_closed or not is_past_deadline(batch):
+            return batch
+        return await self._close_batch(grid, batch.batch_id, is_expired=True)
+
     async def cancel_batch(self, grid: GridId, batch_id: str) -> BatchRecord:
         """Refuse further studies. The pending ones are withdrawn by whoever counts or claims them next."""
-        key = format_batch_key(grid.name, batch_id)
-        while True:
-            batch, revision = await self._read_batch(grid, batch_id)
-            if batch.is_cancelled:
-                return batch
-            value = encode_record(replace(batch, is_cancelled=True))
-            await self._etcd.transact([Compare.mod_revision(key, revision)], [Put(key, value)])
+        return await self._close_batch(grid, batch_id, is_expired=False)
 
     async def list_studies(self, grid: GridId, batch: BatchRecord) -> list[CaseRecord]:
         """Return the submitted studies, in the order of their indices."""
@@ -108,6 +135,19 @@ class BatchStore:
         await self._store.check_exists(grid)
         return list(filter(None, studies))
 
+    async def _close_batch(self, grid: GridId, batch_id: str, *, is_expired: bool) -> BatchRecord:
+        key = format_batch_key(grid.name, batch_id)
+        while True:
+            batch, revision = await self._read_batch(grid, batch_id)
+            if batch.is_closed:
+                return batch
+            value = encode_record(replace(batch, is_cancelled=not is_expired, is_expired=is_expired))
+            await self._etcd.transact([Compare.mod_revision(key, revision)], [Put(key, value)])
+
+    async def _has_studies(self, grid: GridId, batch_id: str) -> bool:
+        prefix = keys.format_case_key(grid.name, format_batch_study_prefix(batch_id))
+        return any(await self._etcd.count_keys([prefix])) or await self._store.archive.has_key_prefix(grid.name, prefix)
+
     async def _read_batch(self, grid: GridId, batch_id: str) -> tuple[BatchRecord, int]:
         item = await self._store.reread_if_damaged(await self._etcd.get(format_batch_key(grid.name, batch_id)))
         await self._store.check_exists(grid)
@@ -115,17 +155,28 @@ class BatchStore:
             raise NotFoundError(f"grid {grid.name!r} has no batch {batch_id}")
         return json.decode(item.value, type=BatchRecord), item.mod_revision
 
-    async def _list_evictions(self, grid: str, batches: list[BatchRecord]) -> list[Operation]:
+    async def _list_evictions(self, grid: GridId, batches: list[BatchRecord]) -> list[Operation]:
         """Return the deletions after which one more batch can be added to ``batches``."""
-        if (excess := len(batches) + 1 - MAX_BATCHES) <= 0:
-            return []
-        batch_ids, prefix = [batch.batch_id for batch in reversed(batches)], format_queue_prefix(grid, is_batch=True)
-        counts = await self._etcd.count_keys([prefix + format_batch_study_prefix(each) for each in batch_ids])
-        idle_ids = [batch_id for batch_id, count in zip(batch_ids, counts, strict=True) if not count]
-        if len(idle_ids) < excess:
-            raise QueueFullError(f"grid {grid!r} already has the maximum of {MAX_BATCHES} running batches")
-        deletions: list[Operation] = []
-        for batch_id in idle_ids[:excess]:
-            statuses = format_status_prefix(grid, batch_id)
-            deletions += [Delete(format_batch_key(grid, batch_id)), Delete(statuses, get_prefix_end(statuses))]
+        excess, candidates, deletions = len(batches) + 1 - MAX_BATCHES, list(batches), list[Operation]()
+        while excess > 0:
+            if not candidates:
+                raise QueueFullError(f"grid {grid.name!r} already has the maximum of {MAX_BATCHES} running batches")
+            with suppress(NotFoundError):  # A concurrent request has evicted it, which makes the commit fail.
+                batch, counts = await self.read_progress(grid, candidates.pop())
+                if not batch.is_closed and count_final_statuses(counts) < batch.study_count:
+                    continue
+                key, statuses = (
+                    format_batch_key(grid.name, batch.batch_id),
+                    format_status_prefix(grid.name, batch.batch_id),
+                )
+                deletions += [Delete(key), Delete(statuses, get_prefix_end(statuses))]
+            excess -= 1
         return deletions
+
+
+def _check_repetition(grid: GridId, existing: BatchRecord, batch: BatchRecord) -> None:
+    for name in ("study_count", "stores_nodes", "deadline_seconds"):
+        if (value := getattr(existing, name)) != getattr(batch, name):
+            raise ConflictError(
+                f"grid {grid.name!r} already has a different batch {batch.batch_id}, with {name} = {value}"
+            )

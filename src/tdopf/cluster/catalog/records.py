@@ -66,10 +66,20 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     violations: BlobRef | None = None  # violations.parquet.
     violation_count: int = 0
     label: str | None = None  # The name of a batch's study in its summary.
+    # A time that a majority of clocks had not passed when a forecast arrived. Recorded since directory version 4.
+    received_before: float | None = None
+    # Set for a replay whose original never got an initial state. It derives one when it starts, as a study does.
+    derives_initial_state: bool = False
 
     @property
     def sequence_time(self) -> datetime:
         return compute_sequence_time(self.forecast_time, self.revision)
+
+    @property
+    def is_initial_state_fixed(self) -> bool:
+        """Whether an ``initial_state`` of None means that the case needs none, and not that it has none yet."""
+        is_inherited = self.kind is CaseKind.REPLAY and not self.derives_initial_state
+        return is_inherited or self.start_count > 0 or self.status is CaseStatus.PUBLISHED
 
 
 class BatchRecord(Struct, frozen=True, omit_defaults=True):
@@ -82,6 +92,11 @@ class BatchRecord(Struct, frozen=True, omit_defaults=True):
     is_cancelled: bool = False
     is_started: bool = False  # The first study that starts fixes initial_state for all.
     initial_state: BlobRef | None = None
+    is_expired: bool = False  # A missed deadline is committed before it is reported.
+
+    @property
+    def is_closed(self) -> bool:
+        return self.is_cancelled or self.is_expired
 
 
 class Publication(Struct, frozen=True):

@@ -49,6 +49,13 @@ def is_overdue(case: CaseRecord) -> bool:
     return not case.status.is_final and CLUSTER_CLOCK.get_bounds().earliest >= case.received_at + case.deadline_seconds
 
 
+def check_repetition(existing: CaseRecord, forecast: BlobRef, replay_of: str | None) -> None:
+    """Raise ``ConflictError`` unless a request for the table ``forecast`` repeats the one that created ``existing``."""
+    if (existing.forecast, existing.replay_of) != (forecast, replay_of):
+        content = f"a replay of {existing.replay_of}" if existing.replay_of else "a different forecast"
+        raise ConflictError(f"grid {existing.grid!r} already has {content} for {existing.case_id}")
+
+
 class StudyQueue:
     def __init__(self, etcd: EtcdClient, store: GridStore) -> None:
         self._etcd = etcd
@@ -91,7 +98,8 @@ class StudyQueue:
         """Give the study the final record that ``end_case`` returns, or raise ``CaseEndedError`` if it has one."""
         while True:
             case, state = await self._read_pending(grid, case_id)
-            ended = transitions.mark_missed(case, CLUSTER_CLOCK.get_time()) if is_overdue(case) else end_case(case)
+            is_late = is_overdue(case) or (state.batch is not None and state.batch.is_expired)
+            ended = transitions.mark_missed(case, CLUSTER_CLOCK.get_time()) if is_late else end_case(case)
             ended = replace(ended, finished_before=CLUSTER_CLOCK.get_bounds().latest)
             if await self._commit(state.conditions, _list_writes(case, ended), claim):
                 return ended
@@ -126,19 +134,24 @@ class StudyQueue:
             await self._commit([Compare.mod_revision(key, item.mod_revision if item else 0)], [Delete(study.entry_key)])
 
     async def _admit_study(self, grid: GridId, case: CaseRecord, *, is_batch: bool) -> CaseRecord:
-        admission_key = f"{keys.STUDY_ADMISSIONS}{grid.name}/single"
+        admission_key, archive_key = f"{keys.STUDY_ADMISSIONS}{grid.name}/single", keys.ARCHIVES + grid.name
         while True:
             # In this order, a study that is admitted after the count makes the commit fail.
-            admission, state = await asyncio.gather(self._etcd.get(admission_key), self._read_state(grid, case.case_id))
+            admission, archive, state = await asyncio.gather(
+                self._etcd.get(admission_key), self._etcd.get(archive_key), self._read_state(grid, case.case_id)
+            )
             case_key = keys.format_case_key(grid.name, case.case_id)
             if existing := state.case or await self._store.archive.read_case(grid.name, case_key):
-                if existing.forecast != case.forecast:
-                    raise ConflictError(f"grid {case.grid!r} already has a different forecast for {case.case_id}")
+                check_repetition(existing, case.forecast, case.replay_of)
                 return existing
-            if is_batch and (state.batch is None or state.batch.is_cancelled):
-                raise ConflictError(f"the batch of {case.case_id} of grid {case.grid!r} is cancelled")
+            # A batch's studies count as received at its creation, which tells it from a successor with the same ID.
+            if is_batch and (not state.batch or state.batch.is_closed or state.batch.created_at != case.received_at):
+                reason = "past its deadline" if state.batch and state.batch.is_expired else "cancelled"
+                raise ConflictError(f"the batch of {case.case_id} of grid {case.grid!r} is {reason}")
             await self.check_capacity(grid.name, is_batch=is_batch)
             conditions, writes = state.conditions, _list_writes(None, case)
+            # Archiving deletes the case key, after which a delayed copy of this transaction would find it absent again.
+            conditions.append(Compare.mod_revision(archive_key, archive.mod_revision if archive else 0))
             if not is_batch:
                 conditions.append(Compare.mod_revision(admission_key, admission.mod_revision if admission else 0))
                 writes.append(Put(admission_key, b""))

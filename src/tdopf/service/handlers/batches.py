@@ -13,7 +13,7 @@ from msgspec import Meta
 
 from tdopf.api.batches import Batch, BatchRequest, BatchStatus, StudySummary
 from tdopf.api.types import CSV_MEDIA_TYPE, Case
-from tdopf.cluster.catalog.batches import is_past_deadline
+from tdopf.cluster.catalog.batches import count_final_statuses
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
 from tdopf.cluster.config.schema import Role, compute_majority
@@ -46,7 +46,8 @@ Label = Annotated[str, Meta(max_length=255, description="The study's name in the
 async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: BatchRequest) -> Batch:
     """Create a batch on the grid's current model version.
 
-    The same request again gives the same batch. One that would take half of the free disk space gives 409.
+    The same request again gives the same batch. One that would take half of the free disk space gives 409, as does
+    the ID of an earlier batch whose studies remain.
     """
     record, now = await gateway.catalog.get_grid(grid), CLUSTER_CLOCK.get_time()
     try:
@@ -77,7 +78,7 @@ async def submit_batch_study(
     grid_id, record = await _find_batch(gateway, grid, batch)
     if index >= record.study_count:
         raise InputError(f"index {index} is not below study_count = {record.study_count} of batch {batch}")
-    if record.is_cancelled or is_past_deadline(record):
+    if (record := await gateway.catalog.batches.apply_deadline(grid_id, record)).is_closed:
         state = "cancelled" if record.is_cancelled else "past its deadline"
         raise ConflictError(f"batch {batch} of grid {grid!r} is {state}")
     await gateway.catalog.studies.check_capacity(grid, is_batch=True)
@@ -179,12 +180,11 @@ async def _find_batch(gateway: Gateway, grid: str, batch_id: str) -> tuple[GridI
 
 
 async def _describe_batch(gateway: Gateway, grid: GridId, record: BatchRecord) -> Batch:
-    is_late = is_past_deadline(record)
-    counts = await gateway.catalog.batches.count_statuses(grid, record)
-    finished_count = sum(count for status, count in counts.items() if status.is_final)
-    status: BatchStatus = "missed_deadline" if is_late else "running"
-    if record.is_cancelled:
-        status = "cancelled"
+    record, counts = await gateway.catalog.batches.read_progress(grid, record)
+    finished_count = count_final_statuses(counts)
+    status: BatchStatus = "running"
+    if record.is_closed:
+        status = "cancelled" if record.is_cancelled else "missed_deadline"
     elif finished_count == record.study_count:
         status = "missed_deadline" if counts[CaseStatus.MISSED_DEADLINE] else "finished"
     return Batch(

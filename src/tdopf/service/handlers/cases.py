@@ -22,6 +22,7 @@ from tdopf.api.types import (
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.cluster.catalog.records import GridId, GridRecord
+from tdopf.cluster.catalog.study_queue import check_repetition
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
@@ -158,7 +159,10 @@ async def get_initial_state(
     if case.result_expired:
         raise ExpiredError(f"the initial state of case {case.case_id} of grid {grid!r} is past its retention period")
     if case.initial_state is None:
-        raise NotFoundError(f"case {case.case_id} of grid {grid!r} has taken over no state from an earlier result")
+        reason = "has taken over no state from an earlier result"
+        if not case.is_initial_state_fixed:
+            reason = "has not started, so its ramp origins and device positions were never fixed"
+        raise NotFoundError(f"case {case.case_id} of grid {grid!r} {reason}")
     return await send_file(request, await gateway.context.blobs.get(case.initial_state), PARQUET_MEDIA_TYPE)
 
 
@@ -172,14 +176,20 @@ async def replay_case(
 ) -> Case:
     """Solve a finished case again, as a study.
 
-    The replay has the original's forecast, model version and initial state.
+    The replay has the original's forecast, model version and initial state. If the original never started, the replay
+    starts from `latest`, as a study does.
     """
     received_at = CLUSTER_CLOCK.get_time()
     grid_id, case_id = await _resolve_case(gateway, grid, time)
-    case = await gateway.catalog.accept_replay(
-        grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
-    )
-    return describe_case(case)
+    # Since the first request, `latest` may have changed and the original may have expired.
+    if case := await gateway.catalog.find_requested_study(grid_id, request_id):
+        check_repetition(case, case.forecast, (case.replay_of if time == LATEST else None) or case_id)
+    else:
+        case = await gateway.catalog.accept_replay(
+            grid_id, case_id, received_at=received_at, deadline_seconds=deadline, request_id=request_id
+        )
+    warning = f"case {case.replay_of} never started, so its replay takes the initial state from the latest result"
+    return replace(describe_case(case), warnings=(warning,) if case.derives_initial_state else ())
 
 
 @ROUTES.add("POST", "/v1/grids/{grid}/studies", Access.SUBMIT, **_SUBMISSION)
@@ -201,6 +211,10 @@ async def submit_study(
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
     async with receive_table(gateway, request) as table:
+        # A repetition is not validated again, because the model may have changed.
+        if existing := await gateway.catalog.find_requested_study(record.id, request_id):
+            check_repetition(existing, await asyncio.to_thread(compute_blob_ref, table), None)
+            return describe_case(existing)
         forecast, warnings = await _validate_and_store(gateway, record, table, file_name)
     case = await gateway.catalog.accept_study(
         record.id,

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridRecord, Progress
 from tdopf.cluster.catalog.study_claims import Claim, put_study_progress
@@ -15,6 +17,7 @@ from tdopf.cluster.coordinator.studies.routing import StudyRouter
 from tdopf.cluster.inputs.loader import LoadedModel
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.storage.digest import BlobRef
+from tdopf.model.case_status import CaseKind
 
 _BATCH_PROGRESS_SECONDS = 5.0  # Each report is a write to etcd, and hundreds of studies may be in progress.
 
@@ -37,9 +40,10 @@ class StudyOwner:
 
     async def start_case(self) -> BlobRef | None:
         is_fixed = self.batch and self.batch.is_started
-        ref = None if is_fixed else await self.inputs.store_initial_state(self.grid, self.case)
+        case = replace(self.case, kind=CaseKind.STUDY) if self.case.derives_initial_state else self.case
+        ref = None if is_fixed else await self.inputs.store_initial_state(self.grid, case)
         started = await self.services.catalog.studies.start_study(self.grid.id, self.claim, ref)
-        if self.batch:  # No gateway has validated its table.
+        if self.batch or case.replay_of:  # No gateway validates a batch's table, and a replay may have one.
             await self.inputs.validate_stored_table(started.model, started.forecast, started.table_version)
         return started.initial_state
 
