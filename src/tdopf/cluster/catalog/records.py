@@ -129,6 +129,8 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     lost_until: datetime | None = None
     withdrawn_times: tuple[datetime, ...] = ()  # Of the withdrawn forecasts that are newer than ``latest``.
     incarnation: int = 0  # Increases when a grid is added or restored under the name of a deleted one.
+    # A restored backup had forecasts up to this time. Clients may have seen later results, which it lacks.
+    restored_until: datetime | None = None
 
     @property
     def id(self) -> GridId:

@@ -161,6 +161,8 @@ def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | 
     if failure := get_current_failure(grid):
         outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
         return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
+    if grid.restored_until is not None and latest.sequence_time <= grid.restored_until:
+        return "the grid was restored from a backup, which may lack newer results"
     # A publication that is dated far in the future was written while no majority of clocks agreed.
     if latest.finished_at is not None and abs(now - latest.finished_at) > 2 * grid.policy.interval_seconds:
         return f"nothing has been published for two intervals of {grid.policy.interval_seconds:g} s"
