@@ -9,7 +9,8 @@ from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.checksums import encode_record
+from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_prefix
+from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError, QueueFullError
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridId
@@ -63,7 +64,7 @@ class BatchStore:
                 )
             writes = [
                 *await self._list_evictions(grid, batches),
-                Put(key, encode_record(batch)),
+                create_record_put(key, batch),
                 Put(admission_key, b""),
             ]
             conditions = [
@@ -79,7 +80,7 @@ class BatchStore:
 
     async def list_batches(self, grid: GridId) -> list[BatchRecord]:
         """Return the grid's batches, newest first."""
-        items = await self._store.list_intact_items(await self._etcd.get_prefix(format_batch_key(grid.name, "")))
+        items = await read_checked_prefix(self._etcd, format_batch_key(grid.name, ""))
         await self._store.check_exists(grid)
         batches = [json.decode(item.value, type=BatchRecord) for item in items]
         return sorted(batches, key=lambda batch: batch.created_at, reverse=True)
@@ -126,9 +127,9 @@ class BatchStore:
         """Return the submitted studies, in the order of their indices."""
         await self.count_statuses(grid, batch)
         statuses = await self._etcd.get_prefix(format_status_prefix(grid.name, batch.batch_id))
-        stored = await self._etcd.get_prefix(keys.format_case_key(grid.name, format_batch_study_prefix(batch.batch_id)))
+        prefix = keys.format_case_key(grid.name, format_batch_study_prefix(batch.batch_id))
         cases = {
-            item.key: json.decode(item.value, type=CaseRecord) for item in await self._store.list_intact_items(stored)
+            item.key: json.decode(item.value, type=CaseRecord) for item in await read_checked_prefix(self._etcd, prefix)
         }
         case_keys = sorted(keys.format_case_key(grid.name, item.key.rpartition("/")[2]) for item in statuses.items)
         studies = [cases.get(key) or await self._store.archive.read_case(grid.name, key) for key in case_keys]
@@ -141,15 +142,15 @@ class BatchStore:
             batch, revision = await self._read_batch(grid, batch_id)
             if batch.is_closed:
                 return batch
-            value = encode_record(replace(batch, is_cancelled=not is_expired, is_expired=is_expired))
-            await self._etcd.transact([Compare.mod_revision(key, revision)], [Put(key, value)])
+            closed = replace(batch, is_cancelled=not is_expired, is_expired=is_expired)
+            await self._etcd.transact([Compare.mod_revision(key, revision)], [create_record_put(key, closed)])
 
     async def _has_studies(self, grid: GridId, batch_id: str) -> bool:
         prefix = keys.format_case_key(grid.name, format_batch_study_prefix(batch_id))
         return any(await self._etcd.count_keys([prefix])) or await self._store.archive.has_key_prefix(grid.name, prefix)
 
     async def _read_batch(self, grid: GridId, batch_id: str) -> tuple[BatchRecord, int]:
-        item = await self._store.reread_if_damaged(await self._etcd.get(format_batch_key(grid.name, batch_id)))
+        item = await read_checked_key(self._etcd, format_batch_key(grid.name, batch_id))
         await self._store.check_exists(grid)
         if item is None:
             raise NotFoundError(f"grid {grid.name!r} has no batch {batch_id}")

@@ -14,7 +14,8 @@ from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys, transitions
-from tdopf.cluster.catalog.checksums import encode_record
+from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_keys
+from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import (
     CaseEndedError,
     ClaimLostError,
@@ -87,7 +88,7 @@ class StudyQueue:
             batch, writes = state.batch, list[Operation]()
             if batch and not batch.is_started:
                 batch = replace(batch, is_started=True, initial_state=initial_state)
-                writes.append(Put(format_batch_key(grid.name, batch.batch_id), encode_record(batch)))
+                writes.append(create_record_put(format_batch_key(grid.name, batch.batch_id), batch))
             started = transitions.mark_solving(case, batch.initial_state if batch else initial_state)
             if await self._commit(state.conditions, [*writes, *_list_writes(case, started)], claim):
                 return started
@@ -120,7 +121,7 @@ class StudyQueue:
             studies = transitions.list_pending_studies(current.record)
             record = replace(current.record, pending=tuple(c for c in current.record.pending if c not in studies))
             writes = [Put(StudyName(grid.name, case.case_id).entry_key, b"") for case in studies]
-            writes.append(Put(keys.GRIDS + grid.name, encode_record(record)))
+            writes.append(create_record_put(keys.GRIDS + grid.name, record))
             if not studies or await self._commit(
                 [Compare.mod_revision(keys.GRIDS + grid.name, current.revision)], writes
             ):
@@ -129,7 +130,7 @@ class StudyQueue:
     async def delete_orphaned_entry(self, study: StudyName) -> None:
         """Delete the entry if no pending record matches it, as after the previous release has deleted its grid."""
         key = keys.format_case_key(*study)
-        item = await self._store.reread_if_damaged(await self._etcd.get(key))
+        item = await read_checked_key(self._etcd, key)
         if item is None or json.decode(item.value, type=CaseRecord).status.is_final:
             await self._commit([Compare.mod_revision(key, item.mod_revision if item else 0)], [Delete(study.entry_key)])
 
@@ -167,8 +168,7 @@ class StudyQueue:
     async def _read_state(self, grid: GridId, case_id: str) -> _StudyState:
         study = StudyName(grid.name, case_id)
         own_keys = [keys.format_case_key(*study), format_batch_key(grid.name, study.batch_id or "")]
-        reads = (await self._etcd.transact([], [Get(key) for key in (keys.GRIDS + grid.name, *own_keys)])).reads
-        grid_item, *items = [await self._store.reread_if_damaged(next(iter(read), None)) for read in reads]
+        grid_item, *items = await read_checked_keys(self._etcd, [keys.GRIDS + grid.name, *own_keys])
         if grid_item is None or (record := decode_grid(grid_item)).id != grid:
             raise GridDeletedError(f"grid {grid.name!r} was deleted during this operation")
         conditions = [Compare.create_revision(grid_item.key, grid_item.create_revision)]
@@ -192,8 +192,10 @@ class StudyQueue:
 
 
 def _list_writes(previous: CaseRecord | None, case: CaseRecord) -> list[Operation]:
-    study, value = StudyName(case.grid, case.case_id), encode_record(case)
-    writes: list[Operation] = [Put(keys.format_case_key(*study), value), Put(keys.format_list_key(case), value)]
+    study = StudyName(case.grid, case.case_id)
+    writes: list[Operation] = [
+        create_record_put(key, case) for key in (keys.format_case_key(*study), keys.format_list_key(case))
+    ]
     if previous is None:
         writes.append(Put(study.entry_key, b""))
     elif case.status.is_final:
