@@ -14,10 +14,11 @@ from functools import partial, wraps
 from types import SimpleNamespace
 
 import numpy as np
+from msgspec.structs import replace
 
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.priority import WorkClass
-from tdopf.cluster.catalog.records import ModelVersion
+from tdopf.cluster.catalog.records import GridId, ModelVersion
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role
 from tdopf.cluster.coordinator.domain_monitor import monitor_domains
@@ -46,6 +47,8 @@ from tdopf.results import lifecycle
 from tdopf.results.warm_starts import COLD_START
 from tdopf.solver.interface import FeederCommand, FeederStateLostError, Operation
 from tdopf.solver.protocol import Reply
+
+GRID_ID = GridId("grid", 0)
 
 
 class _TimeSkippingSelector(selectors.DefaultSelector):
@@ -273,11 +276,12 @@ def _complete_call(call, outcome):
 class SimulatedLeader:
     """Plays the master, and asserts that every row that it receives comes from the one state that it may."""
 
-    def __init__(self, cluster, epoch=1, published_id=COLD_START):
+    def __init__(self, cluster, epoch=1, published_id=COLD_START, incarnation=0):
+        self.incarnation = incarnation
         self.cluster, self.epoch, self.published_id = cluster, epoch, published_id
         self.membership = Membership(cluster)
         target = ReplicationTarget(cluster.model, published_id, {})
-        self.replicator = Replicator(Leadership("grid", epoch, 0), self.membership, target)
+        self.replicator = Replicator(Leadership("grid", epoch, 0), self.membership, target, incarnation)
         self.attempt_numbers = itertools.count(1)
         self.generator = cluster.random  # The source of the master's commands and rows.
         self.tasks = BackgroundTasks()
@@ -338,7 +342,7 @@ class SimulatedLeader:
     async def _route_attempt(self):
         await self.replicator.wait_until_routable()
         tag = CaseTag("grid", self.cluster.model.version.number, "case", self.epoch, next(self.attempt_numbers))
-        return tag, self.replicator.directory
+        return replace(tag, incarnation=self.incarnation), self.replicator.directory
 
     async def _create_attempt(self, errors):
         tag, directory = await self._route_attempt()
@@ -413,7 +417,8 @@ class SimulatedStudy(SimulatedLeader):
         await self.router.prefetch_copies(self._get_grid(), self.batch, self.cluster.model.blobs)
 
     def _get_grid(self):
-        return SimpleNamespace(name="grid", id=0, model=0, latest=SimpleNamespace(solve_id=self.leader.published_id))
+        latest = SimpleNamespace(solve_id=self.leader.published_id)
+        return SimpleNamespace(name="grid", incarnation=0, id=GRID_ID, model=0, latest=latest)
 
     async def _route_attempt(self):
         grid = self._get_grid()

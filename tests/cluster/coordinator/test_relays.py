@@ -10,7 +10,7 @@ from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import EXECUTE_WORK, WorkReply, WorkRequest
 from tdopf.cluster.relay.node import merge_replies
 from tdopf.formats.codec import decode_value
-from tests.support.simulated_cluster import replace_numerics, run_at_round, simulate, start_warm_cluster
+from tests.support.simulated_cluster import GRID_ID, replace_numerics, run_at_round, simulate, start_warm_cluster
 
 
 @pytest.fixture(autouse=True)
@@ -41,7 +41,7 @@ async def test_fault_free_case_calls_each_relay_once_per_round_and_no_worker():
     message_count = len(second.audits) + 2  # With the setups, and the end of the attempt.
     assert sorted(call.args[0] for call in spy.call_args_list) == sorted(cluster.relay_names * message_count)
     await leader.wait_until_settled()
-    assert not any(cluster.workers[name].worker._grids["grid"].session._feeders for name in cluster.names)
+    assert not any(cluster.workers[name].worker._grids[GRID_ID].session._feeders for name in cluster.names)
 
 
 @pytest.mark.parametrize("round_index", [0, 5, 8])

@@ -13,7 +13,14 @@ from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.cluster.worker.study_replicas import RETENTION_SECONDS, StudyReplicaStore
 from tdopf.cluster.worker.study_sessions import EXPIRY_SECONDS
 from tdopf.cluster.worker.study_warm_starts import PIN_SECONDS
-from tests.support.simulated_cluster import SimulatedStudy, replace_numerics, run_at_round, simulate, start_warm_cluster
+from tests.support.simulated_cluster import (
+    GRID_ID,
+    SimulatedStudy,
+    replace_numerics,
+    run_at_round,
+    simulate,
+    start_warm_cluster,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -76,7 +83,7 @@ async def test_study_keeps_its_warm_starts_through_publications_between_routing_
     assert not any(audit.hedged_request_count for audit in outcome.audits)
 
     await asyncio.sleep(RETENTION_SECONDS)
-    stores = [node.worker._grids["grid"].study_replicas for node in cluster.workers.values()]
+    stores = [node.worker._grids[GRID_ID].study_replicas for node in cluster.workers.values()]
     solve_id = first.attempts[0].tag.solve_id
     assert not any(store.has_warm_start(key, solve_id) for store in stores for key in cluster.model.blobs)
 
@@ -108,7 +115,7 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
         return {cluster.config.get_node(worker).host for worker in outcome.attempts[0].home_batches}
 
     def count_copies():
-        return sum(len(node.worker._grids["grid"].study_replicas._models) for node in cluster.workers.values())
+        return sum(len(node.worker._grids[GRID_ID].study_replicas._models) for node in cluster.workers.values())
 
     with patch.object(cluster.blobs, "get_many", side_effect=AssertionError("read from a storage node")):
         outcomes = [await solve_study(index, host) for index, host in enumerate(("host-0", "host-1", "host-3"))]

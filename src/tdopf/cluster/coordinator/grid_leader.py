@@ -39,7 +39,7 @@ _FAILURES_BEFORE_RESIGNATION = 2
 async def lead_grid(services: Services, leadership: Leadership, inputs: CaseInputs) -> None:
     """Run until cancelled, or raise the reason for which this coordinator should stop leading."""
     grid = await services.catalog.get_grid(leadership.grid)
-    replicator = Replicator(leadership, services.membership, await _load_target(inputs, grid))
+    replicator = Replicator(leadership, services.membership, await _load_target(inputs, grid), grid.incarnation)
     leader = _GridLeader(services, grid.id, leadership, inputs, replicator)
     with services.background_control.control_replicator(replicator):
         async with asyncio.TaskGroup() as tasks:

@@ -10,6 +10,7 @@ from tdopf.cluster.collection.schedule import collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases, suspend_cycle_collection
 from tdopf.cluster.coordinator.services import Services
+from tdopf.cluster.coordinator.unloading import GridUnloader
 from tdopf.cluster.protocol.validation import VALIDATE_FORECAST, ValidationReply, ValidationRequest
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
@@ -91,6 +92,7 @@ async def run_coordinator(context: NodeContext) -> None:
             preloader.preload_inputs(),
             campaign.watch_leaders(),
             campaign.campaign_forever(),
+            GridUnloader(services, campaign.get_watched_epoch).unload_grids_forever(),
             coordinator.collect_garbage_periodically(context),
         )
     finally:

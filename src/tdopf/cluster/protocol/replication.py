@@ -5,6 +5,7 @@ from types import NoneType
 from msgspec import Struct
 
 from tdopf.cluster.catalog.manifests import FeederEntry
+from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method
@@ -32,6 +33,18 @@ class GridVersion(Struct, frozen=True):
     grid: str
     epoch: int
     published_id: int  # The solve ID of the latest result. Its warm starts replace the earlier ones.
+    incarnation: int = 0
+
+    @property
+    def grid_id(self) -> GridId:
+        return GridId(self.grid, self.incarnation)
+
+
+class HeldGrid(Struct, frozen=True):
+    """A grid of which a worker has state."""
+
+    grid: GridId
+    epoch: int  # The highest that the worker has seen.
 
 
 class Assignment(Struct, frozen=True):
@@ -50,12 +63,15 @@ class WarmStartRequest(Struct, frozen=True):
 
 GET_INVENTORY = Method(qualify_with_build("worker.get_inventory"), GridVersion, Inventory)
 # GET_INVENTORY for a study, which has no leader's epoch. The request is the grid and its published solve ID.
-READ_INVENTORY = Method(qualify_with_build("worker.read_inventory"), tuple[str, int], Inventory)
+READ_INVENTORY = Method(qualify_with_build("worker.read_inventory"), tuple[GridId, int], Inventory)
 ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment, Inventory)
+LIST_GRIDS = Method(qualify_with_build("worker.list_grids"), NoneType, list[HeldGrid])
+# Drops all state of the grid, unless the worker has seen another epoch since its reply to LIST_GRIDS.
+UNLOAD_GRID = Method(qualify_with_build("worker.unload_grid"), HeldGrid, NoneType)
 # Adds copies for a batch, which expire. The request's epoch and sequence number are ignored.
 BORROW_FEEDERS = Method(qualify_with_build("worker.borrow_feeders"), Assignment, Inventory)
 # The count of a worker's open studies, queued jobs and unanswered BORROW_FEEDERS.
 GET_STUDY_LOAD = Method(qualify_with_build("worker.get_study_load"), NoneType, int)
 # The request is a grid and models. The reply has each one encoded, or None if the worker has not loaded it.
-FETCH_MODELS = Method(qualify_with_build("worker.fetch_models"), tuple[str, list[BlobRef]], list[bytes | None])
+FETCH_MODELS = Method(qualify_with_build("worker.fetch_models"), tuple[GridId, list[BlobRef]], list[bytes | None])
 FETCH_WARM_STARTS = Method(qualify_with_build("worker.fetch_warm_starts"), WarmStartRequest, dict[str, WarmStart])

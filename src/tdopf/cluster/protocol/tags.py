@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from tdopf.cluster.catalog.priority import WorkClass
+from tdopf.cluster.catalog.records import GridId
 
 _ATTEMPT_BITS = 24
 
@@ -14,6 +15,11 @@ class CaseTag(Struct, frozen=True, array_like=True):
     epoch: int  # The etcd revision at which the coordinator became the grid's leader, or claimed the study.
     attempt: int  # Counts the leader's attempts over all cases; a restart after lost feeder state is a new attempt.
     work_class: WorkClass = WorkClass.PRIORITY
+    incarnation: int = 0  # The grid's. Model numbers and case IDs start again in a grid that is added again.
+
+    @property
+    def grid_id(self) -> GridId:
+        return GridId(self.grid, self.incarnation)
 
     @property
     def is_study(self) -> bool:

@@ -12,6 +12,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.protocol.replication import (
     ASSIGN_FEEDERS,
@@ -20,9 +21,12 @@ from tdopf.cluster.protocol.replication import (
     FETCH_WARM_STARTS,
     GET_INVENTORY,
     GET_STUDY_LOAD,
+    LIST_GRIDS,
     READ_INVENTORY,
+    UNLOAD_GRID,
     Assignment,
     GridVersion,
+    HeldGrid,
     Inventory,
     WarmStartRequest,
 )
@@ -81,7 +85,7 @@ class Worker:
         self._scheduler = Scheduler()
         self._hang_detector = HangDetector()
         self._gate = BackgroundGate()
-        self._grids: dict[str, _GridState] = {}
+        self._grids: dict[GridId, _GridState] = {}
         self._studies = StudySessions(self._create_study_session, study_memory_bytes)
         self._incarnation = uuid.uuid4().hex
 
@@ -90,6 +94,8 @@ class Worker:
             GET_INVENTORY: lambda version: self._enter_version(version).replicas.get_inventory(),
             READ_INVENTORY: lambda request: self._read_inventory(*request),
             ASSIGN_FEEDERS: self._assign_feeders,
+            LIST_GRIDS: lambda _: [HeldGrid(grid_id, grid.epoch) for grid_id, grid in self._grids.items()],
+            UNLOAD_GRID: self._unload_grid,
             BORROW_FEEDERS: self._borrow_feeders,
             GET_STUDY_LOAD: lambda _: self._get_study_load(),
             FETCH_MODELS: lambda request: self._get_grid(request[0]).replicas.export_models(request[1]),
@@ -108,34 +114,43 @@ class Worker:
         feeder_count = sum(len(grid.replicas.assigned) for grid in self._grids.values())
         return {"incarnation": self._incarnation, "feeder_count": feeder_count}
 
-    def _get_grid(self, grid_name: str) -> _GridState:
-        if grid_name not in self._grids:
+    def _get_grid(self, grid_id: GridId) -> _GridState:
+        if grid_id not in self._grids:
             services = (self._rpc, self._blobs, self._scheduler, self._gate)
             replicas = ReplicaStore(*services)
-            self._grids[grid_name] = _GridState(replicas, StudyReplicaStore(replicas, *services))
-        return self._grids[grid_name]
+            self._grids[grid_id] = _GridState(replicas, StudyReplicaStore(replicas, *services))
+        return self._grids[grid_id]
 
-    def _enter_epoch(self, grid_name: str, epoch: int) -> _GridState:
-        grid = self._get_grid(grid_name)
+    def _unload_grid(self, held: HeldGrid) -> None:
+        """A late request creates the state again, and the next ``LIST_GRIDS`` reports it."""
+        if (grid := self._grids.get(held.grid)) and grid.epoch == held.epoch:
+            del self._grids[held.grid]
+            if grid.assignment_task:
+                grid.assignment_task.cancel()
+            if grid.session:
+                grid.session.close()
+
+    def _enter_epoch(self, grid_id: GridId, epoch: int) -> _GridState:
+        grid = self._get_grid(grid_id)
         if epoch < grid.epoch:
-            raise FencedError(f"epoch {epoch} of grid {grid_name!r} has been replaced by epoch {grid.epoch}")
+            raise FencedError(f"epoch {epoch} of grid {grid_id.name!r} has been replaced by epoch {grid.epoch}")
         if epoch > grid.epoch and grid.session:
             grid.session.interrupt()
         grid.epoch = epoch
         return grid
 
     def _enter_version(self, version: GridVersion) -> _GridState:
-        grid = self._enter_epoch(version.grid, version.epoch)
+        grid = self._enter_epoch(version.grid_id, version.epoch)
         grid.replicas.warm_starts.adopt_warm_starts(version.published_id)
         return grid
 
-    def _read_inventory(self, grid_name: str, published_id: int) -> Inventory:
-        grid = self._get_grid(grid_name)
+    def _read_inventory(self, grid_id: GridId, published_id: int) -> Inventory:
+        grid = self._get_grid(grid_id)
         grid.replicas.warm_starts.adopt_warm_starts(published_id)
         return grid.study_replicas.pin_owned_inventory()
 
     async def _borrow_feeders(self, request: Assignment) -> Inventory:
-        grid = self._get_grid(request.version.grid)
+        grid = self._get_grid(request.version.grid_id)
         return await grid.study_replicas.borrow_feeders(
             replace(request, version=replace(request.version, epoch=grid.epoch))
         )
@@ -145,7 +160,7 @@ class Worker:
         return self._studies.count_open_sessions() + self._scheduler.count_jobs() + borrow_count
 
     def _create_study_session(self, tag: CaseTag) -> Session:
-        replicas = self._get_grid(tag.grid).study_replicas
+        replicas = self._get_grid(tag.grid_id).study_replicas
         return Session(tag, replicas, self._scheduler, self._blobs, self._studies.reserve_memory)
 
     def _end_session(self, tag: CaseTag) -> None:
@@ -157,7 +172,7 @@ class Worker:
     def _enter_session(self, tag: CaseTag) -> Session:
         if tag.is_study:
             return self._studies.enter_session(tag)
-        grid = self._enter_epoch(tag.grid, tag.epoch)
+        grid = self._enter_epoch(tag.grid_id, tag.epoch)
         if grid.session is None or tag.solve_id > grid.session.tag.solve_id:
             previous, grid.session = grid.session, Session(tag, grid.replicas, self._scheduler, self._blobs)
             if previous:

@@ -36,6 +36,7 @@ from tdopf.cluster.worker.scheduler import Priority, Scheduler, get_request_prio
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import FloatArray
 from tdopf.model.forecast import FeederOverrides
+from tdopf.model.grid import GridSettings
 from tdopf.model.violations import ViolatedLimits
 from tdopf.results.lifecycle import CompiledFeeder, LoadedFeeder
 from tdopf.results.pipeline import FeederResult
@@ -54,6 +55,7 @@ _MIN_FEEDERS_PER_BLOB = 16
 class _FeederState:
     setup: FeederSetup
     overrides: FeederOverrides
+    settings: GridSettings
     feeder: LoadedFeeder
     log: CommandLog
     reply: FloatArray  # The reply of state_round.
@@ -178,7 +180,8 @@ class Session:
             if (
                 inherited
                 and inherited.feeder.model is model
-                and encode_value((inherited.setup, inherited.overrides)) == encode_value((setup, overrides))
+                and encode_value((inherited.setup, inherited.overrides, inherited.settings))
+                == encode_value((setup, overrides, history.settings))
             ):
                 inherited.log.rewind()
                 self._feeders[index] = replace(inherited, reply=_NO_ROWS, state_round=0)
@@ -189,7 +192,9 @@ class Session:
                 feeder.begin_case(overrides, history.settings, warm_start)
             except Exception as error:
                 raise wrap_feeder_error(feeder.name, error) from error
-            self._feeders[index] = _FeederState(setup, overrides, feeder, CommandLog(feeder.solver), _NO_ROWS)
+            self._feeders[index] = _FeederState(
+                setup, overrides, history.settings, feeder, CommandLog(feeder.solver), _NO_ROWS
+            )
 
         self.check_open()
         models = await self._replicas.load_models([setups[index].model for index in new_indices], priority)

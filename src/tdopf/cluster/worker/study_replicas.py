@@ -98,7 +98,7 @@ class StudyReplicaStore(ReplicaStore):
             if ref not in self._owned._models:
                 # A compilation cannot be interrupted, and would delay each round of a priority forecast.
                 await self._scheduler.wait_for_forecasts(asyncio.get_running_loop().time() + MAX_PAUSE_SECONDS)
-                source, models = request.warm_sources[key], (request.version.grid, [ref])
+                source, models = request.warm_sources[key], (request.version.grid_id, [ref])
                 with suppress(RpcError):
                     (data,) = await self._rpc.call(
                         source, FETCH_MODELS, models, timeout=_COPY_TIMEOUT_SECONDS, channel=BULK_CHANNEL

@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.protocol.tags import CaseTag
 from tdopf.cluster.protocol.work import FencedError
 from tdopf.cluster.transport.tasks import wait_for_event
@@ -29,7 +30,7 @@ class StudySessions:
         self._budget_bytes = budget_bytes
         self._loop = asyncio.get_running_loop()
         # By grid and case ID. An ended session stays until it expires, and refuses late requests.
-        self._entries: dict[tuple[str, str], _Entry] = {}
+        self._entries: dict[tuple[GridId, str], _Entry] = {}
         self._memory_freed = asyncio.Event()
 
     def get_reserved_bytes(self) -> int:
@@ -40,7 +41,7 @@ class StudySessions:
 
     def enter_session(self, tag: CaseTag) -> Session:
         """Return the session of ``tag``, or raise ``FencedError`` if a later claim or attempt has replaced it."""
-        key = (tag.grid, tag.case_id)
+        key = (tag.grid_id, tag.case_id)
         entry = self._entries.get(key)
         if entry is None or tag.solve_id > entry.session.tag.solve_id:
             if entry:
@@ -54,7 +55,7 @@ class StudySessions:
 
     def end_session(self, tag: CaseTag) -> None:
         self.enter_session(tag)
-        self._close_entry(self._entries[tag.grid, tag.case_id])
+        self._close_entry(self._entries[tag.grid_id, tag.case_id])
 
     async def reserve_memory(self, session: Session, byte_count: int) -> None:
         """Wait until the studies of earlier claims leave ``byte_count`` bytes, and evict those of later claims.
@@ -64,7 +65,7 @@ class StudySessions:
         tag = session.tag
         while True:
             session.check_open()
-            entry = self._entries[tag.grid, tag.case_id]
+            entry = self._entries[tag.grid_id, tag.case_id]
             entry.used_at = self._loop.time()
             holders = [(key, other) for key, other in self._entries.items() if other.reserved_bytes]
             earlier_bytes = sum(other.reserved_bytes for _, other in holders if other.session.tag.epoch < tag.epoch)
@@ -76,7 +77,7 @@ class StudySessions:
             if other.session.tag.epoch > tag.epoch and self.get_reserved_bytes() > self._budget_bytes:
                 self._close_entry(self._entries.pop(key))
 
-    def _expire_entry(self, key: tuple[str, str], entry: _Entry) -> None:
+    def _expire_entry(self, key: tuple[GridId, str], entry: _Entry) -> None:
         if self._entries.get(key) is not entry:
             return
         if self._loop.time() < entry.used_at + EXPIRY_SECONDS - 1:

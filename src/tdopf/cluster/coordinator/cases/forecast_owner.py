@@ -57,9 +57,8 @@ class ForecastOwner:
                 ) from None
             await self.replicator.wait_for_bulk_load()
         case, work_class = self.case, classify_case(self.grid, self.case)
-        tag = CaseTag(
-            case.grid, case.model.number, case.case_id, self.leadership.epoch, next(self.attempt_numbers), work_class
-        )
+        epoch, attempt = self.leadership.epoch, next(self.attempt_numbers)
+        tag = CaseTag(case.grid, case.model.number, case.case_id, epoch, attempt, work_class, self.grid.incarnation)
         return tag, self.replicator.directory
 
     def hold_placement(self) -> AbstractContextManager[None]:

@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import GridHealth
 from tdopf.cluster.config.schema import Address
@@ -52,12 +54,14 @@ class _Call(NamedTuple):
 
 
 class Replicator:
-    def __init__(self, leadership: Leadership, membership: Membership, target: ReplicationTarget) -> None:
+    def __init__(
+        self, leadership: Leadership, membership: Membership, target: ReplicationTarget, incarnation: int = 0
+    ) -> None:
         self.directory = ReplicaDirectory()
         self._membership = membership
         self._loop = asyncio.get_running_loop()
         self._model, published_id, self._costs = target
-        self._version = GridVersion(leadership.grid, leadership.epoch, published_id)
+        self._version = GridVersion(leadership.grid, leadership.epoch, published_id, incarnation)
         self._calls: dict[str, _Call] = {}
         # The incarnation and the published solve as of which each worker's inventory is known.
         self._inventory_stamps: dict[str, tuple[str | None, int]] = {}
@@ -82,7 +86,7 @@ class Replicator:
 
     def set_target(self, target: ReplicationTarget) -> None:
         self._model, published_id, self._costs = target
-        self._version = GridVersion(self._version.grid, self._version.epoch, published_id)
+        self._version = replace(self._version, published_id=published_id)
         self._query_inventories()
         self._has_new_inputs.set()
 

@@ -50,7 +50,15 @@ class StudyOwner:
     async def route_attempt(self, model: LoadedModel) -> tuple[CaseTag, ReplicaDirectory]:
         self.attempt_count += 1
         case, work_class = self.case, classify_case(self.grid, self.case)
-        tag = CaseTag(case.grid, case.model.number, case.case_id, self.claim.epoch, self.attempt_count, work_class)
+        tag = CaseTag(
+            case.grid,
+            case.model.number,
+            case.case_id,
+            self.claim.epoch,
+            self.attempt_count,
+            work_class,
+            self.grid.incarnation,
+        )
         if not model.blobs:
             return tag, ReplicaDirectory()
         grid = await self.services.catalog.get_grid(self.grid.id)

@@ -63,7 +63,7 @@ class StudyRouter:
             return self._directory
         directory, requests = (
             ReplicaDirectory(),
-            dict.fromkeys(sorted(membership.reachable_workers), (grid.name, published_id)),
+            dict.fromkeys(sorted(membership.reachable_workers), (grid.id, published_id)),
         )
         for worker, inventory in (await self._call_workers(READ_INVENTORY, requests)).items():
             directory.record_inventory(worker, inventory)
@@ -130,7 +130,7 @@ class StudyRouter:
         if not membership.reachable_workers:
             return holders
         targets = {worker.name: borrowers.get(shard) for group in groups for shard, worker in enumerate(group)}
-        version = GridVersion(grid.name, 0, grid.latest.solve_id if grid.latest else COLD_START)
+        version = GridVersion(grid.name, 0, grid.latest.solve_id if grid.latest else COLD_START, grid.incarnation)
         requests: dict[str, Assignment] = defaultdict(lambda: Assignment(version, 0, {}, {}))
         directory = ReplicaDirectory()
         routes = holders.choose_routes(models, membership.reachable_workers)
