@@ -64,7 +64,7 @@ relays_option = click.option(
 
 @contextmanager
 def report_cluster_errors() -> Iterator[None]:
-    from tdopf.cluster.supervisor.status import ClusterError
+    from tdopf.cluster.supervisor.messages import ClusterError
     from tdopf.cluster.transport.method import RpcError
 
     try:

@@ -1,8 +1,9 @@
 """The ``tdopf cluster`` commands that create and change a cluster of several hosts."""
 
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
 
@@ -12,9 +13,15 @@ from tdopf.cli.cluster_options import (
     data_directory_option,
     relays_option,
     replicas_option,
+    report_cluster_errors,
     settings_option,
 )
 from tdopf.cli.output import json_option, print_json
+
+if TYPE_CHECKING:
+    from tdopf.cluster.runtime.context import ClusterContext
+
+T = TypeVar("T")
 
 _HOST_SYNTAX = "[NAME=]ADDRESS[:PORT]"
 
@@ -23,6 +30,12 @@ _workers_option = click.option(
 )
 _listen_option = click.option(
     "--listen", "listen_host", metavar="IP", help="Interface to bind, such as 0.0.0.0.  [default: the host's address]"
+)
+_data_loss_option = click.option(
+    "--accept-data-loss",
+    "accepts_data_loss",
+    is_flag=True,
+    help="Proceed even if a majority of the replicas is lost for good.",
 )
 
 
@@ -66,15 +79,15 @@ def initialize_cluster(
 @data_directory_option
 @_workers_option
 @_listen_option
+@_data_loss_option
 @json_option
-def add_host(host: str, data_directory: Path, worker_count: int, listen_host: str | None, as_json: bool) -> None:
+def add_host(host: str, data_directory: Path, listen_host: str | None, as_json: bool, **options: Any) -> None:
     """Add a host to a running cluster, and write its directory."""
     from tdopf.cluster.config.layout import parse_host
     from tdopf.cluster.supervisor import operations
-    from tdopf.cluster.supervisor.local_cluster import run_with_context
 
     host_config = parse_host(host, listen_host)
-    path = run_with_context(data_directory, lambda context: operations.add_host(context, host_config, worker_count))
+    path = _run_change(data_directory, lambda context: operations.add_host(context, host_config, **options))
     _print_host_directories([path], as_json)
 
 
@@ -85,37 +98,43 @@ def add_host(host: str, data_directory: Path, worker_count: int, listen_host: st
 def remove_host(host_name: str, data_directory: Path, as_json: bool) -> None:
     """Remove a host that runs only workers and a relay."""
     from tdopf.cluster.supervisor import operations
-    from tdopf.cluster.supervisor.local_cluster import run_with_context
 
-    _print_distribution(run_with_context(data_directory, partial(operations.remove_host, host_name=host_name)), as_json)
+    _print_distribution(_run_change(data_directory, partial(operations.remove_host, host_name=host_name)), as_json)
 
 
 @click.command("move-node")
 @click.argument("node_name", metavar="NODE")
 @click.argument("host_name", metavar="HOST")
 @data_directory_option
+@_data_loss_option
 @json_option
-def move_node(node_name: str, host_name: str, data_directory: Path, as_json: bool) -> None:
+def move_node(data_directory: Path, as_json: bool, **options: Any) -> None:
     """Replace a node by one on another host, while serving.
 
     An etcd member or storage node starts there with an empty directory, and copies its data from the other replicas.
+    The command refuses unless a majority of those is ready and holds that data.
     """
     from tdopf.cluster.supervisor import operations
-    from tdopf.cluster.supervisor.local_cluster import run_with_context
 
-    operation = partial(operations.move_node, node_name=node_name, host_name=host_name)
-    _print_distribution(run_with_context(data_directory, operation), as_json)
+    operation = partial(operations.move_node, **options)
+    _print_distribution(_run_change(data_directory, operation), as_json)
 
 
 @click.command("apply")
 @data_directory_option
 @json_option
 def apply_config(data_directory: Path, as_json: bool) -> None:
-    """Send an edited cluster.toml to every host."""
-    from tdopf.cluster.supervisor.config_exchange import apply_edited_config
+    """Validate the edited cluster.toml, and put it into effect on every host."""
+    from tdopf.cluster.supervisor import operations
+
+    _print_distribution(_run_change(data_directory, operations.apply_edited_config), as_json)
+
+
+def _run_change(data_directory: Path, operation: Callable[["ClusterContext"], Awaitable[T]]) -> T:
     from tdopf.cluster.supervisor.local_cluster import run_with_context
 
-    _print_distribution(run_with_context(data_directory, apply_edited_config), as_json)
+    with report_cluster_errors():
+        return run_with_context(data_directory, operation)
 
 
 def _print_host_directories(paths: list[Path], as_json: bool) -> None:

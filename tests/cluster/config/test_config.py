@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 from collections import Counter
 
@@ -109,7 +110,7 @@ def test_initialization_never_overwrites_a_cluster(directory):
 
 def test_added_host_may_not_bootstrap_etcd(directory):
     config = layout.move_node(layout.add_host(directory.read_config(), layout.parse_host("e"), 1), "etcd-0", "e")
-    assert list(provision_host(directory, config, "e").rglob("bootstrap-allowed")) == []
+    assert list(provision_host(directory, config, "e", directory.read_tokens()).rglob("bootstrap-allowed")) == []
 
 
 @pytest.mark.parametrize(
@@ -128,7 +129,7 @@ def test_invalid_file_is_refused_by_element_and_running_nodes_keep_the_previous_
     previous = directory.read_config()
     directory.config_path.write_text(directory.config_path.read_text().replace(old, new) + "\n" * 10)
     with pytest.raises(InputError, match=f"cluster.toml: .*{message}"):
-        directory.read_config()
+        directory.read_edited_config()
     assert directory.get_config(max_age_seconds=0) is previous
 
 
@@ -143,7 +144,7 @@ def test_only_a_higher_revision_is_adopted(directory):
     initial = directory.read_config()
     newer = msgspec.structs.replace(layout.move_node(initial, "etcd-0", "d"), revision=2)
     for config in (newer, initial):
-        adopt_config(directory, config)
+        asyncio.run(adopt_config(directory, config))
         assert directory.read_config() == newer
 
 
@@ -163,3 +164,50 @@ def test_replicas_move_one_at_a_time_and_keep_their_count():
         check_transition(config, layout.remove_nodes(config, ["etcd-2"]))
     with pytest.raises(InputError, match="still runs etcd-0, storage-0"):
         layout.remove_host(config, "a")
+
+
+def edit_nodes(config, names, **changes):
+    return layout.replace_nodes(config, [msgspec.structs.replace(config.get_node(name), **changes) for name in names])
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda config: edit_nodes(config, ["etcd-0", "etcd-1"], port=9000), "one etcd node at a time"),
+        (lambda config: edit_nodes(config, ["etcd-0", "etcd-1"], peer_port=9000), "one etcd node at a time"),
+        (lambda config: edit_nodes(config, ["storage-0", "storage-1"], port=9000), "one storage node at a time"),
+        (lambda config: edit_nodes(config, ["storage-0"], host="b", port=9000), "host b already runs storage-1"),
+        (lambda config: msgspec.structs.replace(config, cluster_id="other"), "cluster_id is 'other'"),
+        (lambda config: layout.merge_settings(config, {"storage": {"min_free": 5}}), "min_free"),
+        (lambda config: layout.remove_nodes(config, ["storage-2"]), "not added, removed or renamed"),
+        (lambda config: layout.remove_nodes(config, ["coordinator-0", "coordinator-1"]), "last coordinator"),
+        (
+            lambda config: msgspec.structs.replace(
+                config, hosts=tuple(msgspec.structs.replace(host, port=9000) for host in config.hosts)
+            ),
+            "one host at a time",
+        ),
+    ],
+)
+def test_supervisor_refuses_an_invalid_successor_from_any_sender(directory, change, message):
+    initial = directory.read_config()
+    with pytest.raises(InputError, match=message):
+        asyncio.run(adopt_config(directory, msgspec.structs.replace(change(initial), revision=2)))
+    assert directory.read_config() == initial
+
+
+def test_supervisor_that_missed_revisions_adopts_several_moves_but_no_removal(directory):
+    moved = layout.move_node(layout.move_node(directory.read_config(), "storage-0", "d"), "storage-1", "a")
+    moved = msgspec.structs.replace(moved, revision=3)
+    with pytest.raises(InputError, match="not added, removed or renamed"):
+        asyncio.run(adopt_config(directory, layout.remove_nodes(moved, ["storage-2"])))
+    asyncio.run(adopt_config(directory, moved))
+    assert directory.read_config() == directory.read_edited_config() == moved
+
+
+def test_gateway_moves_to_a_host_that_has_one():
+    config = plan_hosts()
+    first, second, *_ = config.get_nodes(Role.GATEWAY)
+    moved = layout.move_node(config, first.name, second.host)
+    assert moved.find_problems() == []
+    assert moved.get_node(first.name).port == second.port + 1

@@ -17,7 +17,8 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid, run_supervisor
 from tdopf.cluster.supervisor.messages import GET_CONFIG
 from tdopf.cluster.supervisor.status import ClusterError
 from tdopf.model.errors import InputError
-from testbed.cluster import RunningCluster, has_exited, wait_until
+from testbed.cluster import RunningCluster, has_exited, start_cluster, wait_until
+from testbed.service import run_tdopf
 
 
 def get_pids(status):
@@ -76,6 +77,48 @@ def test_starting_a_running_cluster_changes_nothing(cluster):
     assert get_pids(cluster.start()) == before
     with pytest.raises(InputError, match="already running"):
         run_supervisor(cluster.directory)
+
+
+def test_edit_takes_effect_only_once_it_is_validated(tmp_path):
+    def read_running_settings():
+        address = cluster.config.hosts[0].address
+        cluster.start_node("storage-0")  # The supervisor drops its cached configuration.
+        return cluster.run(lambda context: context.rpc.call(address, GET_CONFIG, None, timeout=60)).settings
+
+    def edit_config(old, new):
+        cluster.directory.config_path.write_text(cluster.directory.config_path.read_text().replace(old, new))
+
+    with start_cluster(tmp_path, roles=["storage"], settings={"storage": {"min_free_bytes": 1}}) as cluster:
+        edit_config("min_free_bytes", "min_free_byte")
+        for command in ("apply", "up"):
+            assert "min_free_byte" in run_tdopf("cluster", command, "--data-dir", cluster.path, expected_status=2)
+            assert read_running_settings() == {"storage": {"min_free_bytes": 1}}
+        edit_config("min_free_byte = 1", "min_free_bytes = 2")
+        run_tdopf("cluster", "apply", "--data-dir", cluster.path)
+        assert read_running_settings() == {"storage": {"min_free_bytes": 2}}
+
+        for value, applies in ((3, False), (4, True)):
+            cluster.stop()
+            edit_config(f"min_free_bytes = {value - 1}", f"min_free_bytes = {value}")
+            if applies:
+                run_tdopf("cluster", "apply", "--data-dir", cluster.path)
+            cluster.start()
+            assert read_running_settings() == {"storage": {"min_free_bytes": value}}
+
+
+def test_refused_option_leaves_a_running_cluster_alone(cluster):
+    before = get_pids(cluster.get_status())
+    with socket.create_server(("127.0.0.1", 0)) as listener, pytest.raises(InputError, match="is not available"):
+        cluster.start(port=listener.getsockname()[1], settings={"storage": {"min_free_bytes": 1}})
+    with pytest.raises(InputError, match=r"--replicas is 5, but .* was created with 3"):
+        cluster.start(replica_count=5)
+    assert get_pids(cluster.get_status()) == before
+
+
+def test_starting_a_running_cluster_does_not_wait_for_a_stopped_node(cluster):
+    cluster.stop_node("storage-1")
+    assert [node.name for node in cluster.start(timeout=20).nodes if node.state == "down"] == ["storage-1"]
+    cluster.start_node("storage-1")
 
 
 def test_node_that_cannot_start_is_reported_with_its_log(tmp_path):

@@ -4,10 +4,13 @@ import logging
 import secrets
 import ssl
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.filesystem.durability import write_durably
@@ -35,6 +38,8 @@ class ClusterDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.resolve()
         self.config_path = self.path / "cluster.toml"
+        self.adopted_config_path = self.path / "adopted-cluster.toml"
+        self.config_vote_path = self.path / "config-vote.json"
         self.host_name_path = self.path / "host-name"
         self.common_format_version_path = self.path / "common-format-version"
         self.lock_path = self.path / "supervisor.lock"
@@ -71,21 +76,37 @@ class ClusterDirectory:
     def read_tokens(self) -> Tokens:
         return msgspec.json.decode(self.tokens_path.read_bytes(), type=Tokens)
 
+    def has_adopted_config(self) -> bool:
+        """Return False for a directory that an earlier release wrote, or that was rebuilt from saved files."""
+        return self.adopted_config_path.exists()
+
     def read_config(self) -> ClusterConfig:
-        """Return the current contents of ``cluster.toml``: the same object until the file changes."""
+        """Return the adopted configuration, which ignores edits of ``cluster.toml``: one object until it changes."""
+        path = self.adopted_config_path if self.has_adopted_config() else self.config_path
+        with _report_file_errors(path):
+            status = path.stat()
+        version = (status.st_ino, status.st_mtime_ns)
+        if self._config is None or version != self._config_version:
+            self._config, self._config_version = _read_config_file(path), version
+        return self._config
+
+    def read_edited_config(self) -> ClusterConfig:
+        """Return the contents of ``cluster.toml``, which the operator edits."""
+        return _read_config_file(self.config_path)
+
+    def has_unapplied_edit(self, successor: ClusterConfig) -> bool:
+        """Return whether ``cluster.toml`` differs from both the configuration in effect and ``successor``."""
+        if not self.config_path.exists():
+            return False
         try:
-            status = self.config_path.stat()
-            version = (status.st_ino, status.st_mtime_ns)
-            if self._config is not None and version == self._config_version:
-                return self._config
-            config = self._decode_config(self.config_path.read_bytes())
-        except OSError as error:
-            raise InputError(f"{self.config_path}: {error.strerror}") from error
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InputError(f"{self.config_path}: {error}") from error
-        self._validate_config(config)
-        self._config, self._config_version = config, version
-        return config
+            edited = self.read_edited_config()
+        except InputError:
+            return True
+        if edited == replace(successor, revision=edited.revision):
+            return False
+        if self.has_adopted_config():
+            return edited != _read_config_file(self.adopted_config_path)
+        return edited.revision >= successor.revision
 
     def get_config(self, max_age_seconds: float = 1.0) -> ClusterConfig:
         """Return the last valid configuration, checking the file at most once per ``max_age_seconds``."""
@@ -99,16 +120,34 @@ class ClusterDirectory:
                 logger.warning("keeping the previous configuration", extra={"error": str(error)})
         return self._config
 
-    def write_config(self, config: ClusterConfig) -> None:
-        self._validate_config(config)
-        fields = {"format_version": DIRECTORY_FORMAT_VERSION} | msgspec.to_builtins(config)
-        write_durably(self.config_path, msgspec.toml.encode(fields))
+    def write_config(self, config: ClusterConfig, *, replaces_edit: bool = False) -> None:
+        """Put ``config`` into effect. ``cluster.toml`` receives it too, unless that would discard an edit."""
+        _validate_config(self.config_path, config)
+        if replaces_edit or not self.has_unapplied_edit(config):
+            write_durably(self.config_path, _encode_config(config))
+        write_durably(self.adopted_config_path, _encode_config(config))
         self._config = None
+
+    def follow_config(self, config: ClusterConfig) -> None:
+        """Use the cluster's ``config`` in a command. A host's files belong to its supervisor, so they do not change."""
+        if self.host_name_path.exists():
+            self.read_config()
+            self._config = config
+        else:
+            self.write_config(config)
+
+    def check_format_version(self) -> None:
+        """Refuse a directory of a later release. An edit that made ``cluster.toml`` unreadable is ignored."""
+        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            _pop_format_version(self.config_path, msgspec.toml.decode(self.config_path.read_bytes()))
 
     def upgrade_format_version(self) -> None:
         """Record the current format version, so that earlier releases refuse the data that this one will store."""
-        if msgspec.toml.decode(self.config_path.read_bytes()).get("format_version") != DIRECTORY_FORMAT_VERSION:
-            self.write_config(self.read_config())
+        self.check_format_version()
+        with suppress(InputError, FileNotFoundError):  # No release opens a directory with such a file.
+            edited = self.read_edited_config()
+            if msgspec.toml.decode(self.config_path.read_bytes()).get("format_version") != DIRECTORY_FORMAT_VERSION:
+                write_durably(self.config_path, _encode_config(edited))
 
     def read_common_format_version(self) -> int:
         """Return the directory format version that every host is known to have reached; 0 if unknown."""
@@ -142,22 +181,45 @@ class ClusterDirectory:
             context.num_tickets = 0
         return context
 
-    def _decode_config(self, data: bytes) -> ClusterConfig:
-        """Check ``format_version`` before the schema, which another version does not have to match."""
-        fields = msgspec.toml.decode(data)
-        if (version := fields.pop("format_version", 1)) not in range(1, DIRECTORY_FORMAT_VERSION + 1):
-            raise InputError(
-                f"{self.config_path}: format_version is {version!r}; expected {DIRECTORY_FORMAT_VERSION}: "
-                "open this directory with the tdopf release that wrote it, or a later one"
-            )
-        config = msgspec.convert(fields, ClusterConfig)
-        if version == 1:
-            _drop_removed_settings(config.settings.get("coordinator", {}))
-        return config
 
-    def _validate_config(self, config: ClusterConfig) -> None:
-        if problems := config.find_problems():
-            raise InputError(*(f"{self.config_path}: {problem}" for problem in problems))
+@contextmanager
+def _report_file_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def _read_config_file(path: Path) -> ClusterConfig:
+    """Check ``format_version`` before the schema, which another version does not have to match."""
+    with _report_file_errors(path):
+        fields = msgspec.toml.decode(path.read_bytes())
+        version = _pop_format_version(path, fields)
+        config = msgspec.convert(fields, ClusterConfig)
+    if version == 1:
+        _drop_removed_settings(config.settings.get("coordinator", {}))
+    _validate_config(path, config)
+    return config
+
+
+def _pop_format_version(path: Path, fields: dict[str, Any]) -> int:
+    if (version := fields.pop("format_version", 1)) not in range(1, DIRECTORY_FORMAT_VERSION + 1):
+        raise InputError(
+            f"{path}: format_version is {version!r}; expected {DIRECTORY_FORMAT_VERSION}: "
+            "open this directory with the tdopf release that wrote it, or a later one"
+        )
+    return int(version)
+
+
+def _encode_config(config: ClusterConfig) -> bytes:
+    return msgspec.toml.encode({"format_version": DIRECTORY_FORMAT_VERSION} | msgspec.to_builtins(config))
+
+
+def _validate_config(path: Path, config: ClusterConfig) -> None:
+    if problems := config.find_problems():
+        raise InputError(*(f"{path}: {problem}" for problem in problems))
 
 
 def _drop_removed_settings(coordinator_settings: dict[str, Any]) -> None:

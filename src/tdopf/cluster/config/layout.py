@@ -200,7 +200,9 @@ def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterC
             f"host {host_name} already runs {replicas[0]}, so its loss would cost two replicas: "
             f"move {node_name} to another host, or add one with `cluster add-host`"
         )
-    ports = iter([node.port]) if node.role is Role.GATEWAY else iterate_unused_ports(config, host, accept_any_port)
+    # A gateway keeps its port, or takes the next unused one if the host already has a gateway.
+    base_port = node.port - 1 if node.role is Role.GATEWAY else host.port
+    ports = iterate_unused_ports(config, replace(host, port=base_port), lambda address: address != host.address)
     domain = next((other.failure_domain for other in config.get_host_nodes(host_name)), host_name)
     moved = _create_node(node.name, node.role, host, domain, ports)
     return replace_nodes(config, [replace(moved, storage_group=node.storage_group)])

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from tdopf.cluster.config.certificates import create_authority, issue_certificate
-from tdopf.cluster.config.directory import ClusterDirectory, generate_tokens
+from tdopf.cluster.config.directory import ClusterDirectory, Tokens, generate_tokens
 from tdopf.cluster.config.schema import ClusterConfig, Role
 from tdopf.filesystem.durability import create_directory, write_durably
 from tdopf.model.errors import InputError
@@ -14,24 +14,25 @@ from tdopf.model.errors import InputError
 def initialize_single_host(directory: ClusterDirectory, config: ClusterConfig) -> None:
     """Make ``directory`` both the authority and the only host of a new cluster."""
     _create_secrets(directory, config)
-    _write_host_files(directory, directory, config, config.hosts[0].name, is_new_cluster=True)
+    _write_host_files(directory, directory, config, config.hosts[0].name, directory.read_tokens(), is_new_cluster=True)
 
 
 def initialize_deployment(authority: ClusterDirectory, config: ClusterConfig) -> list[Path]:
     """Write the administrator's directory, and return the directory to copy to each host."""
     _create_secrets(authority, config)
     issue_certificate(authority, authority, "administrator", [])
-    paths = [provision_host(authority, config, host.name, is_new_cluster=True) for host in config.hosts]
+    tokens = authority.read_tokens()
+    paths = [provision_host(authority, config, host.name, tokens, is_new_cluster=True) for host in config.hosts]
     authority.write_config(config)
     return paths
 
 
 def provision_host(
-    authority: ClusterDirectory, config: ClusterConfig, host_name: str, *, is_new_cluster: bool = False
+    authority: ClusterDirectory, config: ClusterConfig, host_name: str, tokens: Tokens, *, is_new_cluster: bool = False
 ) -> Path:
     """Write the directory of one host. It does not receive the authority's key."""
     target = ClusterDirectory(authority.path / "hosts" / host_name)
-    _write_host_files(authority, target, config, host_name, is_new_cluster=is_new_cluster)
+    _write_host_files(authority, target, config, host_name, tokens, is_new_cluster=is_new_cluster)
     return target.path
 
 
@@ -51,6 +52,7 @@ def _write_host_files(
     target: ClusterDirectory,
     config: ClusterConfig,
     host_name: str,
+    tokens: Tokens,
     *,
     is_new_cluster: bool,
 ) -> None:
@@ -58,7 +60,7 @@ def _write_host_files(
     hostnames = [config.get_host(host_name).hostname, *(node.hostname for node in nodes)]
     create_directory(target.secrets_directory)
     issue_certificate(authority, target, host_name, hostnames)
-    write_durably(target.tokens_path, authority.tokens_path.read_bytes())
+    write_durably(target.tokens_path, msgspec.json.encode(tokens))
     write_durably(target.host_name_path, f"{host_name}\n".encode())
     if authority.are_hosts_upgraded():
         target.record_hosts_upgraded()
@@ -66,4 +68,4 @@ def _write_host_files(
         if is_new_cluster and node.role is Role.ETCD:
             create_directory(target.get_node_directory(node.name))
             write_durably(target.get_bootstrap_marker_path(node.name))
-    target.write_config(config)
+    target.write_config(config, replaces_edit=True)

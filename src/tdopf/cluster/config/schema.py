@@ -1,4 +1,4 @@
-"""The contents of ``cluster.toml``, which is identical on every host."""
+"""The cluster's configuration: the contents of ``cluster.toml``."""
 
 import ipaddress
 from collections import Counter

@@ -32,7 +32,7 @@ class ClusterContext:
 
     @property
     def config(self) -> ClusterConfig:
-        """The current configuration: the same object until ``cluster.toml`` changes."""
+        """The current configuration: the same object until the supervisor adopts another."""
         return self.directory.get_config()
 
     @cached_property

@@ -1,106 +1,162 @@
-"""Distribution of ``cluster.toml``: the highest revision wins. It does not depend on etcd, whose members it lists."""
+"""Distribution of the configuration, and its validation against its predecessor.
+
+It does not depend on etcd, whose members it lists. ``config_vote`` gives each revision one content, so the highest
+revision that any supervisor holds is the cluster's configuration.
+"""
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
-from tdopf.cluster.config.schema import ClusterConfig, HostConfig, Role
+from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
-from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
 from tdopf.cluster.supervisor.messages import ADOPT_CONFIG, GET_CONFIG, GET_CONFIG_REVISION
 from tdopf.cluster.transport.method import RpcError
 from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
 
-_TIMEOUT_SECONDS = 2.0
+PROBE_TIMEOUT_SECONDS = 2.0
+# Of a call to a supervisor that has answered a probe. Validation imports the module of each changed settings table.
+VALIDATION_TIMEOUT_SECONDS = 30.0
 
 
-def adopt_config(directory: ClusterDirectory, config: ClusterConfig) -> None:
-    """Replace the directory's configuration if ``config`` has a higher revision."""
-    if config.revision > directory.get_config(max_age_seconds=0.0).revision:
+async def adopt_config(directory: ClusterDirectory, config: ClusterConfig) -> None:
+    """Make a higher revision the host's configuration; raise ``InputError`` if it is not a valid successor."""
+    while (current := directory.get_config(max_age_seconds=0.0)).revision < config.revision:
+        await validate_successor(current, config)
+        if directory.get_config(max_age_seconds=0.0) is current:
+            directory.write_config(config)
+            logger.info("configuration adopted", extra={"revision": config.revision})
+
+
+async def adopt_newest_config(context: ClusterContext) -> None:
+    """Bring a supervisor up to the highest revision that it can reach, unless that is invalid."""
+    directory = context.directory
+    if not directory.has_adopted_config():
+        # cluster.toml of an earlier release or of a rebuilt host may hold a refused edit, which the peers outvote.
+        own = directory.read_config()
+        config = _select_config([own, *await _fetch_configs(context, own.hosts, own.revision)], own)
+        await asyncio.to_thread(validate_settings, config)
         directory.write_config(config)
-        logger.info("configuration adopted", extra={"revision": config.revision})
+    elif configs := await _fetch_configs(context, context.config.hosts, context.config.revision + 1):
+        try:
+            await adopt_config(directory, _select_config(configs, context.config))
+        except InputError as error:
+            logger.error("configuration refused", extra={"error": str(error)})
 
 
-async def fetch_newest_config(context: ClusterContext, min_revision: int) -> ClusterConfig | None:
-    """Return the highest revision, of at least ``min_revision``, that a reachable supervisor holds."""
-    configs = []
-
-    async def fetch_config(host: HostConfig) -> None:
-        with suppress(RpcError):
-            if (
-                await context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=_TIMEOUT_SECONDS)
-                >= min_revision
-            ):
-                configs.append(await context.rpc.call(host.address, GET_CONFIG, None, timeout=_TIMEOUT_SECONDS))
-
-    await asyncio.gather(*map(fetch_config, context.config.hosts))
-    return max(configs, key=lambda config: config.revision, default=None)
+async def fetch_newest_config(context: ClusterContext) -> ClusterConfig | None:
+    """Return the highest revision that a reachable supervisor holds, also one that the directory does not list."""
+    configs: list[ClusterConfig] = []
+    newest, asked_hosts = context.config, set[HostConfig]()
+    while hosts := [host for host in newest.hosts if host not in asked_hosts]:
+        asked_hosts.update(hosts)
+        if configs := configs + await _fetch_configs(context, hosts, 0):
+            newest = _select_config(configs, context.config)
+    return newest if configs else None
 
 
-async def pull_config(context: ClusterContext) -> None:
-    if config := await fetch_newest_config(context, context.config.revision + 1):
-        adopt_config(context.directory, config)
+async def pull_config(context: ClusterContext) -> ClusterConfig:
+    """Return the cluster's configuration, or the directory's if no host answers. An outdated directory follows it."""
+    config, own = await fetch_newest_config(context), context.config
+    if config and config != own and (config.revision > own.revision or not context.directory.has_adopted_config()):
+        context.directory.follow_config(config)
+    return config or own
 
 
-async def update_config(context: ClusterContext, change: Callable[[ClusterConfig], ClusterConfig]) -> list[str]:
-    """Apply ``change`` to the newest configuration and distribute it; return the hosts that were not reached."""
-    await pull_config(context)
-    return await _distribute_config(context, context.config, change(context.config))
+async def send_config(context: ClusterContext, config: ClusterConfig, hosts: Sequence[HostConfig]) -> list[str]:
+    """Have the supervisors of ``hosts`` adopt ``config``; return the names of the hosts that have not."""
+
+    async def send_to_host(host: HostConfig) -> None:
+        await context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
+        await context.rpc.call(host.address, ADOPT_CONFIG, config, timeout=VALIDATION_TIMEOUT_SECONDS)
+
+    errors = await asyncio.gather(*map(send_to_host, hosts), return_exceptions=True)
+    reached_names = {host.name for host, error in zip(hosts, errors, strict=True) if error is None}
+    return [name for name in dict.fromkeys(host.name for host in hosts) if name not in reached_names]
 
 
-async def apply_edited_config(context: ClusterContext) -> list[str]:
-    """Distribute the directory's own, edited ``cluster.toml``; return the hosts that were not reached."""
-    edited = context.directory.read_config()
-    current = await fetch_newest_config(context, edited.revision) or edited
-    if current.revision > edited.revision:
-        path = context.directory.config_path
-        raise InputError(f"{path} has revision {edited.revision}, but the cluster is at revision {current.revision}")
-    return await _distribute_config(context, current, edited)
+async def validate_successor(current: ClusterConfig, updated: ClusterConfig) -> None:
+    """Raise ``InputError`` unless ``updated`` may follow ``current``, directly or after further revisions."""
+    if problems := updated.find_problems():
+        raise InputError(*problems)
+    if updated.revision == current.revision + 1:
+        check_transition(current, updated)
+    else:
+        _check_replica_names(current, updated)
+    changed = {name: table for name, table in updated.settings.items() if table != current.settings.get(name)}
+    await asyncio.to_thread(validate_settings, replace(updated, settings=changed))
 
 
 def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
-    """Refuse a change after which a majority of replicas might lack an acknowledged write."""
+    """Refuse a change after which a majority of replicas might lack an acknowledged write, or be unreachable."""
+    _check_replica_names(current, updated)
+    for replicas in list_replica_sets(current):
+        moved = list_moved_nodes(replicas, updated)
+        if len(moved) > 1:
+            raise InputError(
+                f"move one {moved[0].role} node at a time, not {len(moved)}; a new hostname or port is a move too"
+            )
+        for node in moved:
+            host_name = updated.get_node(node.name).host
+            if host_name != node.host and (neighbors := [other for other in replicas if other.host == host_name]):
+                raise InputError(f"host {host_name} already runs {neighbors[0].name}: move {node.name} to another host")
+    updated_hosts = {host.name: host for host in updated.hosts}
+    if len(names := [host.name for host in current.hosts if updated_hosts.get(host.name, host) != host]) > 1:
+        raise InputError(f"change the address of one host at a time, not of {', '.join(names)}")
+    for role in (Role.COORDINATOR, Role.GATEWAY):
+        if current.get_nodes(role) and not updated.get_nodes(role):
+            raise InputError(f"the last {role} cannot be removed")
+
+
+def list_replica_sets(config: ClusterConfig) -> list[list[NodeConfig]]:
+    return [config.get_nodes(Role.ETCD), *config.storage_groups.values()]
+
+
+def list_moved_nodes(nodes: Sequence[NodeConfig], updated: ClusterConfig) -> list[NodeConfig]:
+    """Return those of ``nodes`` that have another host or address in ``updated``."""
+    return [
+        node
+        for node in nodes
+        if ((successor := updated.get_node(node.name)).host, successor.address, successor.peer_port)
+        != (node.host, node.address, node.peer_port)
+    ]
+
+
+def _check_replica_names(current: ClusterConfig, updated: ClusterConfig) -> None:
+    """Check what no sequence of changes may alter."""
+    if updated.cluster_id != current.cluster_id:
+        raise InputError(f"cluster_id is {updated.cluster_id!r}; expected {current.cluster_id!r}")
     replica_sets = [(Role.ETCD, current.get_nodes(Role.ETCD), updated.get_nodes(Role.ETCD))]
     for group, nodes in current.storage_groups.items():
         replica_sets.append((Role.STORAGE, nodes, updated.storage_groups.get(group, [])))
     for role, current_nodes, updated_nodes in replica_sets:
-        before, after = ({(node.name, node.host) for node in nodes} for nodes in (current_nodes, updated_nodes))
-        if dict(before).keys() != dict(after).keys():
-            raise InputError(f"the {role} nodes {sorted(dict(before))} can be moved, but not added, removed or renamed")
-        if len(after - before) > 1:
-            raise InputError(f"move one {role} node at a time, not {len(after - before)}")
+        before, after = (sorted(node.name for node in nodes) for nodes in (current_nodes, updated_nodes))
+        if before != after:
+            raise InputError(f"the {role} nodes {before} can be moved, but not added, removed or renamed")
 
 
-async def _require_upgraded_hosts(context: ClusterContext, config: ClusterConfig) -> None:
-    """A release that lacks ``GET_FORMAT_VERSION`` reads only the first storage group."""
-    calls = [
-        context.rpc.call(host.address, GET_FORMAT_VERSION, None, timeout=_TIMEOUT_SECONDS) for host in config.hosts
-    ]
-    replies = await asyncio.gather(*calls, return_exceptions=True)
-    if names := [host.name for host, reply in zip(config.hosts, replies, strict=True) if not isinstance(reply, int)]:
-        raise InputError(
-            f"hosts {', '.join(names)} are unreachable, or run a tdopf release without storage groups: "
-            "start, upgrade or remove them before adding the first group"
-        )
+async def _fetch_configs(
+    context: ClusterContext, hosts: Sequence[HostConfig], min_revision: int
+) -> list[ClusterConfig]:
+    configs = []
+
+    async def fetch_config(host: HostConfig) -> None:
+        with suppress(RpcError):
+            revision = await context.rpc.call(host.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS)
+            if revision >= min_revision:
+                configs.append(await context.rpc.call(host.address, GET_CONFIG, None, timeout=PROBE_TIMEOUT_SECONDS))
+
+    await asyncio.gather(*map(fetch_config, hosts))
+    return configs
 
 
-async def _distribute_config(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> list[str]:
-    check_transition(current, updated)
-    validate_settings(updated)
-    if len(current.storage_groups) == 1 < len(updated.storage_groups):
-        await _require_upgraded_hosts(context, current)
-    updated = replace(updated, revision=current.revision + 1)
-    context.directory.write_config(updated)
-    addresses = {host.name: host.address for host in (*current.hosts, *updated.hosts)}
-    calls = [
-        context.rpc.call(address, ADOPT_CONFIG, updated, timeout=_TIMEOUT_SECONDS) for address in addresses.values()
-    ]
-    errors = await asyncio.gather(*calls, return_exceptions=True)
-    return [name for name, error in zip(addresses, errors, strict=True) if error is not None]
+def _select_config(configs: list[ClusterConfig], preferred: ClusterConfig) -> ClusterConfig:
+    """Return the highest revision's most common content: a supervisor of an earlier release serves unapplied edits."""
+    return max(configs, key=lambda config: (config.revision, configs.count(config), config == preferred))

@@ -15,12 +15,16 @@ from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
 from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, confirm_upgrade
 from tdopf.cluster.supervisor import messages
-from tdopf.cluster.supervisor.config_exchange import adopt_config, pull_config
+from tdopf.cluster.supervisor.config_changes import finish_interrupted_change
+from tdopf.cluster.supervisor.config_exchange import adopt_config, adopt_newest_config
+from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
+from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks
+from tdopf.filesystem.durability import remove_durably
 
 logger = logging.getLogger(__name__)
 
@@ -46,15 +50,18 @@ class Supervisor:
     async def run(self) -> None:
         """Supervise until cancelled, then stop every node."""
         host = self._context.config.get_host(self._host_name)
-        address = Address(host.listen_host or host.hostname, host.port)
         # A host that was replaced while it was down must not start the nodes that have moved.
-        await asyncio.gather(pull_config(self._context), self._confirm_upgrade())
+        await asyncio.gather(adopt_newest_config(self._context), self._confirm_upgrade())
+        host = next((other for other in self._context.config.hosts if other.name == host.name), host)
+        address = Address(host.listen_host or host.hostname, host.port)
+        if self._directory.has_unapplied_edit(self._context.config):
+            logger.warning("cluster.toml has an edit that is not in effect; see `tdopf cluster apply`")
         server = RpcServer(address, self._directory.create_tls_context(server_side=True), self._get_handlers())
         logger.info("supervisor started", extra={"host": host.name, "address": str(address)})
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_run_periodically(self._reconcile_nodes, _RECONCILE_INTERVAL_SECONDS))
-                tasks.create_task(_run_periodically(lambda: pull_config(self._context), _CONFIG_PULL_INTERVAL_SECONDS))
+                tasks.create_task(_run_periodically(self._refresh_config, _CONFIG_PULL_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._rotate_logs, _LOG_ROTATION_INTERVAL_SECONDS))
                 tasks.create_task(_run_periodically(self._confirm_upgrade, _RECONCILE_INTERVAL_SECONDS))
                 tasks.create_task(self._clock.compare_clocks_periodically())
@@ -70,22 +77,26 @@ class Supervisor:
     def _get_handlers(self) -> Handlers:
         return {
             messages.GET_PROCESSES: lambda _: list(self._states.values()),
-            messages.STOP_NODE: lambda name: self._set_stopped_names(self._stopped_names | {name}),
-            messages.START_NODE: lambda name: self._set_stopped_names(self._stopped_names - {name}),
+            messages.STOP_NODE: lambda name: self._set_stopped(name, is_stopped=True),
+            messages.START_NODE: lambda name: self._set_stopped(name, is_stopped=False),
             GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
             GET_COMMON_FORMAT_VERSION: lambda _: self._directory.read_common_format_version(),
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
+            messages.REQUEST_VOTE: lambda request: cast_vote(self._directory, request),
+            messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
         }
 
-    def _set_stopped_names(self, names: frozenset[str]) -> Awaitable[None]:
-        self._stopped_names = names
+    def _set_stopped(self, node_name: str, *, is_stopped: bool) -> Awaitable[None]:
         # A node that started from a cached configuration would be restarted a moment after it reports ready.
-        self._directory.get_config(max_age_seconds=0.0)
+        config = self._directory.get_config(max_age_seconds=0.0)
+        if node_name not in (node.name for node in config.get_host_nodes(self._host_name)):
+            raise RefusedError(f"host {self._host_name} has no node {node_name} at revision {config.revision}")
+        self._stopped_names = self._stopped_names | {node_name} if is_stopped else self._stopped_names - {node_name}
         return self._reconcile_nodes()
 
     def _get_state(self, node_name: str) -> ProcessState:
@@ -95,21 +106,32 @@ class Supervisor:
 
     async def _reconcile_nodes(self) -> None:
         async with self._reconcile_lock:
-            config, stopped_names = self._context.config, self._stopped_names
+            config = self._context.config
+            # A later node of the same name is another node.
+            self._stopped_names &= {node.name for node in config.get_host_nodes(self._host_name)}
+            stopped_names = self._stopped_names
             if self._reconciled == (config, stopped_names):
                 return
             # Any change to a node other than draining restarts it.
             assigned = [replace(node, draining=False) for node in config.get_host_nodes(self._host_name)]
             enabled = [node for node in assigned if node.name not in stopped_names]
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
+            self._remove_marks_of_moved_nodes(config)
             self._states = {node.name: self._get_state(node.name) for node in assigned}
             self._etcd_members.drop_evidence_except(assigned)
             for name in stopped_names & self._states.keys():
-                self._states[name].record_problem("stopped by the operator")
+                self._states[name].record_problem(messages.STOPPED_PROBLEM)
             for node in enabled:
                 if node not in self._tasks:
                     self._tasks[node] = asyncio.create_task(self._keep_running(node, self._states[node.name]))
             self._reconciled = (config, stopped_names)
+
+    def _remove_marks_of_moved_nodes(self, config: ClusterConfig) -> None:
+        """Make a storage node that is moved back catch up as from an empty disk. Its blobs stay."""
+        for node in config.get_nodes(Role.STORAGE):
+            path = self._directory.get_node_directory(node.name) / "marks-v1"
+            if node.host != self._host_name and path.exists():
+                remove_durably(path)
 
     async def _keep_running(self, node: NodeConfig, state: ProcessState) -> None:
         backoff = RestartBackoff()
@@ -129,6 +151,10 @@ class Supervisor:
 
     async def _run_study_coordinators(self) -> None:
         await run_study_coordinators(self._context, self._host_name, self._get_fork_client(Role.COORDINATOR))
+
+    async def _refresh_config(self) -> None:
+        await adopt_newest_config(self._context)
+        await finish_interrupted_change(self._context)
 
     async def _confirm_upgrade(self) -> None:
         await confirm_upgrade(self._context, self._host_name)

@@ -18,6 +18,8 @@ from tdopf.cluster.etcd.versions import read_data_version
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.settings import validate_settings
 from tdopf.cluster.supervisor import ports
+from tdopf.cluster.supervisor.config_changes import rebase_edit
+from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
 from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
 from tdopf.cpu import count_cores
@@ -36,6 +38,7 @@ def run_with_context(path: Path, operation: Callable[[ClusterContext], Awaitable
 
     async def run_operation() -> T:
         async with ClusterContext(ClusterDirectory(path)) as context:
+            context.directory.check_format_version()
             return await operation(context)
 
     return asyncio.run(run_operation())
@@ -56,11 +59,11 @@ def start_local_cluster(
 ) -> ClusterStatus:
     """Create or restart the cluster in ``path``, and return when every node serves.
 
-    An option that is None keeps an existing cluster's value; ``replica_count`` and ``roles`` apply to a new one only.
-    A running cluster is left running, unless the options change its configuration. With ``stop_with_caller``, the
-    cluster stops when the calling process exits, even if it is killed.
+    An option that is None keeps an existing cluster's value; ``roles`` applies to a new one only.
+    A running cluster is left running, unless the options or an edit of ``cluster.toml`` change its configuration.
+    With ``stop_with_caller``, the cluster stops when the calling process exits, even if it is killed.
     """
-    directory, replica_count = ClusterDirectory(path), replica_count or 3
+    directory = ClusterDirectory(path)
     # Fails early, and downloads if necessary, for the data of each member.
     for data_version in {read_data_version(data) for data in directory.nodes_directory.glob("etcd-*/data")} or {None}:
         find_etcd(data_version)
@@ -73,17 +76,22 @@ def start_local_cluster(
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             existing = _read_local_config(directory)
             if existing is None:
+                replica_count = replica_count or 3
                 worker_count = count_cores() if worker_count is None else worker_count
                 default_domain_count = max(replica_count, min(worker_count, _MAX_DEFAULT_DOMAIN_COUNT))
                 failure_domain_count = failure_domain_count or default_domain_count
-            domains = [f"domain-{index}" for index in range(failure_domain_count or 0)]
-            config = existing or _plan_services(domains, replica_count)
+                config = _plan_services(_name_domains(failure_domain_count), replica_count)
+            else:
+                config = _read_local_edit(directory, existing, replica_count)
+            domains = _name_domains(failure_domain_count or 0)
             config = layout.merge_settings(_plan_workers(config, worker_count, domains, use_relays), settings or {})
             if existing is None:
                 config = layout.remove_nodes(config, {node.name for node in config.nodes if node.role not in roles})
             validate_settings(config)
             has_new_port = any(port not in (None, node.port) for node in config.get_nodes(Role.GATEWAY)[:1])
             if config != existing or has_new_port or get_supervisor_pid(directory) is None:
+                if port and all(port != node.port for node in (existing or config).get_nodes(Role.GATEWAY)):
+                    ports.reserve_gateway_port([port])[1].close()  # A port in use must not stop a running cluster.
                 stop_supervisor(directory)
                 on_failure.callback(stop_supervisor, directory)
                 _launch_cluster(directory, config, port, stop_with_caller)
@@ -104,12 +112,28 @@ def stop_cluster(path: Path) -> bool:
 
 
 def _read_local_config(directory: ClusterDirectory) -> ClusterConfig | None:
-    if not directory.config_path.exists():
+    if not (directory.config_path.exists() or directory.has_adopted_config()):
         return None
+    directory.check_format_version()
     config = directory.read_config()
     if [host.name for host in config.hosts] != [LOCAL_HOST_NAME]:
         raise InputError(f"{directory.config_path} describes several hosts: start each of them with `tdopf node`")
     return config
+
+
+def _read_local_edit(directory: ClusterDirectory, current: ClusterConfig, replica_count: int | None) -> ClusterConfig:
+    """Return ``current`` with the edit of ``cluster.toml``, if there is one."""
+    if replica_count not in (None, current_count := len(current.get_nodes(Role.ETCD))):
+        raise InputError(f"--replicas is {replica_count}, but {directory.path} was created with {current_count}")
+    if not directory.has_unapplied_edit(current):
+        return current
+    edited = rebase_edit(directory, directory.read_edited_config(), current)
+    check_transition(current, edited)
+    return edited
+
+
+def _name_domains(domain_count: int) -> list[str]:
+    return [f"domain-{index}" for index in range(domain_count)]
 
 
 def _plan_services(domains: list[str], replica_count: int) -> ClusterConfig:
@@ -137,7 +161,7 @@ def _launch_cluster(
     directory: ClusterDirectory, config: ClusterConfig, first_port: int | None, stop_with_caller: bool
 ) -> None:
     """Assign the gateways' ports, store ``config``, and start a supervisor that inherits the ports' locks."""
-    is_new = not directory.config_path.exists()
+    is_new = _read_local_config(directory) is None
     with ExitStack() as locks:
         descriptors = []
         for index, gateway in enumerate(config.get_nodes(Role.GATEWAY)):
@@ -151,5 +175,5 @@ def _launch_cluster(
         if is_new:
             initialize_single_host(directory, config)
         elif config != directory.read_config():
-            directory.write_config(replace(config, revision=config.revision + 1))
+            directory.write_config(replace(config, revision=config.revision + 1), replaces_edit=True)
         spawn_supervisor(directory, descriptors, stop_with_caller=stop_with_caller)

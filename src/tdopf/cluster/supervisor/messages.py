@@ -4,9 +4,32 @@ from types import NoneType
 
 import msgspec
 
+from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.schema import ClusterConfig
 from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.transport.method import Method
+
+STOPPED_PROBLEM = "stopped by the operator"  # The ``ProcessState.problem`` of a node after ``STOP_NODE``.
+
+
+class ClusterError(Exception):
+    """The cluster did not reach the requested state."""
+
+
+class VoteRequest(msgspec.Struct, frozen=True):
+    predecessor: ClusterConfig
+    ballot: int
+    proposal: ClusterConfig | None = None  # None asks for a promise to accept no lower ballot.
+
+
+class Vote(msgspec.Struct, frozen=True):
+    """A supervisor's state in the choice of the successor of its configuration, which has ``revision``."""
+
+    revision: int
+    promised_ballot: int = 0
+    accepted_ballot: int = 0
+    accepted: ClusterConfig | None = None
+    is_granted: bool = False  # In a reply: whether the request was granted.
 
 
 class ForkEvent(msgspec.Struct, frozen=True):
@@ -23,4 +46,6 @@ STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
+GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
+REQUEST_VOTE = Method("supervisor.request_vote", VoteRequest, Vote)
 ADOPT_CONFIG = Method("supervisor.adopt_config", ClusterConfig, NoneType)

@@ -2,20 +2,27 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import require_authority
+from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.provisioning import provision_host
-from tdopf.cluster.config.schema import Address, ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.supervisor.config_exchange import pull_config, update_config
-from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, START_NODE, STOP_NODE
+from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
+from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, pull_config, validate_successor
+from tdopf.cluster.supervisor.daemon import get_supervisor_pid
+from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
-from tdopf.cluster.supervisor.status import ClusterError, wait_until_ready
+from tdopf.cluster.supervisor.status import wait_until_ready
+from tdopf.cluster.transport.method import Method
 
 _COMMAND_TIMEOUT_SECONDS = 30.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
@@ -23,11 +30,11 @@ _POLL_SECONDS = 0.25
 
 
 async def stop_node(context: ClusterContext, node_name: str) -> None:
-    await context.rpc.call(_get_supervisor(context, node_name), STOP_NODE, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+    await _call_node_supervisor(context, STOP_NODE, node_name)
 
 
 async def start_node(context: ClusterContext, node_name: str) -> None:
-    await context.rpc.call(_get_supervisor(context, node_name), START_NODE, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+    await _call_node_supervisor(context, START_NODE, node_name)
 
 
 async def resume_cluster(context: ClusterContext, assurance: Assurance) -> None:
@@ -44,19 +51,41 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance) -> None:
     await wait_until_ready(context, [context.config.get_node(name) for name in survey.probes])
 
 
-async def add_host(context: ClusterContext, host: HostConfig, worker_count: int) -> Path:
+async def apply_edited_config(context: ClusterContext) -> list[str]:
+    """Put the directory's edited ``cluster.toml`` into effect; return the hosts that were not reached."""
+    directory, current = context.directory, context.config
+    edited = directory.read_edited_config()
+    if len(current.hosts) == 1 and get_supervisor_pid(directory) is None:
+        updated = replace(rebase_edit(directory, edited, current), revision=current.revision + 1)
+        await validate_successor(current, updated)
+        directory.write_config(updated)
+        return []
+    return await update_config(context, lambda config: rebase_edit(directory, edited, config))
+
+
+async def add_host(
+    context: ClusterContext, host: HostConfig, worker_count: int, *, accepts_data_loss: bool = False
+) -> Path:
     """Add ``host`` to the configuration, and return the directory to copy to it."""
     require_authority(context.directory)
-    await update_config(context, lambda config: layout.add_host(config, host, worker_count))
-    return provision_host(context.directory, context.config, host.name)
+    await pull_config(context)
+    tokens = await _fetch_file_tokens(context)
+    await update_config(
+        context, lambda config: layout.add_host(config, host, worker_count), accepts_data_loss=accepts_data_loss
+    )
+    return provision_host(context.directory, context.config, host.name, tokens)
 
 
 async def remove_host(context: ClusterContext, host_name: str) -> list[str]:
     return await update_config(context, lambda config: layout.remove_host(config, host_name))
 
 
-async def move_node(context: ClusterContext, node_name: str, host_name: str) -> list[str]:
-    return await update_config(context, lambda config: layout.move_node(config, node_name, host_name))
+async def move_node(
+    context: ClusterContext, node_name: str, host_name: str, *, accepts_data_loss: bool = False
+) -> list[str]:
+    return await update_config(
+        context, lambda config: layout.move_node(config, node_name, host_name), accepts_data_loss=accepts_data_loss
+    )
 
 
 async def add_storage_group(context: ClusterContext, host_names: Sequence[str] = ()) -> None:
@@ -105,5 +134,21 @@ def _select_port_filter(hosts: Sequence[HostConfig]) -> layout.PortFilter:
     return is_port_free if all(is_loopback(host.hostname) for host in hosts) else layout.accept_any_port
 
 
-def _get_supervisor(context: ClusterContext, node_name: str) -> Address:
-    return context.config.get_host(context.config.get_node(node_name).host).address
+async def _call_node_supervisor(context: ClusterContext, method: Method[str, None], node_name: str) -> None:
+    await pull_config(context)
+    host = context.config.get_host(context.config.get_node(node_name).host)
+    await context.rpc.call(host.address, method, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+
+
+async def _fetch_file_tokens(context: ClusterContext) -> Tokens:
+    """Return the ``tokens.json`` of most gateway hosts. The administrator's copy may hold a token since replaced."""
+    config = context.config
+    addresses = [host.address for host in config.hosts]
+    replies = await context.rpc.gather_replies(addresses, GET_FILE_TOKENS, None, PROBE_TIMEOUT_SECONDS)
+    if not replies:
+        raise ClusterError(
+            "nothing was changed, because no reachable host runs this tdopf release: start or upgrade one"
+        )
+    gateway_addresses = {config.get_host(gateway.host).address for gateway in config.get_nodes(Role.GATEWAY)}
+    counts = Counter(replies[address] for address in replies.keys() & gateway_addresses or replies)
+    return counts.most_common(1)[0][0]

@@ -17,8 +17,9 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import read_log_tail
 from tdopf.cluster.runtime.process import ProcessState
 from tdopf.cluster.runtime.status import NodeStatus
+from tdopf.cluster.supervisor.config_exchange import pull_config
 from tdopf.cluster.supervisor.daemon import SUPERVISOR_NAME, get_supervisor_pid
-from tdopf.cluster.supervisor.messages import GET_PROCESSES
+from tdopf.cluster.supervisor.messages import GET_PROCESSES, STOPPED_PROBLEM, ClusterError
 
 # The first start after installation compiles the solver's kernels.
 READY_TIMEOUT_SECONDS = 900.0
@@ -27,10 +28,6 @@ _POLL_SECONDS = 0.1
 _MAX_START_FAILURES = 3
 # A storage node serves while it copies its peers' blobs, which can take days, or never end on a full disk.
 _MAX_COPY_WAIT_SECONDS = 15.0
-
-
-class ClusterError(Exception):
-    """The cluster did not reach the requested state."""
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -66,6 +63,7 @@ async def get_process_states(context: ClusterContext) -> dict[str, ProcessState]
 
 
 async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
+    await pull_config(context)
     config = context.config
     tokens, processes, statuses, resume_command = await asyncio.gather(
         read_current_tokens(context),
@@ -88,13 +86,18 @@ async def get_cluster_status(context: ClusterContext) -> ClusterStatus:
 async def wait_until_ready(
     context: ClusterContext, nodes: Sequence[NodeConfig], timeout: float = READY_TIMEOUT_SECONDS
 ) -> None:
-    """Return once each of ``nodes`` has served; fail early if one keeps crashing or this host's supervisor exits."""
+    """Return once each of ``nodes`` has served, or is held down by ``stop_node``.
+
+    Fails early if one keeps crashing or this host's supervisor exits.
+    """
     directory, deadline = context.directory, time.monotonic() + timeout
     supervisor_log_path = directory.get_log_path(SUPERVISOR_NAME)
     copy_deadline = time.monotonic() + _MAX_COPY_WAIT_SECONDS
     initial_failure_counts: dict[str, int] = {}
     while True:
         processes = await get_process_states(context)
+        stopped_names = {name for name, state in processes.items() if state.problem == STOPPED_PROBLEM}
+        nodes = [node for node in nodes if node.name not in stopped_names]
         running = [node for node in nodes if node.name in processes and processes[node.name].pid is not None]
         statuses = await context.get_node_statuses(running)
         accepts_copying = time.monotonic() > copy_deadline

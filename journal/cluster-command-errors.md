@@ -1,0 +1,14 @@
+# Smaller errors of the cluster commands
+
+**Found by** reading the code during an independent test of the operator's commands. The tests are in
+`tests/cluster/supervisor/` and `tests/cluster/config/`.
+
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| From an outdated directory, `stop-node` of a moved node stopped nothing, and `status` showed the old layout | They now fetch the configuration, and a supervisor refuses a node of another host | `test_outdated_directory_reports_and_stops_a_moved_node` |
+| A node stayed stopped after a move back, as did a new worker of the same name | The supervisor kept the name; it now drops it with the node | The same |
+| `up` and `scale` waited 900 s for a stopped node | They no longer wait for it | `test_starting_a_running_cluster_does_not_wait_for_a_stopped_node` |
+| `up --port` with a port in use left the cluster down; `--replicas` was ignored on an existing directory | Both are refused before anything stops | `test_refused_option_leaves_a_running_cluster_alone` |
+| A lost host could not be removed if every other host had a gateway | Its gateway's port was taken there; it now gets the next one | `test_gateway_moves_to_a_host_that_has_one` |
+| An added host accepted a replaced token | It got the administrator's `tokens.json`; it now gets the running hosts' | `test_added_host_gets_the_tokens_of_the_running_hosts` |
+| Upgrading every coordinator host first stops publication, if only other hosts have workers | A coordinator uses only workers of its build. The procedure now ends with a coordinator host | None |

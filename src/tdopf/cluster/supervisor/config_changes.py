@@ -1,0 +1,95 @@
+"""Changing the configuration. A change starts from the supervisors' configuration, never from the caller's file."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import ClusterConfig
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
+from tdopf.cluster.supervisor.config_exchange import (
+    PROBE_TIMEOUT_SECONDS,
+    fetch_newest_config,
+    pull_config,
+    send_config,
+    validate_successor,
+)
+from tdopf.cluster.supervisor.config_vote import choose_successor, read_vote
+from tdopf.cluster.supervisor.messages import ClusterError
+from tdopf.cluster.supervisor.replica_moves import wait_until_movable
+from tdopf.model.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+
+async def update_config(
+    context: ClusterContext, change: Callable[[ClusterConfig], ClusterConfig], *, accepts_data_loss: bool = False
+) -> list[str]:
+    """Apply ``change`` to the cluster's configuration and distribute it; return the hosts that were not reached.
+
+    With ``accepts_data_loss``, neither a majority of the voters nor one of a moved replica's peers is required.
+    """
+    directory = context.directory
+    current = await pull_config(context)
+    updated = replace(change(current), revision=current.revision + 1)
+    await validate_successor(current, updated)
+    if len(current.storage_groups) == 1 < len(updated.storage_groups):
+        await _require_upgraded_hosts(context, current)
+    chosen, unreached_hosts = await _commit_successor(context, current, updated, accepts_data_loss)
+    if chosen:
+        directory.follow_config(chosen)
+    if chosen != updated:
+        raise ClusterError(
+            "another command changed the configuration meanwhile; check `tdopf cluster status`, and repeat this one"
+        )
+    if directory.has_unapplied_edit(updated):
+        logger.warning("%s has an edit that is not in effect; see `tdopf cluster apply`", directory.config_path)
+    return unreached_hosts
+
+
+async def finish_interrupted_change(context: ClusterContext) -> None:
+    """Complete a change that this host's supervisor has accepted, so that it does not wait for the next command."""
+    if proposal := read_vote(context.directory).accepted:
+        await _commit_successor(context, context.config, proposal, accepts_data_loss=False)
+
+
+def rebase_edit(directory: ClusterDirectory, edited: ClusterConfig, current: ClusterConfig) -> ClusterConfig:
+    """Return ``edited`` with the revision of ``current``. An edit of an earlier revision would undo later changes."""
+    config = replace(edited, revision=current.revision)
+    if edited.revision < current.revision and config != current:
+        raise InputError(
+            f"{directory.config_path} has revision {edited.revision}, but the cluster is at revision "
+            f"{current.revision}: copy {directory.adopted_config_path} over it, and repeat the edit"
+        )
+    return config
+
+
+async def _commit_successor(
+    context: ClusterContext, current: ClusterConfig, proposal: ClusterConfig, accepts_data_loss: bool
+) -> tuple[ClusterConfig | None, list[str]]:
+    """Return the revision after ``current``, which need not be ``proposal``, and the hosts that lack it."""
+
+    async def check_proposal(candidate: ClusterConfig) -> None:
+        if not accepts_data_loss:
+            await wait_until_movable(context, current, candidate)
+
+    chosen = await choose_successor(context, current, proposal, check_proposal, accepts_minority=accepts_data_loss)
+    if (chosen := chosen or await fetch_newest_config(context)) is None:
+        return None, []
+    return chosen, await send_config(context, chosen, list(dict.fromkeys((*current.hosts, *chosen.hosts))))
+
+
+async def _require_upgraded_hosts(context: ClusterContext, config: ClusterConfig) -> None:
+    """A release that lacks ``GET_FORMAT_VERSION`` reads only the first storage group."""
+    calls = [
+        context.rpc.call(host.address, GET_FORMAT_VERSION, None, timeout=PROBE_TIMEOUT_SECONDS) for host in config.hosts
+    ]
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    if names := [host.name for host, reply in zip(config.hosts, replies, strict=True) if not isinstance(reply, int)]:
+        raise InputError(
+            f"hosts {', '.join(names)} are unreachable, or run a tdopf release without storage groups: "
+            "start, upgrade or remove them before adding the first group"
+        )

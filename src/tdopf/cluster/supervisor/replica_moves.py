@@ -1,0 +1,111 @@
+"""The conditions under which a replica's directory may be given up."""
+
+import asyncio
+import time
+
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
+from tdopf.cluster.etcd.recovery import survey_members
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import GET_BUCKET_CHECKSUMS, LIST_BUCKET, REPAIR_BLOB, REQUEST_TIMEOUT_SECONDS
+from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, list_moved_nodes, list_replica_sets
+from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, ClusterError
+from tdopf.cluster.transport.method import RpcError
+
+_READY_TIMEOUT_SECONDS = 30.0
+_POLL_SECONDS = 0.5
+_MAX_REPAIR_REQUESTS = 1000  # For each poll. The nodes' own anti-entropy copies a larger backlog.
+
+
+async def wait_until_movable(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:
+    """Return once the data of each replica that ``updated`` moves is on a majority without it, or raise."""
+    deadline = time.monotonic() + _READY_TIMEOUT_SECONDS
+    for replicas in list_replica_sets(current):
+        for node in list_moved_nodes(replicas, updated):
+            move = _ReplicaMove(context, current, updated, node, replicas)
+            while problem := await move.find_problem():
+                if time.monotonic() > deadline:
+                    raise ClusterError(
+                        f"{node.name} was not moved, because {problem}. Repeat the command once `tdopf cluster status` "
+                        "shows the nodes ready; if their disks are lost, use `cluster move-node --accept-data-loss`"
+                    )
+                await asyncio.sleep(_POLL_SECONDS)
+
+
+class _ReplicaMove:
+    def __init__(
+        self,
+        context: ClusterContext,
+        current: ClusterConfig,
+        updated: ClusterConfig,
+        node: NodeConfig,
+        replicas: list[NodeConfig],
+    ) -> None:
+        self._context, self._config, self._node, self._replicas = context, current, node, replicas
+        self._target = updated.get_host(updated.get_node(node.name).host)
+        self._majority = compute_majority(len(replicas))
+        self._unreplicated: dict[int, set[BlobRef]] | None = None  # By bucket.
+
+    async def find_problem(self) -> str | None:
+        running_names, ready_names = await self._probe_replicas()
+        others = [node for node in self._replicas if node != self._node]
+        ready = [node for node in others if node.name in ready_names]
+        if len(ready) < self._majority:
+            names = ", ".join(node.name for node in others if node not in ready)
+            return f"its data must remain on {self._majority} other replicas, and these are not ready: {names}"
+        if self._node.name not in running_names:
+            return None
+        try:
+            if self._target.name != self._node.host:
+                await self._context.rpc.call(
+                    self._target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS
+                )
+        except RpcError as error:
+            return f"the supervisor of host {self._target.name} is not reachable: {error}"
+        try:
+            blob_count = await self._replicate_blobs(ready) if self._node.role is Role.STORAGE else 0
+        except RpcError as error:
+            return f"its blobs cannot be compared with those of the other replicas: {error}"
+        return f"{blob_count} of its blobs are on fewer than {self._majority} other replicas" if blob_count else None
+
+    async def _probe_replicas(self) -> tuple[set[str], set[str]]:
+        """Return the names of the replicas that answer, and of those that have caught up."""
+        if self._node.role is Role.STORAGE:
+            statuses = await self._context.get_node_statuses(self._replicas)
+            running = {name: status for name, status in statuses.items() if status}
+            return set(running), {name for name, status in running.items() if status.is_ready}
+        probes = (await survey_members(self._config, self._context.rpc)).probes
+        serving_names = {name for name, probe in probes.items() if probe.activity.is_serving}
+        # Without a quorum, the move declares the member's disk lost, and the recovery compares the remaining logs.
+        return set(probes), serving_names or {name for name, probe in probes.items() if probe.disk.log_position}
+
+    async def _replicate_blobs(self, peers: list[NodeConfig]) -> int:
+        """Ask ``peers`` to copy the node's blobs that no majority of them holds; return the count of those blobs.
+
+        A ``ready`` peer may have missed a write. Only the first call adds blobs, so new writes cannot delay the move.
+        """
+        rpc, nodes = self._context.rpc, [self._node, *peers]
+        if self._unreplicated is None:
+            calls = [
+                rpc.call(node.address, GET_BUCKET_CHECKSUMS, None, timeout=REQUEST_TIMEOUT_SECONDS) for node in nodes
+            ]
+            checksums = enumerate(zip(*await asyncio.gather(*calls), strict=True))
+            buckets = [bucket for bucket, (own, *others) in checksums if others.count(own) < self._majority]
+        else:
+            buckets = list(self._unreplicated)
+        unreplicated, repairs = {}, []
+        for bucket in buckets:
+            listings = [rpc.call(node.address, LIST_BUCKET, bucket, timeout=REQUEST_TIMEOUT_SECONDS) for node in nodes]
+            own_refs, *peer_refs = map(set, await asyncio.gather(*listings))
+            candidates = own_refs if self._unreplicated is None else own_refs & self._unreplicated[bucket]
+            if refs := {ref for ref in candidates if sum(ref in held for held in peer_refs) < self._majority}:
+                unreplicated[bucket] = refs
+                repairs += [(peer, ref) for peer, held in zip(peers, peer_refs, strict=True) for ref in refs - held]
+        self._unreplicated = unreplicated
+        await asyncio.gather(
+            *(
+                rpc.call(peer.address, REPAIR_BLOB, ref, timeout=REQUEST_TIMEOUT_SECONDS)
+                for peer, ref in repairs[:_MAX_REPAIR_REQUESTS]
+            )
+        )
+        return sum(map(len, unreplicated.values()))
