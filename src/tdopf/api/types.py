@@ -172,6 +172,7 @@ class Summary(Struct, frozen=True):
     emergency_feeder_count: Annotated[int, Meta(description="Feeders that also exceed an emergency limit.")] = 0
     warnings: tuple[str, ...] = ()
     solve_path: Annotated[tuple[str, ...], Meta(description="stage:outcome:iterations of each solver stage.")] = ()
+    initial_state_digest: Annotated[str | None, Meta(description="Null without one, and in earlier results.")] = None
 
 
 class LatestSummary(Summary, frozen=True, kw_only=True):

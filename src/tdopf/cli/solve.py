@@ -56,13 +56,21 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
     from tdopf.formats.forecast.initial_state import read_initial_state
     from tdopf.formats.result.decoding import decode_summary
     from tdopf.formats.result.files import read_result_directory
+    from tdopf.model.errors import InputError
     from tdopf.model.forecast_time import parse_time
     from tdopf.results.lifecycle import derive_initial_state, scale_ramp_limits
 
     if not path.is_dir():
         return read_initial_state(path)
     files, settings = read_result_directory(path), grid.header.settings
-    origin, end = (parse_time(t) if t else None for t in (decode_summary(files).get("forecast_time"), forecast_time))
+    summary = decode_summary(files)
+    origin, end = (parse_time(t) if t else None for t in (summary.get("forecast_time"), forecast_time))
+    if origin and end and end < origin and settings.generator_ramp_mw is not None:
+        raise InputError(
+            f"{path}: generators cannot ramp from its time, {summary['forecast_time']}, back to --time {forecast_time}"
+        )
+    if summary.get("grid") != grid.header.name:
+        click.echo(f"Warning: {path} is a result of grid {summary.get('grid')!r}, not {grid.header.name!r}", err=True)
     return scale_ramp_limits(settings, derive_initial_state(settings, files), origin, end)
 
 
@@ -74,7 +82,7 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
     "--violations",
     "violations_path",
     type=click.Path(dir_okay=False, path_type=Path),
-    help="The Parquet file for the limits that the case exceeds, written only if it is infeasible.",
+    help="The Parquet file for the limits that the case exceeds, written if it is infeasible and removed otherwise.",
 )
 @click.option("--time", help="The forecast time to record in the result.")
 @click.option(
@@ -151,6 +159,8 @@ def solve_locally(
         if violations_path and violations:
             violations_path.parent.mkdir(parents=True, exist_ok=True)
             violations_path.write_bytes(encode_violations(violations))
+        elif violations_path:
+            violations_path.unlink(missing_ok=True)
         if as_json:
             print_json(
                 {
@@ -164,6 +174,8 @@ def solve_locally(
             click.echo(f"Warning: {warning}", err=True)
         click.echo(f"Error: {error}", err=True)
         sys.exit(ExitStatus.FAILED)
+    if violations_path:
+        violations_path.unlink(missing_ok=True)
     network = (forecast or grid.header).transmission
     derived = {
         name: derive_file(name, grid.header, network, files) for name in DERIVED_FILES if is_explained or csv_directory
@@ -206,14 +218,19 @@ def verify_directory(
             click.echo(f"Warning: {warning}", err=True)
         for violation in report.violations[:_MAX_PRINTED_VIOLATIONS]:
             click.echo(violation)
-        print_fields(
-            {
-                "Verification": "passed" if report.passed else f"failed with {len(report.violations)} violations",
+        verdict = (
+            "passed, but it was solved for other inputs and may not be optimal for these"
+            if report.warnings
+            else "passed"
+        )
+        fields = {"Verification": verdict if report.passed else f"failed with {len(report.violations)} violations"}
+        if report.objective is not None:
+            fields |= {
                 "Objective": f"{report.objective:,.2f} $/h",
                 "Boundary mismatch": f"{report.max_boundary_mismatch_pu:.1e} pu",
                 "Limit violation": f"{report.max_limit_violation_pu:.1e} pu",
                 "Voltage error": f"{report.max_voltage_error_pu:.1e} pu",
             }
-        )
+        print_fields(fields)
     if not report.passed:
         sys.exit(ExitStatus.FAILED)

@@ -12,27 +12,38 @@ from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
 from tdopf.formats.grid.model_blobs import compute_grid_digest
 from tdopf.formats.result.decoding import (
     decode_feeder_tables,
+    decode_named_table,
+    decode_optional_columns,
     decode_rows_by_feeder,
     decode_summary,
     decode_transmission_tables,
 )
-from tdopf.formats.result.encoding import compute_result_digest, compute_tables_digest
+from tdopf.formats.result.encoding import compute_initial_state_digest, compute_result_digest, compute_tables_digest
 from tdopf.formats.result.excesses import decode_excesses
-from tdopf.formats.result.files import INITIAL_STATE_FILE, LIMITS_FILE, read_result_directory
+from tdopf.formats.result.files import INITIAL_STATE_FILE, LIMITS_FILE, VIOLATIONS_FILE, read_result_directory
 from tdopf.local.forked_map import map_in_forks
 from tdopf.model.element_index import index_grid
 from tdopf.model.forecast import Forecast, apply_overrides, create_empty_forecast
 from tdopf.model.grid import Grid
-from tdopf.model.result import FEEDER_SCHEMAS, LIMITS_SCHEMA, Columns
+from tdopf.model.result import (
+    BUS_PRICE_SCHEMA,
+    DER_PRICE_SCHEMA,
+    FEEDER_SCHEMAS,
+    LIMIT_PRICE_SCHEMA,
+    LIMITS_SCHEMA,
+    Columns,
+)
 from tdopf.verification.binding_limits import verify_binding_limits
 from tdopf.verification.emergency_limits import ExcessRecorder, verify_excesses
 from tdopf.verification.feeder import FeederCheck, verify_feeder
 from tdopf.verification.findings import Violation
 from tdopf.verification.grid import VerificationReport, verify_grid, verify_transmission
+from tdopf.verification.summary import verify_prices, verify_summary
 
 _FeederOutcome = tuple[FeederCheck, Columns, bytes]  # With the binding limits and the digest of the tables.
 
 _FEEDERS_PER_TASK = 16
+_PRICE_SCHEMAS = {"buses.parquet": BUS_PRICE_SCHEMA, "ders.parquet": DER_PRICE_SCHEMA, LIMITS_FILE: LIMIT_PRICE_SCHEMA}
 
 
 def verify_result(
@@ -42,7 +53,10 @@ def verify_result(
     header = grid.header
     summary = decode_summary(files)
     forecast = forecast or create_empty_forecast(header)
-    if INITIAL_STATE_FILE in files:
+    if summary.get("degraded"):
+        decode_named_table(files, VIOLATIONS_FILE, ())
+    if INITIAL_STATE_FILE in files or summary.get("initial_state_digest"):
+        decode_named_table(files, INITIAL_STATE_FILE, ())
         forecast = apply_initial_state(forecast, index_grid(grid), files[INITIAL_STATE_FILE])
     network, transmission = forecast.transmission, decode_transmission_tables(files)
     bus_voltages = dict(zip(transmission["buses"]["bus"].tolist(), transmission["buses"]["vm_pu"], strict=True))
@@ -85,8 +99,16 @@ def verify_result(
     if (digest := compute_result_digest(summary, transmission, feeder_digests)) != summary.get("digest"):
         detail = f"stated {summary.get('digest')}, recomputed {digest}: the files changed after publication"
         violations.append(Violation(None, "summary", "digest", None, detail=detail))
+    state_digest = compute_initial_state_digest(files.get(INITIAL_STATE_FILE))
+    if summary.get("initial_state_digest", state_digest) != state_digest:
+        detail = f"{INITIAL_STATE_FILE} is not the file that the case started from"
+        violations.append(Violation(None, "summary", "initial_state_digest", None, detail=detail))
     if report.passed and not violations:  # Otherwise the recomputed limits are those of invalid tables.
         violations = verify_binding_limits(stated_limits, expected_limits)
+        held_flags = decode_optional_columns(files, "devices.parquet", {"held": float}).get("held", ())
+        violations += verify_summary(summary, report, int(np.count_nonzero(held_flags)))
+        for name, schema in _PRICE_SCHEMAS.items():
+            violations += verify_prices(None, name, decode_optional_columns(files, name, schema))
         excesses = {check.feeder: check.excesses for check in checks if check.excesses}
         violations += verify_excesses(summary, stated_excesses, excesses)
     return replace(report, violations=(*report.violations, *violations))
@@ -103,11 +125,9 @@ def _get_comparable_secondary_cost(summary: Mapping[str, Any], grid: Grid) -> fl
 def verify_result_directory(
     grid: Grid, result_directory: Path, forecast_path: Path | None = None, process_count: int = 1
 ) -> VerificationReport:
-    """Check the result in ``result_directory``. A failed report warns if the inputs are not those of the result."""
+    """Check the result in ``result_directory``. The report warns if the inputs are not those of the result."""
     files = read_result_directory(result_directory)
     report = verify_result(grid, read_forecast(forecast_path, grid) if forecast_path else None, files, process_count)
-    if report.passed:
-        return report
     summary, warnings = decode_summary(files), []
     if summary.get("model_digest") != compute_grid_digest(grid):
         warnings.append("the result's model_digest is not this grid's: it was solved for another model version")

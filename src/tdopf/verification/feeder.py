@@ -68,7 +68,8 @@ def verify_feeder(
         "nodes": Elements(circuit.nodes.name, "node."),
     }
     tables = {name: findings.align_rows(name, tables[name], elements) for name, elements in expected.items()}
-    if not findings.violations and len(conditions.device_setting):
+    # The devices of a feeder that is out of service stay at their present settings, whole or not.
+    if not findings.violations and conditions.in_service and len(conditions.device_setting):
         _check_devices(findings, circuit, conditions, expected["devices"], tables["devices"]["setting"])
     totals = None
     if not findings.violations and not conditions.in_service:

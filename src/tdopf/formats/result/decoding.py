@@ -1,5 +1,6 @@
 """Decoding of result files into arrays."""
 
+import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -24,6 +25,9 @@ from tdopf.model.result import (
     get_transmission_schemas,
 )
 from tdopf.model.solution import FeederSolution, TransmissionSolution
+
+_FIGURES = ("objective", "kkt_residual", "max_boundary_mismatch_pu", "max_limit_violation_pu", "max_voltage_error_pu")
+_LATER_FIGURES = ("secondary_cost", "max_kkt_residual")
 
 
 @contextmanager
@@ -54,10 +58,19 @@ def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
         summary = msgspec.json.decode(data, type=dict[str, Any])
         if summary.get("format_version") != FORMAT_VERSION:
             raise ValueError(f"format_version is {summary.get('format_version')!r}; expected {FORMAT_VERSION}")
-        for name in ("objective", "kkt_residual", *summary.keys() & {"secondary_cost", "max_kkt_residual"}):
-            if not isinstance(summary.get(name), int | float):
-                raise ValueError(f"{name} is {summary.get(name)!r}; expected a number")
+        # Only a result that predates initial_state_digest may lack a later figure.
+        later = [name for name in _LATER_FIGURES if name in summary or "initial_state_digest" in summary]
+        for name in (*_FIGURES, *later):
+            if type(value := summary.get(name)) not in (int, float) or not abs(summary[name]) <= sys.float_info.max:
+                raise ValueError(f"{name} is {value!r:.40}; expected a finite number")
         return summary
+
+
+def decode_optional_columns(files: Mapping[str, bytes], file_name: str, schema: Schema) -> Columns:
+    """Return those columns of ``schema`` that the file has; earlier results lack some."""
+    with _open_file(files, file_name) as data:
+        table = decode_table(data)
+        return convert_columns(table, {name: kind for name, kind in schema.items() if name in table.column_names})
 
 
 def decode_transmission_tables(files: Mapping[str, bytes]) -> Tables:
