@@ -8,12 +8,20 @@ import psutil
 import pytest
 
 from tdopf.api.errors import ConflictError, ExpiredError, InvalidRequestError, NotFoundError
+from tdopf.client import Client
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.roles import STUDY_COORDINATOR_PREFIX
 from testbed.cluster import wait_until
-from testbed.service import INFEASIBLE_FORECAST, encode_forecast, publish_forecast, run_tdopf, wait_for_result
+from testbed.service import (
+    INFEASIBLE_FORECAST,
+    encode_forecast,
+    format_interval,
+    publish_forecast,
+    run_tdopf,
+    wait_for_result,
+)
 
 
 def list_study_coordinators(cluster):
@@ -131,6 +139,21 @@ def test_coordinators_release_withdrawn_studies_and_claim_again_without_a_reply_
         for name in workers:
             cluster.resume_node(name)
     assert client.wait_for_batch(second).status_counts == {"published": 2}
+
+
+def test_upload_outlasts_a_slow_priority_forecast(cluster, client, grid):
+    workers = cluster.get_node_names(Role.WORKER)
+    for name in workers:
+        cluster.pause_node(name)
+    try:
+        forecast = client.submit_forecast(grid, encode_forecast(), format_interval(0), deadline=600)
+        with Client(cluster.urls, cluster.tokens.admin) as default_client:
+            batch = default_client.submit_batch(grid, list_tables(2))
+        assert not client.get_case(grid, forecast.case_id).status.is_final
+    finally:
+        for name in workers:
+            cluster.resume_node(name)
+    assert client.wait_for_batch(batch).status_counts == {"published": 2}
 
 
 def test_command_solves_a_directory(cluster, grid, tmp_path):

@@ -17,10 +17,10 @@ class BackgroundTableWriter:
         self._slots = asyncio.Semaphore(_CONCURRENT_WRITES)
         self._backlog = 0
 
-    async def write_table(self, table: bytes) -> BlobRef:
+    async def write_table(self, table: bytes, max_pause_seconds: float = MAX_PAUSE_SECONDS) -> BlobRef:
         """Write ``table`` in its turn. A backlog of tables also waits for the pending priority forecasts."""
         loop = asyncio.get_running_loop()
-        pause_end = loop.time() + MAX_PAUSE_SECONDS
+        pause_end = loop.time() + max_pause_seconds
         self._backlog += 1
         try:
             async with self._slots:

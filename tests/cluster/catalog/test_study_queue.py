@@ -136,6 +136,18 @@ async def test_summary_includes_archived_studies(grid):
     assert await grid.catalog.batches.list_studies(grid.id, batch) == published
 
 
+@run_with_grid
+async def test_summary_of_archived_studies_does_not_read_etcd_for_each(grid):
+    batch, _ = await submit_batch(grid, study_count=30)
+    await submit_batch(grid, "b2")
+    await grid.catalog.batches.cancel_batch(grid.id, "b")
+    expected = await grid.catalog.batches.list_studies(grid.id, await grid.catalog.batches.get_batch(grid.id, "b"))
+    await archive_studies(grid)
+    with patch.object(grid.etcd, "get", wraps=grid.etcd.get) as get:
+        assert await grid.catalog.batches.list_studies(grid.id, batch) == expected
+    assert len(expected) == 30 and get.call_count < 10
+
+
 async def archive_studies(grid):
     await grid.publish_case(await submit_study(grid))
     with patch.object(case_sweep, "RECENT_CASE_COUNT", 1):

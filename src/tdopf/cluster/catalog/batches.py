@@ -132,9 +132,14 @@ class BatchStore:
             item.key: json.decode(item.value, type=CaseRecord) for item in await read_checked_prefix(self._etcd, prefix)
         }
         case_keys = sorted(keys.format_case_key(grid.name, item.key.rpartition("/")[2]) for item in statuses.items)
-        studies = [cases.get(key) or await self._store.archive.read_case(grid.name, key) for key in case_keys]
+        archived_key = next((key for key in case_keys if key not in cases), None)
+        if archived_key and (first := await self._store.archive.read_case(grid.name, archived_key)):
+            start = keys.format_list_key(first)  # A batch's studies share their time, so their list keys are adjacent.
+            end = get_prefix_end(start.removesuffix(first.case_id) + format_batch_study_prefix(batch.batch_id))
+            archived = await self._store.archive.read_cases(grid.name, start, end, batch.study_count)
+            cases = {keys.format_case_key(grid.name, case.case_id): case for case in archived.values()} | cases
         await self._store.check_exists(grid)
-        return list(filter(None, studies))
+        return [cases[key] for key in case_keys if key in cases]
 
     async def _close_batch(self, grid: GridId, batch_id: str, *, is_expired: bool) -> BatchRecord:
         key = format_batch_key(grid.name, batch_id)

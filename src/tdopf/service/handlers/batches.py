@@ -1,6 +1,7 @@
 """Batches of studies: their creation, upload, progress, cancellation and summary."""
 
 import io
+import time
 from datetime import UTC, datetime
 from statistics import median_low
 from typing import Annotated
@@ -15,6 +16,7 @@ from tdopf.api.batches import Batch, BatchRequest, BatchStatus, StudySummary
 from tdopf.api.types import CSV_MEDIA_TYPE, Case
 from tdopf.cluster.catalog.batches import count_final_statuses
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
 from tdopf.cluster.config.schema import Role, compute_majority
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -82,10 +84,11 @@ async def submit_batch_study(
         state = "cancelled" if record.is_cancelled else "past its deadline"
         raise ConflictError(f"batch {batch} of grid {grid!r} is {state}")
     await gateway.catalog.studies.check_capacity(grid, is_batch=True)
+    pause_end = time.monotonic() + MAX_PAUSE_SECONDS  # For all pauses together, which the client's timeout must cover.
     await gateway.priority.pause_batch()
     async with receive_table(gateway, request) as table:
-        await gateway.priority.pause_batch()
-        forecast = await gateway.table_writer.write_table(table)
+        await gateway.priority.wait_for_forecasts(pause_end - time.monotonic())
+        forecast = await gateway.table_writer.write_table(table, pause_end - time.monotonic())
     return describe_case(await gateway.catalog.batches.accept_study(grid_id, record, index, label, forecast))
 
 
