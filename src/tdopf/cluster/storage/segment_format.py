@@ -48,6 +48,18 @@ def compute_record_size(blob_size: int) -> int:
     return HEADER_BYTES + blob_size + compute_hash_list_size(blob_size)
 
 
+def count_unlisted_bytes(records: Iterable[Record], segment_size: int) -> int:
+    """Return the bytes of a segment that are neither in ``records``, which are in file order, nor padding."""
+    byte_count = position = 0
+    for record in records:
+        start = record.offset - HEADER_BYTES
+        if start % BLOCK_BYTES == 0:
+            position += -position % BLOCK_BYTES
+        byte_count += start - position
+        position = start + compute_record_size(record.size)
+    return byte_count + segment_size - position
+
+
 def scan_records(contents: bytes | bytearray) -> Iterator[Record]:
     """Yield the valid records. The size in an invalid one is not trusted: the search resumes after its magic."""
     view, position = memoryview(contents), 0

@@ -40,6 +40,7 @@ _SEGMENT_BYTES = 64 << 20
 _MAX_GARBAGE_FRACTION = 0.2
 _COMPACTION_STEP_BYTES = 4 << 20
 _WRITE_BUFFER_BYTES = 1 << 18
+_MAX_CACHED_PAGE_BYTES = 2 << 20  # The kernel drops a large page only if the range covers all of it.
 # The number of the pseudo-segment that stands for all files of version 1.
 _BLOB_FILES = 0
 
@@ -54,7 +55,8 @@ class VerifiedBlob(NamedTuple):
 class _Segment:
     size: int = 0
     digests: bytearray = field(default_factory=bytearray)  # Concatenated. Some may be deleted, or stored elsewhere now.
-    live_bytes: int = 0  # Of the records that the index names, with one block of padding for each.
+    live_bytes: int = 0  # Of the records that the index names.
+    garbage_bytes: int = 0  # Of the other records. The padding between commits counts as neither.
 
 
 class SegmentLog:
@@ -94,6 +96,14 @@ class SegmentLog:
         except (OSError, CorruptBlobError):
             return None
         return VerifiedBlob(ref, hash_list, data)
+
+    def drop_cached_pages(self, ref: BlobRef) -> None:
+        """Make the next read of ``ref`` come from the disk."""
+        if location := self.find_location(ref):
+            start = location.offset - location.offset % _MAX_CACHED_PAGE_BYTES
+            length = location.offset - start + compute_record_size(ref.size) + _MAX_CACHED_PAGE_BYTES
+            with suppress(OSError), self._get_file_path(location).open("rb") as file:
+                os.posix_fadvise(file.fileno(), start, length, os.POSIX_FADV_DONTNEED)
 
     def append_blobs(self, blobs: Sequence[VerifiedBlob]) -> None:
         """Store ``blobs`` durably with one fsync, replacing any existing copies."""
@@ -158,19 +168,21 @@ class SegmentLog:
                 self._remove_segment(number)
 
     def count_garbage_bytes(self) -> int:
-        return sum(max(0, segment.size - segment.live_bytes) for segment in self._segments.copy().values())
+        return sum(segment.garbage_bytes for segment in self._segments.copy().values())
 
     def compact_segments(self, *, is_disk_full: bool) -> Iterator[int]:
         """Delete the segments with much garbage or, if ``is_disk_full``, with any, after copying their other records.
 
         Yields a segment's number after each short step, during which writes wait. Run one compaction at a time.
         """
-        max_live_fraction = 1.0 if is_disk_full else 1.0 - _MAX_GARBAGE_FRACTION
+        max_fraction = 0.0 if is_disk_full else _MAX_GARBAGE_FRACTION
         with self.write_lock:
             live_bytes = {
                 number: segment.live_bytes
                 for number, segment in self._segments.items()
-                if segment.live_bytes <= max_live_fraction * segment.size or number == _BLOB_FILES
+                if segment.garbage_bytes > max_fraction * (segment.live_bytes + segment.garbage_bytes)
+                or not segment.live_bytes
+                or number == _BLOB_FILES
             }
             if self._open_number in live_bytes:
                 self._open_number = None
@@ -216,6 +228,8 @@ class SegmentLog:
             if records is None:
                 records = list(segment_format.scan_records(segment_format.read_durable_contents(path)))
                 self._unindexed_numbers.add(number)
+            records = sorted(set(records), key=lambda record: record.offset)
+            segment.garbage_bytes = segment_format.count_unlisted_bytes(records, segment.size)
             self._add_records(number, records)
         self._last_number = max([_BLOB_FILES, *self._segments, *self._list_numbers(INDEX_SUFFIX)])
 
@@ -258,16 +272,18 @@ class SegmentLog:
         segment = self._segments[number]
         for record in records:
             segment.digests += record.digest
-            segment.live_bytes += compute_record_size(record.size) + BLOCK_BYTES
+            segment.live_bytes += compute_record_size(record.size)
             if previous := self.index.set_location(Location(*record, number)):
                 self._release_record(previous)
 
     def _release_record(self, location: Location) -> None:
-        self._segments[location.segment_number].live_bytes -= compute_record_size(location.size) + BLOCK_BYTES
+        segment, size = self._segments[location.segment_number], compute_record_size(location.size)
+        segment.live_bytes -= size
         if location.segment_number == _BLOB_FILES:
             with suppress(OSError):  # The whole directory is removed in the end.
                 self._get_file_path(location).unlink()
         else:
+            segment.garbage_bytes += size
             self._unindexed_numbers.add(location.segment_number)
 
     def _iterate_locations(self, number: int) -> Iterator[Location]:
