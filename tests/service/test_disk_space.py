@@ -12,9 +12,11 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tdopf.api.errors import ConflictError
 from tdopf.api.types import NodeHealth
-from tdopf.cluster.catalog import case_sweep
+from tdopf.cluster.catalog import case_sweep, keys
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.collection.schedule import collect_garbage_if_due
+from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.supervisor import status
 from tdopf.formats.grid.bundle import pack_grid_bundle, unpack_grid_bundle
 from tdopf.service.errors import describe_error
@@ -24,7 +26,9 @@ from testbed.service import encode_forecast, format_interval, publish_forecast, 
 
 
 @contextmanager
-def fill_disks(cluster, *names, erase=False):
+def fill_disks(cluster, *names, erase=False, reserve_ratio=1.5):
+    """Set the reserve to ``reserve_ratio`` times the free space."""
+
     def restart_nodes(settings, erase):
         for name in names:
             cluster.stop_node(name)
@@ -38,7 +42,9 @@ def fill_disks(cluster, *names, erase=False):
     original = cluster.config.settings
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(status, "_MAX_COPY_WAIT_SECONDS", 0.0)
-        restart_nodes(original | {"storage": {"min_free_bytes": shutil.disk_usage(cluster.path).free * 3 // 2}}, erase)
+        restart_nodes(
+            original | {"storage": {"min_free_bytes": int(shutil.disk_usage(cluster.path).free * reserve_ratio)}}, erase
+        )
     try:
         yield
     finally:
@@ -102,9 +108,33 @@ def test_retention_frees_space_on_full_disks(cluster, client, grid, monkeypatch)
         cluster.run(lambda context: collect_garbage(context, grace_seconds=0))
         return not copy.exists()
 
-    with fill_disks(cluster, "storage-0", "storage-1"):
+    with fill_disks(cluster, "storage-0", "storage-1", reserve_ratio=4):
         client.update_policy(grid, result_retention_seconds=1e-6)
         wait_until(is_result_deleted)
+        assert cluster.run(lambda context: collect_garbage(context, grace_seconds=0)).error is None
+
+
+def test_new_retention_period_starts_a_collection_only_while_a_disk_is_full(cluster, client, grid):
+    async def is_collection_started(_):
+        async with NodeContext(cluster.directory, "storage-0") as context:
+            previous = await context.etcd.get(keys.COLLECTION_REPORT)
+            await collect_garbage_if_due(context, interval_seconds=86400, grace_seconds=0)
+            return await context.etcd.get(keys.COLLECTION_REPORT) != previous
+
+    cluster.run(is_collection_started)
+    client.update_policy(grid, result_retention_seconds=2000.0)
+    assert not cluster.run(is_collection_started)
+    with fill_disks(cluster, "storage-0", "storage-1"):
+        client.update_policy(grid, result_retention_seconds=1000.0)
+        assert [cluster.run(is_collection_started) for _ in range(2)] == [True, False]
+
+
+def test_replica_that_starts_on_a_full_disk_copies_its_last_blobs_into_the_reserve(cluster):
+    cluster.stop_node("storage-2")
+    ref = cluster.run(lambda context: context.blobs.put(os.urandom(1000)))
+    with fill_disks(cluster, "storage-2"):
+        wait_until(lambda: all(node.state == "ready" for node in cluster.get_status().nodes if node.role == "storage"))
+        assert cluster.get_blob_copy("storage-2", ref).exists()
 
 
 def test_empty_replica_is_not_ready_until_it_has_copied_everything(cluster, http):
@@ -113,7 +143,7 @@ def test_empty_replica_is_not_ready_until_it_has_copied_everything(cluster, http
     def get_report():
         return next(node for node in cluster.get_status().nodes if node.name == "storage-2")
 
-    with fill_disks(cluster, "storage-2", erase=True):  # The copy cannot finish.
+    with fill_disks(cluster, "storage-2", erase=True, reserve_ratio=4):  # The copy cannot finish.
         wait_until(lambda: get_report().details["missing_count"])
         assert (get_report().state, get_report().problem) == ("not_ready", "copying from the other replicas")
         assert http.get("/readyz").status_code == 200

@@ -130,7 +130,9 @@ def _print_event(event: Event) -> None:
 async def _run_import(cluster_directory: str, grid: str, bundle_path: str) -> None:
     async with ClusterContext(ClusterDirectory(Path(cluster_directory))) as context:
         try:
-            _print_event(await store_model(context, grid, Path(bundle_path)))
+            async with context.blobs.hold_blobs():
+                model = await store_model(context, grid, Path(bundle_path))
+            _print_event(model)
         except Exception as error:
             _print_event(describe_error(error))
 

@@ -4,6 +4,7 @@ import asyncio
 import re
 import time
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec import json
@@ -18,7 +19,15 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd import endpoints
 from tdopf.cluster.etcd.messages import EtcdUnavailableError, KeyValue, encode_bytes
 from tdopf.cluster.runtime.context import NodeContext
-from tdopf.cluster.storage.messages import LIST_BUCKET, READ_CLOCK, SWEEP_BUCKET, SweepRequest, get_bucket
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import (
+    LIST_BUCKET,
+    READ_CLOCK,
+    SWEEP_BUCKET,
+    StorageUnavailableError,
+    SweepRequest,
+    get_bucket,
+)
 from testbed.cluster import wait_until_async
 from testbed.stored_blobs import flip_bit
 from tests.cluster.catalog.test_catalog import publish_history, use_small_archive_pages
@@ -126,24 +135,68 @@ async def test_nothing_is_deleted_unless_a_majority_agrees(cluster, grid, monkey
 @pytest.mark.parametrize("field", ["result", "tables", "model"])
 async def test_lost_blob_is_reported_and_does_not_stop_the_collection(cluster, grid, field):
     old, *_, latest = await publish_history(grid, range(2))
-    unreferenced = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
+    (nodes,) = (await grid.catalog.read_result_manifest(old)).files["nodes.parquet"].blobs
+    named = await wait_for_copies(cluster, nodes)
+    named += await wait_for_copies(cluster, (await grid.catalog.read_model_manifest(old.model)).header)
     await lose_blob(cluster, grid.context, old.model.manifest if field == "model" else getattr(old, field))
+    await collect_garbage(grid.context, 0.0)
+    unreferenced = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
     report = await collect_garbage(grid.context, 0.0)
     assert report.lost_blob_counts == {grid.name: 1}
     assert not any(copy.exists() for copy in unreferenced)
+    assert all(copy.exists() for copy in named)
     assert await grid.catalog.read_result_file(latest, "nodes.parquet") == b"desno"
 
 
-async def test_lost_archive_index_postpones_the_deletion_of_its_results(cluster, grid, monkeypatch):
-    oldest, *_ = await publish_history(grid, range(4))
+async def test_results_under_a_lost_archive_index_are_kept_until_they_expire(cluster, grid):
+    oldest, *_, recent = await publish_history(grid, range(4))
     with use_small_archive_pages():
         await collect_garbage(grid.context, 0.0)
     await lose_blob(cluster, grid.context, decode_root(await grid.etcd.get(keys.ARCHIVES + grid.name)).index)
-    assert "nothing is deleted for 7 days" in (await collect_garbage(grid.context, 0.0)).error
-    assert list_copies(cluster, oldest.tables)
-    monkeypatch.setattr(collector, "_SALVAGE_DAYS", -1)
-    assert (await collect_garbage(grid.context, 0.0)).error is None
-    assert not list_copies(cluster, oldest.tables)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1000.0)
+    for _ in range(2):
+        assert (await collect_garbage(grid.context, 0.0)).lost_blob_counts == {grid.name: 1}
+    assert list_copies(cluster, oldest.tables) and list_copies(cluster, recent.tables)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    await collect_garbage(grid.context, 0.0)
+    assert not list_copies(cluster, oldest.tables) and not list_copies(cluster, recent.tables)
+
+
+async def test_results_that_expire_in_the_collection_that_finds_a_loss_are_deleted(cluster, grid):
+    old, *_ = await publish_history(grid, range(2))
+    (nodes,) = (await grid.catalog.read_result_manifest(old)).files["nodes.parquet"].blobs
+    copies = await wait_for_copies(cluster, nodes) + await wait_for_copies(cluster, old.tables)
+    await lose_blob(cluster, grid.context, old.model.manifest)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    await collect_garbage(grid.context, 0.0)
+    assert not any(copy.exists() for copy in copies)
+
+
+async def test_lost_blob_stays_reported_while_a_storage_node_is_down(cluster, grid):
+    old, *_ = await publish_history(grid, range(2))
+    await lose_blob(cluster, grid.context, old.tables)
+    await grid.etcd.put(keys.COLLECTION_REPORT, json.encode(await collect_garbage(grid.context, 0.0)))
+    cluster.stop_node("storage-2")
+    assert (await collect_garbage(grid.context, 0.0)).lost_blob_counts == {grid.name: 1}
+
+
+async def test_study_that_ended_after_the_latest_forecast_is_deleted_when_it_expires(cluster, grid):
+    await publish_history(grid, [0])
+    study = await grid.publish_case(await grid.submit_case(1, accept=grid.catalog.accept_study))
+    copies = await wait_for_copies(cluster, study.tables)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    await collect_garbage(grid.context, 0.0)
+    assert not any(copy.exists() for copy in copies)
+
+
+async def test_results_are_deleted_although_no_archive_page_can_be_written(cluster, grid, monkeypatch):
+    oldest, *_ = await publish_history(grid, range(4))
+    copies = await wait_for_copies(cluster, oldest.tables)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    monkeypatch.setattr(BlobClient, "put_using_reserve", AsyncMock(side_effect=StorageUnavailableError("disk is full")))
+    with use_small_archive_pages():
+        assert "could not be updated: disk is full" in (await collect_garbage(grid.context, 0.0)).error
+    assert not any(copy.exists() for copy in copies)
 
 
 async def test_archive_that_a_concurrent_collection_replaces_is_not_lost(grid, monkeypatch):

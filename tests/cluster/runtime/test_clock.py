@@ -3,6 +3,7 @@
 import itertools
 import random
 from datetime import UTC, datetime
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,8 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.case_sweep import expire_case
 from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord
 from tdopf.cluster.catalog.transitions import Change, record_finish_bound
-from tdopf.cluster.runtime.clock import ClockSample, TimeRange, compute_bounds, update_clock_state
+from tdopf.cluster.runtime.clock import ClockSample, ClusterClock, TimeRange, compute_bounds, update_clock_state
+from tdopf.cluster.runtime.clock_history import ClockHistory, count_gap_seconds
 from tdopf.model.case_status import CaseKind, CaseStatus
 
 DAY = 86400.0
@@ -62,11 +64,58 @@ def test_time_stays_right_with_one_host_down_and_a_wrong_host_restarting(error):
         assert "host a" in wrong_clock and ("ahead" in wrong_clock) == (error > 0) and "no majority" in no_agreement
 
 
+def get_cluster_bounds(state):
+    """Return the bounds that a process with ``state`` gets, as offsets."""
+    clock = ClusterClock()
+    clock.state = state
+    with patch("time.monotonic", return_value=0.0):
+        return clock.get_bounds()
+
+
+@pytest.mark.parametrize("error", [0.0, *ERRORS])
+def test_lower_bound_survives_the_loss_of_the_majority(error):
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    states = {"a": states["a"]}
+    exchange_clocks(states, {"a": error, "b": 0.0, "c": 0.0})
+    assert get_cluster_bounds(states["a"]).earliest == 0
+
+
+@pytest.mark.parametrize("error", ERRORS)
+def test_upper_bound_stays_close_with_one_host_down_and_another_wrong(error):
+    states, errors = dict.fromkeys("abc"), {"a": error, "b": 0.0, "c": 0.0}
+    exchange_clocks(states, errors)
+    states = {"a": None, "b": states["b"]}
+    exchange_clocks(states, errors)
+    assert all(0 <= get_cluster_bounds(state).latest <= 2 for state in states.values())
+
+
+def test_resumed_host_without_a_majority_has_no_upper_bound_in_the_past():
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    states = {"a": states["a"]}
+    exchange_clocks(states, dict.fromkeys("abc", DAY))  # Its monotonic clock stood still for a day.
+    assert get_cluster_bounds(states["a"]).latest >= DAY
+
+
+@pytest.mark.parametrize(
+    ("readings", "expected_gap_seconds"),
+    [([10, 20, 30], 0), ([10, 1020, 1030], 1000), ([10, 1020, 30, 40], 10), ([10, -980, 30, 40], 30)],
+    ids=["steady", "ahead", "ahead and corrected", "behind and corrected"],
+)
+def test_wall_time_that_no_monotonic_clock_measured_is_a_gap(readings, expected_gap_seconds):
+    history = ClockHistory(0.0)
+    for wall_time in readings:
+        history = history.add_reading(wall_time, 10.0)
+    assert count_gap_seconds(history.gaps, 0.0, readings[-1]) == expected_gap_seconds
+
+
 def test_time_follows_a_majority_that_is_corrected():
     states = dict.fromkeys("abc")
     exchange_clocks(states, dict.fromkeys("abc", DAY))
     exchange_clocks(states, {"a": DAY, "b": 0.0, "c": 0.0})
     assert [state.offset for state in states.values()] == [0, 0, 0]
+    assert all(get_cluster_bounds(state) == (0, 0) for state in states.values())
 
 
 @pytest.mark.parametrize("host_count", [3, 4, 5])
@@ -84,7 +133,7 @@ def test_no_minority_of_clocks_expires_a_case_early_or_keeps_it_for_ever(host_co
         writer, collector = (states[generator.choice(running)] for _ in range(2))
         if is_faulty:
             change = Change(GRID, (create_finished_case(now + writer.offset),))
-            (cases[now],) = record_finish_bound(change, now + writer.bounds.latest).cases
+            (cases[now],) = record_finish_bound(change, now + writer.known_bounds.latest).cases
         bounds = TimeRange(now + collector.bounds.earliest, now + collector.bounds.latest)
         cases = {true_time: expire_case(GRID, case, bounds) for true_time, case in cases.items()}
         assert all(now - true_time > 30 * DAY for true_time, case in cases.items() if case.result_expired)

@@ -12,7 +12,10 @@ from tdopf.cluster.storage.blob_files import get_blob_path
 from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, compute_blob_ref, compute_hash_list
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
+from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.repair import Repairer
 from tdopf.cluster.storage.segment_format import BLOCK_BYTES, compute_record_size, encode_header, scan_records
+from testbed.cluster import wait_until_async
 from testbed.stored_blobs import StoredCopy, flip_bit
 from tests.support.simulated_disk import SimulatedDisk
 
@@ -147,6 +150,36 @@ def test_compaction_frees_space_although_writes_are_refused(tmp_path, deleted_co
     compact_store(store, is_disk_full)
     assert measure_segments(tmp_path) == expected_count * compute_record_size(refs[0].size)
     assert all(map(BlobStore(tmp_path).is_intact, refs[deleted_count:]))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("blobs_per_commit", [1, 30])
+def test_garbage_of_small_blobs_is_counted_and_compacted(tmp_path, blobs_per_commit, is_restarted):
+    store = BlobStore(tmp_path)
+    refs = [
+        ref for _ in range(30 // blobs_per_commit) for ref in write_blobs(store, create_writes(blobs_per_commit, 900))
+    ]
+    assert store.log.count_garbage_bytes() == BlobStore(tmp_path).log.count_garbage_bytes() == 0
+    for ref in refs[::3]:
+        store.log.delete_blob(ref)
+    store.log.write_indexes()
+    store = BlobStore(tmp_path) if is_restarted else store
+    assert store.log.count_garbage_bytes() >= 10 * compute_record_size(900)
+    compact_store(store)
+    assert measure_segments(tmp_path) == 20 * compute_record_size(900)
+
+
+@pytest.mark.anyio
+async def test_scrub_finds_damage_that_the_page_cache_hides(tmp_path, monkeypatch):
+    store = BlobStore(tmp_path)
+    (ref,) = write_blobs(store, create_writes(1))
+    monkeypatch.setattr(os, "posix_fadvise", lambda *_: StoredCopy(tmp_path, ref).corrupt_byte())  # The disk's bytes.
+    repairer = Repairer(store, GroupCommitter(store), MarkStore(tmp_path / "marks"), None, list)
+    task = asyncio.create_task(repairer.run_scrub(3600.0, 1e9))
+    try:
+        await wait_until_async(lambda: repairer.suspect_blobs == {ref}, timeout=20)
+    finally:
+        task.cancel()
 
 
 def test_without_any_free_space_compaction_deletes_only_unused_segments(tmp_path, monkeypatch):

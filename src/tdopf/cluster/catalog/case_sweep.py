@@ -2,7 +2,8 @@
 
 import uuid
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from math import ceil
 
 from msgspec import json
@@ -27,26 +28,29 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import apply_retention, get_retention_start
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, get_prefix_end
 from tdopf.cluster.runtime.clock import TimeRange
+from tdopf.cluster.runtime.clock_history import count_gap_seconds
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.storage.messages import BlobNotFoundError
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 
 # The count of a grid's newest forecasts, and of its newest studies, that stay in etcd.
 RECENT_CASE_COUNT = 300
 _BATCH_SIZE = 1000
 _MAX_PAGE_RECORDS = 1000
+_CASES_PER_REWRITE = 300
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
 
-def expire_case(grid: GridRecord, case: CaseRecord, now: TimeRange) -> CaseRecord:
-    """Return ``case``, which was read before ``now.latest``, with the expiry that a majority of clocks supports."""
+def expire_case(grid: GridRecord, case: CaseRecord, now: TimeRange, clock_gaps: Sequence[TimeRange] = ()) -> CaseRecord:
+    """Return ``case``, which was read before ``now.latest``, with the expiry that a majority of clocks supports.
+
+    The wall time in ``clock_gaps`` does not count towards its age.
+    """
     if not case.status.is_final:
         return case
     # A case that ended while the clocks disagreed has a bound in the future, and gets a closer one.
     start = get_retention_start(case)
     bounded = replace(case, finished_before=min(start, now.latest))
-    # Ages are measured to the newest publication at most, so a grid that stops publishing keeps its last results.
-    age_end = min(now.earliest, get_retention_start(grid.latest.case)) if grid.latest else now.earliest
-    expired = apply_retention(grid, bounded, age_end)
+    expired = apply_retention(grid, bounded, now.earliest - count_gap_seconds(clock_gaps, start, now.earliest))
     return case if expired == bounded and start <= now.latest else expired
 
 
@@ -54,25 +58,35 @@ class CaseSweep:
     """Raises ``ConflictError`` if the grid's policy changes, or if another sweep writes, while it runs.
 
     Raises ``GridDeletedError`` if the grid is deleted, and then writes nothing to a successor of the same name.
+    An archive blob that cannot be read or written does not keep the other cases from expiring.
     """
 
     def __init__(
-        self, context: ClusterContext, store: GridStore, grid: VersionedGrid, get_bounds: Callable[[], TimeRange]
+        self,
+        context: ClusterContext,
+        store: GridStore,
+        grid: VersionedGrid,
+        get_bounds: Callable[[], TimeRange],
+        clock_gaps: Sequence[TimeRange] = (),
     ) -> None:
         self._etcd, self._blobs = context.etcd, context.blobs
         self._store = store
         self._grid, self._grid_revision = grid.record, grid.revision
-        self._get_bounds = get_bounds
+        self._get_bounds, self._clock_gaps = get_bounds, clock_gaps
+        self._has_index = False
+        self.storage_error: StorageUnavailableError | None = None  # Why a part of the archive was not updated.
         self._root_key = keys.ARCHIVES + grid.record.name
         self._root_revision = 0
         self.root = ArchiveRoot()
         self.index = ArchiveIndex()
 
     async def iterate_cases(self) -> AsyncIterator[CaseRecord]:
-        """Yield at least every unexpired case whose record is not lost, unless the iteration ends with an error."""
+        """Yield at least every unexpired case whose record can be read, unless the iteration ends with an error."""
         item = await read_checked_key(self._etcd, self._root_key)
         self.root, self._root_revision = decode_root(item), item.mod_revision if item else 0
-        self.index = await self._store.archive.fetch_index(self.root.index)
+        with self._tolerate_storage_error():
+            self.index = await self._store.archive.fetch_index(self.root.index)
+            self._has_index = True
         async for case in self._sweep_archive():
             yield case
         for studies in (False, True):
@@ -85,17 +99,18 @@ class CaseSweep:
 
     async def _sweep_archive(self) -> AsyncIterator[CaseRecord]:
         for page_index, page in enumerate(self.index.pages):
-            try:
+            records: Records = {}
+            with self._tolerate_storage_error():
                 records = await self._store.archive.fetch_page(page.blob) if page.has_unexpired_cases else {}
-            except BlobNotFoundError:  # The collection reports the loss, and the other pages still expire.
-                continue
             cases = {key: case for key, case in records.items() if isinstance(case, CaseRecord)}
             updated = dict(zip(cases, self._expire_cases(list(cases.values())), strict=True))
             if updated != cases:
-                pages = list(self.index.pages)
-                (pages[page_index],) = await self._write_pages(records | updated)
-                await self._commit(replace(self.index, pages=tuple(pages)), [])
-            for case in updated.values():
+                with self._tolerate_storage_error():
+                    pages = list(self.index.pages)
+                    (pages[page_index],) = await self._write_pages(records | updated)
+                    await self._commit(replace(self.index, pages=tuple(pages)), [])
+                    cases = updated
+            for case in cases.values():
                 yield case
 
     async def _sweep_etcd(self, prefix: str) -> AsyncIterator[CaseRecord]:
@@ -103,21 +118,33 @@ class CaseSweep:
         while items := await read_checked_range(self._etcd, Get(start, get_prefix_end(prefix), limit)):
             cases = [json.decode(item.value, type=CaseRecord) for item in items]
             updated = self._expire_cases(cases)
-            if is_recent:
-                await self._rewrite_cases([new for old, new in zip(cases, updated, strict=True) if new != old])
-            else:
-                await self._archive_cases([case for case in updated if case.status.is_final])
+            changed = [new for old, new in zip(cases, updated, strict=True) if new != old]
+            if self._has_index and not is_recent:
+                with self._tolerate_storage_error():
+                    await self._archive_cases([case for case in updated if case.status.is_final])
+                    changed = []
+            await self._rewrite_cases(changed)
             for case in updated:
                 yield case
             start, limit, is_recent = items[-1].key + "\0", _BATCH_SIZE, False
 
     def _expire_cases(self, cases: list[CaseRecord]) -> list[CaseRecord]:
         now = self._get_bounds()
-        return [expire_case(self._grid, case, now) for case in cases]
+        return [expire_case(self._grid, case, now, self._clock_gaps) for case in cases]
+
+    @contextmanager
+    def _tolerate_storage_error(self) -> Iterator[None]:
+        try:
+            yield
+        except StorageUnavailableError as error:
+            self.storage_error = error
+        except BlobNotFoundError:  # The collection reports the loss.
+            pass
 
     async def _rewrite_cases(self, cases: list[CaseRecord]) -> None:
-        if cases:
-            writes = [create_record_put(key, case) for case in cases for key in _build_records(case)]
+        for offset in range(0, len(cases), _CASES_PER_REWRITE):
+            part = cases[offset : offset + _CASES_PER_REWRITE]
+            writes = [create_record_put(key, case) for case in part for key in _build_records(case)]
             await self._commit(self.index, writes)
 
     async def _archive_cases(self, cases: list[CaseRecord]) -> None:

@@ -23,6 +23,7 @@ from tdopf.cluster.catalog.checked_reads import (
 from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum, is_damaged
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
+from tdopf.cluster.catalog.manifests import ResultManifest
 from tdopf.cluster.catalog.marks import Mark, check_against_mark, compute_mark, merge_stored_marks
 from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
@@ -32,6 +33,10 @@ from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operatio
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from tdopf.formats.result.files import NODES_FILE
+from tdopf.model.case_status import CaseStatus
 
 
 @dataclass(frozen=True, slots=True)
@@ -172,6 +177,9 @@ class GridStore:
 
         False means that the caller must read again. A retransmission of this very change may be the cause.
         """
+        for case in change.cases:
+            latest = change.grid.latest
+            await self.retain_case_blobs(case, latest.warm_state if latest and latest.case == case else None)
         change = record_finish_bound(change, CLUSTER_CLOCK.get_bounds().latest)
         grid = change.grid
         values: dict[str, Struct] = {keys.GRIDS + grid.name: grid}
@@ -192,6 +200,29 @@ class GridStore:
             raise LeadershipLostError(f"epoch {leadership.epoch} of grid {grid.name!r} has ended")
         return result.succeeded
 
+    async def retain_case_blobs(self, case: CaseRecord, warm_state: BlobRef | None = None) -> None:
+        """Call this before committing the acceptance or the publication of ``case``.
+
+        Its new blobs were written after ``received_at``, and only the grace period protects them until the commit. Once
+        half of that has passed, this restarts it. A blob that is already deleted raises ``StorageUnavailableError``, so
+        that the upload or the solve is repeated.
+        """
+        if abs(CLUSTER_CLOCK.get_time() - case.received_at) < self._blobs.get_grace_seconds() / 2:
+            return
+        try:
+            if case.status is CaseStatus.QUEUED:
+                await self._blobs.require_stored([case.forecast, case.model.manifest])
+            elif case.result and case.finished_before is None:
+                files = json.decode(await self._blobs.get(case.result), type=ResultManifest).files
+                refs = {
+                    ref for name in files if name != NODES_FILE or not case.nodes_expired for ref in files[name].blobs
+                }
+                await self._blobs.require_stored(filter(None, {*refs, case.result, case.initial_state, warm_state}))
+        except BlobNotFoundError as error:
+            raise StorageUnavailableError(
+                f"a blob of case {case.case_id} outlived its grace period: {error}"
+            ) from error
+
     async def create_grid(self, name: str, model: ModelVersion) -> None:
         """Create an empty grid, unless another one takes ``name`` first."""
         unused = await self.find_unused_id(name, continues_lost_grid=True)
@@ -207,6 +238,8 @@ class GridStore:
         while True:
             current = await self.read_grid(grid)
             change = transition(current.record)
+            if change.has_new_model:  # A submission that is in flight names the manifest that this may replace.
+                await self._blobs.retain([current.record.model.manifest])
             if change.grid == current.record or await self.commit_change(current.revision, change, leadership):
                 return change
 

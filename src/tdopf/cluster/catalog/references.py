@@ -34,7 +34,8 @@ class _ResultBlobs(Struct):
 class ReferenceWalker:
     """Lists a lost manifest or archive blob without the blobs that it names. Any other read error is raised."""
 
-    def __init__(self, read_blob: ReadBlob, *, lists_node_voltages: bool = True) -> None:
+    def __init__(self, read_blob: ReadBlob, *, lists_node_voltages: bool = True, lists_expired: bool = False) -> None:
+        self._lists_expired = lists_expired
         self._lists_node_voltages = lists_node_voltages
         self._read_blob = read_blob
         self.lost_manifests: set[BlobRef] = set()
@@ -66,9 +67,9 @@ class ReferenceWalker:
     async def list_case_blobs(self, case: CaseRecord) -> list[BlobRef]:
         """Return the unexpired blobs of ``case``, without those of its model."""
         refs: list[BlobRef | None] = []
-        if not case.result_expired:
+        if self._lists_expired or not case.result_expired:
             refs += (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
-        has_nodes = self._lists_node_voltages and not case.nodes_expired
+        has_nodes = self._lists_node_voltages and (self._lists_expired or not case.nodes_expired)
         if case.result and has_nodes and (data := await self._read_unless_lost(case.result, self.lost_manifests)):
             refs += json.decode(data, type=_ResultBlobs).files[NODES_FILE].blobs
         return list(filter(None, refs))
@@ -79,7 +80,8 @@ class ReferenceWalker:
         for offset in range(0, len(values), _CASES_PER_BATCH):
             yield [json.decode(value, type=CaseRecord) for value in values[offset : offset + _CASES_PER_BATCH]]
         for page in index.pages:
-            if page.has_unexpired_cases and (data := await self._read_unless_lost(page.blob, self.lost_archive_blobs)):
+            is_listed = self._lists_expired or page.has_unexpired_cases
+            if is_listed and (data := await self._read_unless_lost(page.blob, self.lost_archive_blobs)):
                 yield [case for case in decode_page(data).values() if isinstance(case, CaseRecord)]
 
     async def _list_model_blobs(self, ref: BlobRef) -> list[BlobRef]:

@@ -3,10 +3,11 @@
 Every decision rests on values that a majority of the etcd members agree on. Concurrent collections are safe.
 """
 
-import math
+import asyncio
 import time
 from collections import Counter
 from contextlib import suppress
+from functools import partial
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.case_sweep import CaseSweep
@@ -14,6 +15,7 @@ from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
 from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.catalog.references import ReferenceWalker
+from tdopf.cluster.collection.quarantine import Losses, read_quarantined_digests
 from tdopf.cluster.collection.report import CollectionReport, read_collection_status
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, TimeRange
@@ -21,11 +23,9 @@ from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.storage.sweep import DigestSet
 
-# The results under a lost archive blob are intact but unreferenced. An operator has this long to salvage them.
-_SALVAGE_DAYS = 7
+_MANIFESTS_PER_LOOKUP = 1000
 
 
 async def collect_garbage(context: ClusterContext, grace_seconds: float) -> CollectionReport:
@@ -38,49 +38,74 @@ class _Collector:
     def __init__(self, context: MajorityContext) -> None:
         self._context = context
         self._store = GridStore(context.etcd, context.blobs)
+        self._manifests: set[BlobRef] = set()  # With the archive blobs: all that a collection must read.
 
     async def collect_garbage(self, grace_seconds: float) -> CollectionReport:
         context = self._context
         sweep = await context.blobs.begin_sweep(grace_seconds)
-        await self._sweep_cases()
+        error = await self._sweep_cases()
         await context.blobs.wait_for_mirrors()
-        grids, walker, live_digests = await self._find_live_blobs()
-        resume_time, error = None, None
-        if walker.lost_archive_blobs:
-            resume_time, error = await self._postpone_deletion()
-        deleted_count = 0 if error else await sweep.delete_unreferenced(live_digests)
-        lost_digests = {ref.digest for ref in walker.lost_manifests | walker.lost_archive_blobs}
-        lost_digests |= await sweep.find_missing_digests(live_digests)
+        grids, losses, live_digests = await self._find_live_blobs()
+        missing_digests = await sweep.find_missing_digests(live_digests)
+        live_digests.add_encoded_digests(await read_quarantined_digests(context, sweep, grids, losses))
+        deleted_count = await sweep.delete_unreferenced(live_digests)
+        await self._mirror_manifests()
+        lost_digests = {ref.digest for ref in losses} | (missing_digests or set())
         lost_counts = await self._count_by_grid(grids, lost_digests) if lost_digests else {}
+        if missing_digests is None:  # What the last complete search found still holds.
+            previous = (await read_collection_status(context.etcd)).report.lost_blob_counts
+            names = {grid.record.name for grid in grids}
+            lost_counts = {
+                name: count for name, count in (Counter(lost_counts) | Counter(previous)).items() if name in names
+            }
         members = context.config.get_nodes(Role.ETCD)
         divergent = tuple(member.name for member in members if member.address in context.etcd.divergent_members)
-        return CollectionReport(CLUSTER_CLOCK.get_time(), error, deleted_count, lost_counts, divergent, resume_time)
+        return CollectionReport(CLUSTER_CLOCK.get_time(), error, deleted_count, lost_counts, divergent)
 
-    async def _sweep_cases(self) -> None:
-        start_time = time.monotonic()
-        measured = await measure_time_bounds(self._context)
+    async def _sweep_cases(self) -> str | None:
+        """Return why an archive could not be updated, if so."""
+        start_time, error = time.monotonic(), None
+        measured, clock_gaps = await measure_time_bounds(self._context)
 
         def get_bounds() -> TimeRange:
             return TimeRange(measured.earliest, measured.latest + time.monotonic() - start_time)
 
         for grid in await self._store.read_all_grids():
-            # The grid or its policy changed, or its archive is lost. Its cases then stay unexpired.
-            with suppress(BlobNotFoundError, ConflictError, NotFoundError):
-                sweep = CaseSweep(self._context, self._store, await self._store.read_grid(grid.name), get_bounds)
+            with suppress(ConflictError, NotFoundError):  # The grid or its policy changed. Its cases stay unexpired.
+                current = await self._store.read_grid(grid.name)
+                sweep = CaseSweep(self._context, self._store, current, get_bounds, clock_gaps)
                 async for _ in sweep.iterate_cases():
                     pass
+                if sweep.storage_error:
+                    error = f"the case archive of grid {grid.name!r} could not be updated: {sweep.storage_error}"
+        return error
 
-    async def _find_live_blobs(self) -> tuple[tuple[GridSnapshot, ...], ReferenceWalker, DigestSet]:
+    async def _find_live_blobs(self) -> tuple[tuple[GridSnapshot, ...], Losses, DigestSet]:
         """A blob is lost only if two snapshots need it: another collection may have replaced it since the first."""
-        lost_blobs: set[BlobRef] = set()
+        previous_losses: Losses = {}
         while True:
-            grids, walker, digests = await self._read_grids(), ReferenceWalker(self._context.blobs.get), DigestSet()
+            grids, losses, digests = await self._read_grids(), Losses(), DigestSet()
             for grid in grids:
+                walker = ReferenceWalker(self._read_manifest)
                 async for batch in walker.iterate_batches(grid):
                     digests.add_blobs(batch)
-            previously_lost, lost_blobs = lost_blobs, walker.lost_manifests | walker.lost_archive_blobs
-            if lost_blobs <= previously_lost:
-                return grids, walker, digests
+                losses |= dict.fromkeys(walker.lost_manifests)
+                losses |= dict.fromkeys(walker.lost_archive_blobs, grid.record.policy.result_retention_seconds)
+            if losses.keys() <= previous_losses.keys():
+                return grids, losses, digests
+            previous_losses = losses
+
+    async def _read_manifest(self, ref: BlobRef) -> bytes:
+        data = await self._context.blobs.get(ref)
+        self._manifests.add(ref)
+        return data
+
+    async def _mirror_manifests(self) -> None:
+        """Give each a copy in a second group, so that no unreachable group stops a later collection."""
+        refs = list(self._manifests) if len(self._context.config.storage_groups) > 1 else []
+        for offset in range(0, len(refs), _MANIFESTS_PER_LOOKUP):
+            part = refs[offset : offset + _MANIFESTS_PER_LOOKUP]
+            await self._context.blobs.repair_mirrors(part, partial(asyncio.sleep, 0))
 
     async def _read_grids(self) -> tuple[GridSnapshot, ...]:
         if await self._context.etcd.get(keys.RESTORATION):
@@ -89,14 +114,6 @@ class _Collector:
             with suppress(NotFoundError):  # It was deleted. A grid that etcd has lost raises MetadataBehindError.
                 await self._store.read_grid(name)
         return await read_grid_snapshots(self._context.etcd)
-
-    async def _postpone_deletion(self) -> tuple[float, str | None]:
-        """Return when deletion resumes after the loss of an archive blob and, until then, the error to report."""
-        previous = (await read_collection_status(self._context.etcd)).report.deletion_resumes_at
-        now = await measure_time_bounds(self._context)
-        resume_time = min(previous or math.inf, now.latest + _SALVAGE_DAYS * 86_400)
-        error = f"a blob of a case archive is lost, so nothing is deleted for {_SALVAGE_DAYS} days"
-        return resume_time, error if now.earliest < resume_time else None
 
     async def _count_by_grid(self, grids: tuple[GridSnapshot, ...], digests: set[str]) -> dict[str, int]:
         walker = ReferenceWalker(self._context.blobs.get)

@@ -18,7 +18,7 @@ class CollectionReport(Struct, frozen=True):
     deleted_count: int = 0
     lost_blob_counts: dict[str, int] = {}  # By grid: the referenced blobs that no storage node holds.
     divergent_members: tuple[str, ...] = ()  # The etcd members whose values differed from the majority's.
-    deletion_resumes_at: float | None = None  # Set while a blob of a case archive is lost.
+    policy_digest: str = ""  # Of the grids and their retention periods, when the attempt began.
 
 
 class CollectionStatus(NamedTuple):

@@ -6,10 +6,12 @@ import os
 import sys
 from contextlib import suppress
 
+from blake3 import blake3
 from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.grid_store import GridStore
 from tdopf.cluster.collection import process
 from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, read_collection_status
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put
@@ -31,10 +33,23 @@ def is_collection_due(status: CollectionStatus, interval_seconds: float, now: fl
     return abs(now - status.last_success_time) >= interval_seconds
 
 
+async def _compute_policy_digest(context: NodeContext) -> str:
+    grids = await GridStore(context.etcd, context.blobs).read_all_grids()
+    periods = [(grid.id, grid.policy.result_retention_seconds, grid.policy.nodes_retention_seconds) for grid in grids]
+    return blake3(json.encode(periods)).hexdigest(16)
+
+
+async def _needs_space(context: NodeContext, report: CollectionReport, policy_digest: str) -> bool:
+    """While a disk is full, a collection follows each new retention period or deleted grid, and is repeated sooner."""
+    is_recent = abs(CLUSTER_CLOCK.get_time() - report.attempted_at) < _RETRY_SECONDS
+    return not (is_recent and report.policy_digest == policy_digest) and await context.blobs.is_any_node_full()
+
+
 async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, grace_seconds: float) -> None:
     etcd = context.etcd
-    status = await read_collection_status(etcd)
-    if not is_collection_due(status, interval_seconds, CLUSTER_CLOCK.get_time()) or await etcd.get(keys.RESTORATION):
+    status, policy_digest = await read_collection_status(etcd), await _compute_policy_digest(context)
+    is_due = is_collection_due(status, interval_seconds, CLUSTER_CLOCK.get_time())
+    if not (is_due or await _needs_space(context, status.report, policy_digest)) or await etcd.get(keys.RESTORATION):
         return
     # A storage node deletes nothing during the first grace period after its start.
     if await context.blobs.measure_uptime() < grace_seconds:
@@ -46,7 +61,7 @@ async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, 
         if holder.lease == lease and await read_collection_status(etcd) == status:
             fence = Compare.create_revision(keys.COLLECTOR, holder.create_revision)
             await run_until_first_completes(
-                _collect_and_report(context, grace_seconds, status.report, fence),
+                _collect_and_report(context, grace_seconds, status.report, policy_digest, fence),
                 etcd.hold_lease(lease, _LEASE_SECONDS),
             )
     finally:
@@ -55,12 +70,12 @@ async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, 
 
 
 async def _collect_and_report(
-    context: NodeContext, grace_seconds: float, previous: CollectionReport, fence: Compare
+    context: NodeContext, grace_seconds: float, previous: CollectionReport, policy_digest: str, fence: Compare
 ) -> None:
     report = await _run_process(context, grace_seconds)
     if isinstance(report, str):
         report = replace(previous, attempted_at=CLUSTER_CLOCK.get_time(), error=report)
-    writes = [Put(keys.COLLECTION_REPORT, json.encode(report))]
+    writes = [Put(keys.COLLECTION_REPORT, json.encode(replace(report, policy_digest=policy_digest)))]
     if report.error:
         logger.warning("garbage collection failed", extra={"error": report.error})
     else:

@@ -27,6 +27,9 @@ class TimeRange(NamedTuple):
         return min(max(seconds, self.earliest), self.latest)
 
 
+UNBOUNDED_RANGE = TimeRange(-UNBOUNDED_SECONDS, UNBOUNDED_SECONDS)
+
+
 class ClockSample(NamedTuple):
     """One host's clocks, as offsets from the sampling host's monotonic clock."""
 
@@ -41,6 +44,7 @@ class ClockState(msgspec.Struct, frozen=True):
     bounds: TimeRange  # Holds the true offset if at most a minority of all hosts has a wrong clock.
     is_confirmed: bool  # A majority has agreed on ``offset``, now or earlier.
     host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
+    known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, narrowed by what earlier majorities have established.
 
     @property
     def has_agreement(self) -> bool:
@@ -66,7 +70,7 @@ def compute_bounds(readings: Sequence[TimeRange], host_count: int) -> TimeRange:
     lower = sorted((reading.earliest for reading in readings), reverse=True)
     upper = sorted(reading.latest for reading in readings)
     if len(readings) < majority:
-        return TimeRange(-UNBOUNDED_SECONDS, UNBOUNDED_SECONDS)
+        return UNBOUNDED_RANGE
     return TimeRange(lower[majority - 1], upper[majority - 1])
 
 
@@ -75,6 +79,7 @@ def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockS
 
     So it stays right while the answering hosts disagree. A host that starts in that state takes over the time of a
     host that remembers an agreement. If none does, it takes the upper bound, which makes no later event look old.
+    The known lower bound decreases only if a majority of clocks contradicts it.
     """
     readings = [sample.wall_offset for sample in samples.values()]
     bounds = compute_bounds(readings, host_count)
@@ -83,7 +88,12 @@ def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockS
         remembered = [previous.offset]
     offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
     errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
-    state = ClockState(offset, bounds, bool(remembered), errors)
+    earliest, latest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS, UNBOUNDED_SECONDS
+    # A monotonic clock stops in a suspended host, so a remembered time is an upper bound only if a wall clock agrees.
+    if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:
+        earliest, latest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS), offset + CLOCK_TOLERANCE_SECONDS
+    known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.clamp_time(max(earliest, latest)))
+    state = ClockState(offset, bounds, bool(remembered), errors, known_bounds)
     return msgspec.structs.replace(state, is_confirmed=True) if state.has_agreement else state
 
 
@@ -100,7 +110,7 @@ class ClusterClock:
     def get_bounds(self) -> TimeRange:
         """Return the range of the true time, for decisions that cannot be undone."""
         now = time.monotonic() if self.state else time.time()
-        earliest, latest = self.state.bounds if self.state else (0.0, 0.0)
+        earliest, latest = self.state.known_bounds if self.state else (0.0, 0.0)
         return TimeRange(now + earliest, now + latest)
 
     def find_problems(self) -> list[str]:

@@ -1,6 +1,7 @@
 """The messages by which supervisors compare their clocks, and pass cluster time to their nodes."""
 
 import asyncio
+import math
 import time
 from contextlib import suppress
 from types import NoneType
@@ -9,24 +10,29 @@ import msgspec
 
 from tdopf.cluster.config.schema import HostConfig
 from tdopf.cluster.runtime.clock import (
+    CLOCK_TOLERANCE_SECONDS,
     CLUSTER_CLOCK,
+    UNBOUNDED_RANGE,
     ClockSample,
     ClockState,
     TimeRange,
     compute_bounds,
     update_clock_state,
 )
+from tdopf.cluster.runtime.clock_history import read_clock_history, write_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.method import Method, RpcError
 
 _INTERVAL_SECONDS = 2.0
 _RETRY_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.0
+_HISTORY_WRITE_INTERVAL_SECONDS = 60.0
 
 
 class ClockReading(msgspec.Struct, frozen=True):
     wall_time: float
     confirmed_time: float | None  # Cluster time, if a majority of clocks has ever confirmed it.
+    gaps: tuple[TimeRange, ...] = ()  # As in ``ClockHistory``, if this is the cluster's only host.
 
 
 READ_CLOCKS = Method("supervisor.read_clocks", NoneType, ClockReading)
@@ -39,12 +45,20 @@ class ClockKeeper:
     def __init__(self, context: ClusterContext, host_name: str) -> None:
         self._context = context
         self._host_name = host_name
-        self._state: ClockState | None = None
+        self._history_path = context.directory.path / "clock-state"
+        self._history = read_clock_history(self._history_path, time.time())
+        self._reading_time = time.monotonic()  # Of ``_history.wall_time``.
+        offset = self._history.confirmed_offset
+        self._state = None if offset is None else ClockState(offset, UNBOUNDED_RANGE, is_confirmed=True)
         self._has_state = asyncio.Event()
 
     def read_clocks(self) -> ClockReading:
-        state = self._state
-        return ClockReading(time.time(), time.monotonic() + state.offset if state and state.is_confirmed else None)
+        wall_time, now, state = time.time(), time.monotonic(), self._state
+        offset = state.offset if state and state.is_confirmed else None
+        history = self._history.add_reading(wall_time, now - self._reading_time)
+        self._history, self._reading_time = msgspec.structs.replace(history, confirmed_offset=offset), now
+        gaps = history.gaps if len(self._context.config.hosts) == 1 else ()
+        return ClockReading(wall_time, None if offset is None else now + offset, gaps)
 
     async def get_state(self) -> ClockState:
         await self._has_state.wait()
@@ -52,6 +66,23 @@ class ClockKeeper:
         return self._state
 
     async def compare_clocks_periodically(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._write_history_periodically())
+            await self._update_state_periodically()
+
+    async def _write_history_periodically(self) -> None:
+        write_time, written_offset = -math.inf, 0.0
+        await self._has_state.wait()
+        while True:
+            self.read_clocks()
+            offset = self._history.confirmed_offset or 0.0
+            is_outdated = time.monotonic() - write_time > _HISTORY_WRITE_INTERVAL_SECONDS
+            if is_outdated or abs(offset - written_offset) > CLOCK_TOLERANCE_SECONDS / 2:
+                write_time, written_offset = time.monotonic(), offset
+                await asyncio.to_thread(write_clock_history, self._history_path, self._history)
+            await asyncio.sleep(_get_interval(self._state))
+
+    async def _update_state_periodically(self) -> None:
         while True:
             hosts = [host for host in self._context.config.hosts if host.name != self._host_name]
             samples = await _sample_clocks(self._context, hosts)
@@ -78,16 +109,17 @@ async def follow_clock_state(context: ClusterContext) -> None:
         await fetch_clock_state(context)
 
 
-async def measure_time_bounds(context: ClusterContext) -> TimeRange:
-    """Return bounds from the hosts' own readings, with no local clock involved.
+async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple[TimeRange, ...]]:
+    """Return bounds from the hosts' own readings, with no local clock involved, and the gaps of a single host's clock.
 
     ``earliest`` has passed when this call returns, and ``latest`` had not passed when it began.
     """
     hosts = context.config.hosts
     calls = [context.rpc.call(host.address, READ_CLOCKS, None, timeout=_TIMEOUT_SECONDS) for host in hosts]
     replies = await asyncio.gather(*calls, return_exceptions=True)
-    times = [reply.wall_time for reply in replies if isinstance(reply, ClockReading)]
-    return compute_bounds([TimeRange(seconds, seconds) for seconds in times], len(hosts))
+    readings = [reply for reply in replies if isinstance(reply, ClockReading)]
+    bounds = compute_bounds([TimeRange(each.wall_time, each.wall_time) for each in readings], len(hosts))
+    return bounds, tuple(gap for reading in readings for gap in reading.gaps)
 
 
 async def _sample_clocks(context: ClusterContext, hosts: list[HostConfig]) -> dict[str, ClockSample]:

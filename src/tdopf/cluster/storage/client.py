@@ -1,8 +1,9 @@
 """The cluster's storage, in which every group has the same role. See journal/symmetric-storage-groups.md."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
 from functools import cache, partial
 
 from tdopf.cluster.config.schema import Address, ClusterConfig, compute_majority
@@ -19,15 +20,17 @@ from tdopf.cluster.storage.messages import (
 )
 from tdopf.cluster.storage.reader import BlobReader
 from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS, ReplicaGroup, gather_majority
+from tdopf.cluster.storage.settings import GraceSetting
 from tdopf.cluster.storage.sweep import BlobSweep
 from tdopf.cluster.storage.writer import BlobWriter
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import Method, Reply, Request
+from tdopf.cluster.transport.method import Method, RemoteError, Reply, Request
 from tdopf.cluster.transport.tasks import AttemptsFailedError, cancel_tasks, gather_quorum, map_concurrently, run_hedged
 
 # How long a call for the marks waits for a majority of all storage nodes, once that of one group has answered.
 _OTHER_GROUPS_TIMEOUT_SECONDS = 0.5
 _CONCURRENT_MIRROR_REPAIRS = 4
+_BLOBS_PER_RETAIN = 500
 
 
 class BlobClient:
@@ -40,10 +43,14 @@ class BlobClient:
         self.keep_connected = self._writer.keep_connected
         self.wait_for_mirrors = self._writer.wait_for_mirrors  # A short-lived writer calls this before it exits.
         self.close = self._writer.close
+        self._held_refs: set[BlobRef] | None = None  # Set within ``hold_blobs``.
 
     async def put(self, data: Buffer) -> BlobRef:
         """Return once a majority of one group has fsynced ``data``. A second group then receives its *mirror*."""
-        return await self._writer.write_blob(data)
+        ref = await self._writer.write_blob(data)
+        if self._held_refs is not None:
+            self._held_refs.add(ref)
+        return ref
 
     async def put_using_reserve(self, data: bytes) -> BlobRef:
         """Like ``put``, for the small blobs that garbage collection must write before it can free a full disk."""
@@ -74,7 +81,8 @@ class BlobClient:
 
     async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
         """Restart the garbage collection grace period of ``refs``; return those that must be put again."""
-        missing, errors = list(refs), []
+        requested = list(refs)
+        missing, errors = requested, []
         numbers = self._get_config().storage_groups
         tasks = [asyncio.create_task(self._get_group(number).retain(missing)) for number in numbers]
         try:
@@ -89,7 +97,49 @@ class BlobClient:
             await cancel_tasks(tasks)
         if len(errors) == len(tasks):
             raise errors[0]
+        if self._held_refs is not None:
+            self._held_refs.update(set(requested).difference(missing))
         return missing
+
+    async def require_stored(self, refs: Iterable[BlobRef]) -> None:
+        """Restart the grace period of ``refs`` on a majority of one group, or raise ``BlobNotFoundError``."""
+        refs = list(refs)
+        for offset in range(0, len(refs), _BLOBS_PER_RETAIN):
+            await self.put_many(await self.get_many(await self.retain(refs[offset : offset + _BLOBS_PER_RETAIN])))
+
+    @asynccontextmanager
+    async def hold_blobs(self) -> AsyncIterator[None]:
+        """Keep every blob that this client puts or retains within the context, which may outlast the grace period.
+
+        On exit each has most of a grace period left. If one was deleted anyway, this raises ``BlobNotFoundError``.
+        """
+        start_time, interval_seconds, refs = time.monotonic(), self.get_grace_seconds() / 4, set[BlobRef]()
+
+        async def renew_periodically() -> None:
+            while True:
+                await asyncio.sleep(interval_seconds)
+                with suppress(StorageError):
+                    await self.require_stored(refs)
+
+        self._held_refs, renewal = refs, asyncio.create_task(renew_periodically())
+        try:
+            yield
+        finally:
+            self._held_refs = None
+            await cancel_tasks([renewal])
+        if time.monotonic() - start_time > interval_seconds:
+            await self.require_stored(refs)
+
+    def get_grace_seconds(self) -> float:
+        """Return for how long after its last ``put`` or ``retain`` a blob without a reference is not deleted."""
+        return self._get_config().get_settings("coordinator", GraceSetting).garbage_grace_seconds
+
+    async def is_any_node_full(self) -> bool:
+        calls = [
+            self._rpc.call(address, messages.CHECK_WRITABLE, None, timeout=QUERY_TIMEOUT_SECONDS)
+            for address in self._list_addresses()
+        ]
+        return any(isinstance(reply, RemoteError) for reply in await asyncio.gather(*calls, return_exceptions=True))
 
     async def repair_mirrors(self, refs: list[BlobRef], wait_for_turn: Callable[[], Awaitable[None]]) -> bool:
         """Copy each blob that a majority holds in fewer than two groups to one more; return whether none was such.

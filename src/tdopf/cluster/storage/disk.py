@@ -30,7 +30,7 @@ _UPLOAD_TIMEOUT_SECONDS = 600.0
 class BlobWrite(NamedTuple):
     ref: BlobRef
     data: bytes | memoryview
-    uses_reserve: bool = False
+    reserve_fraction: float = 0.0  # How much of the reserve of free space the write may use.
 
 
 class BlobStore:
@@ -55,17 +55,17 @@ class BlobStore:
     def is_full(self) -> bool:
         return self.measure_free_bytes() < MAX_WRITE_BYTES
 
-    def check_free_space(self, size: int) -> None:
-        self._check_reserve(self._measure_disk_space(), size, uses_reserve=False)
+    def check_free_space(self, size: int, reserve_fraction: float = 0.0) -> None:
+        self._check_reserve(self._measure_disk_space(), size, reserve_fraction)
 
     def write_blobs(self, writes: Sequence[BlobWrite]) -> list[Exception | None]:
         """Verify ``writes`` and store them with one fsync. Return each one's error, or None if it is durable."""
         errors: dict[int, Exception] = {}
         blobs: dict[BlobRef, VerifiedBlob] = {}
         free_bytes = self._measure_disk_space()
-        for index, (ref, data, uses_reserve) in enumerate(writes):
+        for index, (ref, data, reserve_fraction) in enumerate(writes):
             try:
-                self._check_reserve(free_bytes, ref.size, uses_reserve)
+                self._check_reserve(free_bytes, ref.size, reserve_fraction)
                 hash_list = verify_blob(ref, data)
             except (OSError, CorruptBlobError) as error:
                 errors[index] = error
@@ -163,7 +163,7 @@ class BlobStore:
                 create_directory(self._node_directory)
         return shutil.disk_usage(self._node_directory).free
 
-    def _check_reserve(self, free_bytes: int, size: int, uses_reserve: bool) -> None:
-        reserved_bytes = self._min_free_bytes // 2 if uses_reserve else self._min_free_bytes
+    def _check_reserve(self, free_bytes: int, size: int, reserve_fraction: float) -> None:
+        reserved_bytes = int(self._min_free_bytes * (1.0 - reserve_fraction))
         if free_bytes - size < reserved_bytes:
             raise OSError(errno.ENOSPC, f"disk is full: {free_bytes} bytes free, {reserved_bytes} reserved")

@@ -101,7 +101,7 @@ class SweepRequest(msgspec.Struct, frozen=True):
 
 
 WRITE_BLOB = Method("storage.write_blob", WriteRequest, NoneType)
-WRITE_RESERVED_BLOB = Method("storage.write_reserved_blob", WriteRequest, NoneType)  # May use half of the reserve.
+WRITE_RESERVED_BLOB = Method("storage.write_reserved_blob", WriteRequest, NoneType)  # May use the reserve.
 WRITE_PART = Method("storage.write_part", PartRequest, NoneType)
 COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)

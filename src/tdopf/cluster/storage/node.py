@@ -41,7 +41,7 @@ class StorageNode:
     def get_handlers(self, count_groups: Callable[[], int]) -> Handlers:
         return {
             messages.WRITE_BLOB: self._write_blob,
-            messages.WRITE_RESERVED_BLOB: partial(self._write_blob, uses_reserve=True),
+            messages.WRITE_RESERVED_BLOB: partial(self._write_blob, reserve_fraction=1.0),
             messages.WRITE_PART: self._write_part,
             messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
@@ -81,9 +81,9 @@ class StorageNode:
         if self._store.is_full():
             raise RefusedError("the disk is full")
 
-    async def _write_blob(self, request: messages.WriteRequest, uses_reserve: bool = False) -> None:
+    async def _write_blob(self, request: messages.WriteRequest, reserve_fraction: float = 0.0) -> None:
         self._store.record_use(request.ref)
-        write = BlobWrite(request.ref, request.data, uses_reserve)
+        write = BlobWrite(request.ref, request.data, reserve_fraction)
         await self._run_write(partial(self._committer.write_blob, write), len(request.data))
 
     async def _write_part(self, request: messages.PartRequest) -> None:

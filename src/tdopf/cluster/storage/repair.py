@@ -6,6 +6,8 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
 from itertools import chain
 
 from tdopf.cluster.config.schema import Address, compute_majority
@@ -35,6 +37,8 @@ _CONCURRENT_SMALL_COPIES = 64  # Of at most PART_BYTES. They share their commits
 _CONCURRENT_LARGE_COPIES = 4
 # A blob that only a peer holds is usually still in transit from its writer.
 _IN_TRANSIT_SECONDS = 0.5
+# A replica that filled before its peers lacks their last blobs. The remainder of the reserve is left to etcd.
+_CATCH_UP_RESERVE_FRACTION = 0.5
 
 
 class Repairer:
@@ -98,6 +102,7 @@ class Repairer:
             for bucket in random.sample(range(BUCKET_COUNT), BUCKET_COUNT):
                 for ref in await asyncio.to_thread(self._store.log.index.list_bucket, bucket):
                     await self.gate.wait_until_open()
+                    await asyncio.to_thread(self._store.log.drop_cached_pages, ref)
                     if not await asyncio.to_thread(self._store.is_intact, ref) and self._store.has_blob(ref):
                         logger.warning("scrub found a corrupt blob", extra={"digest": ref.digest})
                         self.request_repair(ref)
@@ -144,16 +149,25 @@ class Repairer:
     async def _repair_suspect_blobs(self) -> list[bool]:
         small = [ref for ref in self.suspect_blobs if ref.size <= PART_BYTES]
         large = [ref for ref in self.suspect_blobs if ref.size > PART_BYTES]
-        outcomes = await map_concurrently(self._repair_blob, small, _CONCURRENT_SMALL_COPIES)
-        return outcomes + await map_concurrently(self._repair_blob, large, _CONCURRENT_LARGE_COPIES)
+        repair_blob = partial(self._repair_blob, reserve_fraction=self._select_reserve_fraction())
+        outcomes = await map_concurrently(repair_blob, small, _CONCURRENT_SMALL_COPIES)
+        return outcomes + await map_concurrently(repair_blob, large, _CONCURRENT_LARGE_COPIES)
 
-    async def _repair_blob(self, ref: BlobRef) -> bool:
+    def _select_reserve_fraction(self) -> float:
+        """A starting replica uses the reserve only if that lets it catch up completely."""
+        if not self.has_copied_blobs:
+            with suppress(OSError):
+                self._store.check_free_space(sum(ref.size for ref in self.suspect_blobs), _CATCH_UP_RESERVE_FRACTION)
+                return _CATCH_UP_RESERVE_FRACTION
+        return 0.0
+
+    async def _repair_blob(self, ref: BlobRef, reserve_fraction: float) -> bool:
         """Return False if a peer that may hold ``ref`` did not deliver it."""
         await self.gate.wait_until_open()
         if not (self._store.has_blob(ref) and await asyncio.to_thread(self._store.is_intact, ref)):
             try:
-                self._store.check_free_space(ref.size)
-                await self._committer.write_blob(BlobWrite(ref, await self._fetch_blob(ref)))
+                self._store.check_free_space(ref.size, reserve_fraction)
+                await self._committer.write_blob(BlobWrite(ref, await self._fetch_blob(ref), reserve_fraction))
                 self.repaired_count += 1
             except BlobNotFoundError:
                 # With no local copy either, the blob has been garbage collected.

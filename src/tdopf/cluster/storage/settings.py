@@ -7,6 +7,15 @@ import msgspec
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 
 
+DEFAULT_GRACE_SECONDS = 3600.0
+
+
+class GraceSetting(msgspec.Struct, frozen=True):
+    """The field of ``[settings.coordinator]`` that every writer of blobs needs."""
+
+    garbage_grace_seconds: Positive = DEFAULT_GRACE_SECONDS
+
+
 class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     repair_interval_seconds: Positive = 10.0
     scrub_interval_seconds: Positive = 3600.0

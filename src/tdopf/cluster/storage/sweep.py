@@ -23,8 +23,24 @@ class DigestSet:
         self._buckets = [bytearray() for _ in range(BUCKET_COUNT)]
 
     def add_blobs(self, refs: Iterable[BlobRef]) -> None:
-        for ref in refs:
-            self._buckets[get_bucket(ref.digest)] += bytes.fromhex(ref.digest)
+        self.add_digests(ref.digest for ref in refs)
+
+    def add_digests(self, digests: Iterable[str]) -> None:
+        for digest in digests:
+            self._buckets[get_bucket(digest)] += bytes.fromhex(digest)
+
+    def has_blob(self, ref: BlobRef) -> bool:
+        return bytes.fromhex(ref.digest) in self._buckets[get_bucket(ref.digest)]
+
+    def subtract_digests(self, other: "DigestSet") -> None:
+        for bucket in range(BUCKET_COUNT):
+            self._buckets[bucket] = bytearray.fromhex("".join(self.decode_bucket(bucket) - other.decode_bucket(bucket)))
+
+    def encode_digests(self) -> bytes:
+        return b"".join(self._buckets)
+
+    def add_encoded_digests(self, data: bytes) -> None:
+        self.add_digests(data[start : start + HASH_BYTES].hex() for start in range(0, len(data), HASH_BYTES))
 
     def decode_bucket(self, bucket: int) -> set[str]:
         return set(self._buckets[bucket].hex(" ", HASH_BYTES).split())
@@ -49,14 +65,28 @@ class BlobSweep:
             deleted_count += len(set().union(*replies))
         return deleted_count
 
-    async def find_missing_digests(self, live_digests: DigestSet) -> set[str]:
-        """Return the digests that every replica is known to lack."""
+    def list_addresses(self) -> frozenset[Address]:
+        """Return the replicas from which ``delete_unreferenced`` would delete."""
+        return frozenset(self._cutoffs)
+
+    async def list_stored_digests(self) -> DigestSet:
+        """Return what any replica holds. One that does not answer is excluded from the sweep."""
+        stored = DigestSet()
+        for bucket in range(BUCKET_COUNT):
+            listings = await self._rpc.gather_replies(list(self._cutoffs), LIST_BUCKET, bucket, _TIMEOUT_SECONDS)
+            self._cutoffs = {address: self._cutoffs[address] for address in listings}
+            stored.add_digests({ref.digest for refs in listings.values() for ref in refs})
+        return stored
+
+    async def find_missing_digests(self, live_digests: DigestSet) -> set[str] | None:
+        """Return the digests that every replica lacks, or None if a replica does not answer."""
         missing: set[str] = set()
         if self._cutoffs.keys() == set(self._get_addresses()):
             with suppress(RpcError):
                 for bucket in range(BUCKET_COUNT):
                     missing |= await self._find_missing_in_bucket(bucket, live_digests.decode_bucket(bucket))
-        return missing
+                return missing
+        return None
 
     async def _find_missing_in_bucket(self, bucket: int, digests: set[str]) -> set[str]:
         for address in self._cutoffs:

@@ -1,0 +1,67 @@
+"""Wrong wall clocks on real supervisors that no majority of clocks can correct."""
+
+import time
+from contextlib import suppress
+from functools import partial
+
+import pytest
+
+from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE
+from tdopf.cluster.runtime.clock_history import read_clock_history
+from tdopf.cluster.transport.method import RpcError
+from testbed.clocks import enable_clock_faults, set_clock_error
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
+from testbed.deployment import start_deployment
+from tests.cluster.catalog.test_catalog import GridDriver, publish_history
+
+DAY = 86400.0
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_jump_of_a_single_machines_clock_deletes_no_result(tmp_path, monkeypatch, is_stopped):
+    async def publish_results(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.elect_leader()
+        old, *_ = await publish_history(grid, range(2))
+        await grid.catalog.update_policy(grid.name, result_retention_seconds=30 * DAY)
+        return old, grid.name
+
+    async def is_kept(context, retention_seconds):
+        await GridDriver(context).catalog.update_policy(name, result_retention_seconds=retention_seconds)
+        await collect_garbage(context, 0.0)
+        return not await context.blobs.retain([case.tables])
+
+    enable_clock_faults(monkeypatch)
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        case, name = cluster.run(publish_results)
+        if is_stopped:
+            cluster.stop()
+        set_clock_error(cluster, 365 * DAY)
+        if is_stopped:
+            cluster.start()
+        assert cluster.run(lambda context: is_kept(context, 30 * DAY))
+        wait_until(lambda: not cluster.run(lambda context: is_kept(context, 1e-6)))
+
+
+def test_time_stays_right_after_both_supervisors_restart_without_agreement(tmp_path, monkeypatch):
+    def read_states():
+        async def read_state(context, name):
+            with suppress(RpcError):
+                return await context.rpc.call(context.config.get_host(name).address, GET_CLOCK_STATE, None, timeout=60)
+
+        return [deployment.get_host(name).run(partial(read_state, name=name)) for name in "ab"]
+
+    enable_clock_faults(monkeypatch)
+    with start_deployment(tmp_path, roles=INFRASTRUCTURE_ROLES) as deployment:
+        hosts = [deployment.get_host(name) for name in "abc"]
+        wait_until(lambda: all(state and state.has_agreement for state in read_states()))
+        wait_until(lambda: all(read_clock_history(host.path / "clock-state", 0.0).confirmed_offset for host in hosts))
+        for host in hosts:
+            host.stop()
+        set_clock_error(hosts[0], 365 * DAY)
+        for name in "ab":
+            deployment.start_host(name)
+        wait_until(lambda: all(state and len(state.host_errors) == 2 for state in read_states()))
+        assert all(abs(time.monotonic() + state.offset - time.time()) < 60 for state in read_states())
