@@ -1,4 +1,4 @@
-"""Three hosts, of which one has a wrong date or only one is left. Host c leads the grid and serves the client."""
+"""Three hosts, of which one has a wrong date or some are lost. Host c leads the grid and serves the client."""
 
 import time
 
@@ -76,7 +76,7 @@ def test_wrong_clock_deletes_nothing_ends_nothing_and_is_reported(deployment, cl
         assert client.get_result(GRID, case.case_id).read_file("nodes.parquet")
 
 
-def test_saved_results_stay_readable_by_time_from_a_single_restarted_host(deployment, client):
+def test_saved_results_stay_readable_by_time_from_a_majority_of_restarted_hosts(deployment, client):
     publish_forecast(client, GRID, len(client.list_cases(GRID)))
     wait_for_result(client, client.submit_study(GRID, encode_forecast()))
     case_ids = [case.case_id for studies in (False, True) for case in client.list_cases(GRID, studies=studies)]
@@ -90,6 +90,10 @@ def test_saved_results_stay_readable_by_time_from_a_single_restarted_host(deploy
         deployment.get_host(name).kill_all()
     deployment.start_host("a")
     deployment.wait_until_ready("gateway-2", timeout=900)
+    with open_http(deployment, gateway_index=2) as http:  # The other two may have deleted the grid since.
+        assert http.get(f"/v1/grids/{GRID}/results/{case_ids[0]}").status_code == 503
+    deployment.start_host("b")
+    deployment.wait_until_ready("gateway-1", "storage-0", "storage-1", timeout=900)
     with Client(deployment.urls, deployment.tokens.read, timeout=60) as reader:
         assert read_results(reader) == expected
     with open_http(deployment, gateway_index=2) as http:

@@ -1,81 +1,174 @@
 """What a gateway answers while it may not know the newest rotation."""
 
 import asyncio
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import MagicMock, patch
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import replace
 
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.evidence import format_token_counter, read_current_marks
+from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, read_current_tokens, read_revocations
 from tdopf.cluster.config.directory import generate_tokens
-from tdopf.cluster.etcd.messages import EtcdUnavailableError
+from tdopf.cluster.etcd.messages import Delete, EtcdUnavailableError, get_prefix_end
+from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.service.access import Access, AccessControl
+from tdopf.service.admission import AdmissionControl
+from tdopf.service.application import _Dispatcher
 from tdopf.service.errors import HttpError
+from tdopf.service.limits import GatewaySettings
+from tdopf.service.routing import Route
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until_async
+
+pytestmark = pytest.mark.anyio
 
 
-class EtcdWithStalledWatches:
-    def __init__(self):
-        self.items = {}
-        self.read_delay_seconds = 0
-
-    async def get(self, key):
-        await asyncio.sleep(self.read_delay_seconds)
-        return self.items.get(key)
-
-    async def transact(self, _, puts):
-        self.items |= {put.key: put for put in puts}
-        return SimpleNamespace(succeeded=True)
-
-    async def watch_prefix(self, _):
-        yield {}
-        await asyncio.Event().wait()
+@pytest.fixture
+def cluster(tmp_path):
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as running:
+        yield running
 
 
-def test_other_gateway_refuses_a_token_once_its_revocation_returns(tmp_path):
-    async def check_revocation():
-        etcd, tokens = EtcdWithStalledWatches(), generate_tokens()
-        gateways = []
-        for directory in (tmp_path / "first", tmp_path / "second"):
-            directory.mkdir()
-            gateways.append(AccessControl(SimpleNamespace(etcd=etcd, tokens=tokens, data_directory=directory)))
-            await gateways[-1].refresh_rotations()
-        follower = asyncio.create_task(gateways[1].follow_rotations())
-        assert await gateways[1].authorize_request(f"Bearer {tokens.read}", Access.READ) == Access.READ
-        await gateways[0].rotate_token("read", generate_tokens().read, overlap_seconds=0)
-        with pytest.raises(HttpError, match="not valid"):
-            await gateways[1].authorize_request(f"Bearer {tokens.read}", Access.READ)
-        follower.cancel()
-
-    asyncio.run(check_revocation())
+@asynccontextmanager
+async def run_access_control(cluster, name, tokens=None, *, is_paused=False):
+    """Yield the ``AccessControl`` of a gateway whose ``tokens.json`` holds ``tokens``, and its context."""
+    async with cluster.connect() as context:
+        context.tokens, context.data_directory = tokens or cluster.tokens, cluster.path / name
+        context.data_directory.mkdir(exist_ok=True)
+        access = AccessControl(context)
+        await access.refresh_rotations()
+        tasks = [] if is_paused else [asyncio.create_task(access.follow_rotations())]
+        try:
+            await wait_until_async(lambda: is_paused or has_stored_rotations(context))
+            yield SimpleNamespace(access=access, context=context)
+        finally:
+            await cancel_tasks(tasks)
 
 
-def test_isolated_gateway_does_not_call_an_unknown_token_invalid(tmp_path):
-    async def check_statuses():
-        etcd, header = EtcdWithStalledWatches(), f"Bearer {generate_tokens().read}"
-        gateway = AccessControl(SimpleNamespace(etcd=etcd, tokens=generate_tokens(), data_directory=tmp_path))
-        await gateway.refresh_rotations()
-        with pytest.raises(HttpError) as connected:
-            await gateway.authorize_request(header, Access.READ)
-        etcd.get = AsyncMock(side_effect=EtcdUnavailableError("no member answered"))
-        with pytest.raises(HttpError) as isolated:
-            await gateway.authorize_request(header, Access.READ)
-        assert (connected.value.reply.status_code, isolated.value.reply.status_code) == (401, 503)
-
-    asyncio.run(check_statuses())
+async def has_stored_rotations(context):
+    is_marked = format_token_counter("admin") in await read_current_marks(context)
+    return is_marked and (context.data_directory / "token-rotations.json").exists()
 
 
-def test_gateway_that_was_paused_during_a_revocation_refuses_the_token(tmp_path):
-    async def check_revocation():
-        context = SimpleNamespace(etcd=EtcdWithStalledWatches(), tokens=generate_tokens(), data_directory=tmp_path)
-        running, paused, isolated = gateways = [AccessControl(context) for _ in range(3)]
-        await asyncio.gather(*(gateway.refresh_rotations() for gateway in gateways))
-        await running.rotate_token("read", generate_tokens().read, overlap_seconds=0)
-        context.etcd.read_delay_seconds = 1.2  # Its etcd member was paused too.
-        with pytest.raises(HttpError, match="not valid"):
-            await paused.authorize_request(f"Bearer {context.tokens.read}", Access.READ)
+async def get_statuses(gateway, *tokens):
+    async def get_status(token):
+        try:
+            await gateway.access.authorize_request(f"Bearer {token}", Access.READ)
+        except HttpError as error:
+            return error.reply.status_code
+        return 200
 
-        isolated.refresh_rotations = AsyncMock(return_value=False)
-        for _ in range(3):
-            assert await isolated.authorize_request(f"Bearer {context.tokens.submit}", Access.READ) == Access.SUBMIT
-        assert isolated.refresh_rotations.await_count == 1
+    return [await get_status(token) for token in tokens]
 
-    asyncio.run(check_revocation())
+
+def disconnect_etcd(gateway):
+    return patch.object(gateway.context.etcd, "transact", side_effect=EtcdUnavailableError("no member answered"))
+
+
+def disconnect_nodes(gateway, is_affected=lambda method: True):
+    call = gateway.context.rpc.call
+
+    async def raise_error():
+        raise RpcError("no node answered")
+
+    def call_unless_affected(address, method, *arguments, **options):
+        return (
+            asyncio.ensure_future(raise_error())
+            if is_affected(method)
+            else call(address, method, *arguments, **options)
+        )
+
+    return patch.object(gateway.context.rpc, "call", call_unless_affected)
+
+
+async def test_no_gateway_accepts_a_token_once_its_revocation_returns(cluster):
+    old, new = cluster.tokens.read, generate_tokens().read
+    async with (
+        run_access_control(cluster, "first") as first,
+        run_access_control(cluster, "other") as other,
+        run_access_control(cluster, "paused", is_paused=True) as paused,
+        run_access_control(cluster, "isolated") as isolated,
+        run_access_control(cluster, "storage-only") as storage_only,
+        run_access_control(cluster, "replicas") as with_replicas,
+    ):
+        with (
+            disconnect_etcd(isolated),
+            disconnect_nodes(isolated),
+            disconnect_etcd(storage_only),
+            disconnect_nodes(storage_only, lambda method: not method.name.startswith("storage.")),
+            disconnect_etcd(with_replicas),
+        ):
+            await asyncio.sleep(2)  # The evidence from etcd expires.
+            assert await get_statuses(storage_only, old, new) == [200, 503]
+            await first.access.rotate_token("read", new, overlap_seconds=0)
+            for gateway in (other, paused, with_replicas):
+                assert await get_statuses(gateway, old, new) == [401, 200]
+            for gateway in (isolated, storage_only):
+                assert await get_statuses(gateway, old, new) == [503, 503]
+            assert await get_statuses(first, "unknown") + await get_statuses(with_replicas, "unknown") == [401, 503]
+        for gateway in (isolated, storage_only):
+            assert await get_statuses(gateway, old, new) == [401, 200]
+
+
+async def test_gateway_whose_clock_stopped_during_a_revocation_returns_nothing(cluster):
+    async def read_nothing(gateway):
+        pass
+
+    route, stopped_clock = (
+        Route("GET", "/", Access.READ, read_nothing, ""),
+        MagicMock(**{"monotonic.return_value": 0.0}),
+    )
+    async with (
+        run_access_control(cluster, "first") as first,
+        run_access_control(cluster, "paused", is_paused=True) as paused,
+    ):
+        gateway = MagicMock(access=paused.access, admission=AdmissionControl(GatewaySettings()))
+        request = make_mocked_request("GET", "/", {"Authorization": f"Bearer {cluster.tokens.read}"})
+        with patch("tdopf.service.access.time", stopped_clock):
+            await paused.access.refresh_rotations()
+            assert (await _Dispatcher(gateway).serve_request(route, request)).status == 200
+            await first.access.rotate_token("read", generate_tokens().read, overlap_seconds=0)
+            assert (await _Dispatcher(gateway).serve_request(route, request)).status == 401
+
+
+async def test_outdated_token_file_revives_no_token(cluster):
+    first, lost, edited, current = cluster.tokens.admin, *(generate_tokens().admin for _ in range(3))
+    async with run_access_control(cluster, "edited") as gateway, run_access_control(cluster, "down"):
+        await gateway.access.rotate_token("admin", lost, overlap_seconds=0)
+    async with run_access_control(cluster, "edited", replace(cluster.tokens, admin=edited)) as gateway:
+        assert await get_statuses(gateway, first, lost, edited) == [401, 401, 200]
+        async with cluster.connect() as context:
+
+            async def is_edit_recorded():
+                return (await read_current_tokens(context)).admin == edited
+
+            await wait_until_async(is_edit_recorded)
+        await gateway.access.rotate_token("admin", current, overlap_seconds=0)
+        tokens = (first, lost, edited, unrecorded := generate_tokens().admin, current)
+        for name, file_token in (("down", first), ("down", lost), ("added", unrecorded), ("added", unrecorded)):
+            async with run_access_control(cluster, name, replace(cluster.tokens, admin=file_token)) as other:
+                assert await get_statuses(other, *tokens) == [401, 401, 401, 401, 200]
+        assert (await read_revocations(gateway.context.etcd)).keys() >= set(map(compute_token_digest, tokens[:3]))
+
+
+async def test_gateway_restores_a_rotation_that_etcd_has_lost(cluster):
+    new = generate_tokens().read
+    async with run_access_control(cluster, "first") as gateway:
+        await gateway.access.rotate_token("read", new, overlap_seconds=0)
+        await gateway.context.etcd.transact([], [Delete(keys.TOKENS, get_prefix_end(keys.TOKENS))])
+        await wait_until_async(lambda: gateway.context.etcd.get(keys.TOKENS + "read"))
+        async with run_access_control(cluster, "added") as added:
+            assert await get_statuses(added, cluster.tokens.read, new) == [401, 200]
+
+
+async def test_restoration_replaces_a_revoked_token_that_a_gateway_has_recorded(cluster):
+    async with run_access_control(cluster, "first") as gateway:
+        revocations = {compute_token_digest(cluster.tokens.read): 0.0}
+        assert await apply_revocations(gateway.context, revocations) == ("read",)
+        assert await apply_revocations(gateway.context, revocations) == ()
+        tokens = await read_current_tokens(gateway.context)
+        assert await get_statuses(gateway, tokens.read, cluster.tokens.read, cluster.tokens.submit) == [200, 401, 200]

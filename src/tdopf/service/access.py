@@ -4,33 +4,46 @@ import asyncio
 import hmac
 import math
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from contextvars import ContextVar
 from enum import IntEnum
 
-from msgspec import DecodeError, json
-
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checked_reads import confirm_reads
+from tdopf.cluster.catalog.checksums import has_valid_checksum
+from tdopf.cluster.catalog.evidence import advance_counter, format_token_counter, read_current_marks
 from tdopf.cluster.catalog.tokens import (
     Rotations,
     compute_token_digest,
+    decode_rotation_file,
     decode_rotations,
+    encode_rotation_file,
     read_replica_rotations,
     resolve_rotations,
+    retire_digests,
     rotate_token,
+    write_rotation,
 )
-from tdopf.cluster.config.schema import Role, compute_majority
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Put
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Get
+from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 from tdopf.filesystem.durability import write_durably
-from tdopf.service.errors import HttpError
+from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 
-_REFRESH_TIMEOUT_SECONDS = 1.0
 _REFRESH_INTERVAL_SECONDS = 0.5
-# A gateway that reaches etcd checks no token against rotations that it read longer ago than this.
+# A gateway checks no token against rotations that it last confirmed longer ago than this.
 _PROPAGATION_SECONDS = 3 * _REFRESH_INTERVAL_SECONDS
-_POLL_INTERVAL_SECONDS = 1.0
+_STORAGE_HEDGE_SECONDS, _MIN_HEDGE_SECONDS = 0.3, 0.02
+_MAX_BATCH_DELAY_SECONDS = 0.25
+
+# ``authorize_request`` for the request that the current task serves.
+REAUTHORIZE: ContextVar[Callable[..., Awaitable[object]]] = ContextVar("reauthorize")
 
 
 class Access(IntEnum):
@@ -42,10 +55,17 @@ class Access(IntEnum):
     ADMIN = 3
 
 
+async def reauthorize_request(*, needs_new_evidence: bool = False) -> None:
+    """Raise ``HttpError`` if the current request's token has been revoked since the request began."""
+    if reauthorize := REAUTHORIZE.get(None):
+        await reauthorize(needs_new_evidence=needs_new_evidence)
+
+
 class AccessControl:
     """Follows the rotations in etcd, and keeps a copy on disk for a start while etcd has no quorum.
 
-    ``tokens.json`` alone may hold a revoked token, so a gateway accepts no token until it knows the rotations.
+    A token is accepted only on recent evidence that the known rotations are the newest: a linearizable read of etcd, or
+    the generations on the storage nodes. A revocation records both, and returns once all earlier evidence has expired.
     """
 
     def __init__(self, context: NodeContext) -> None:
@@ -53,57 +73,58 @@ class AccessControl:
         self._etcd = context.etcd
         self._file_tokens = context.tokens
         self._copy_path = context.data_directory / "token-rotations.json"
-        self._copy: Rotations | None = None
-        with suppress(OSError, UnicodeDecodeError, DecodeError):
-            self._copy = json.decode(self._copy_path.read_bytes(), type=Rotations)
+        self._is_first_start = not self._copy_path.exists()
+        self._copy: Rotations = {}
+        with suppress(OSError, EtcdError):
+            self._copy = decode_rotation_file(self._copy_path.read_bytes())
         self._copy_lock = asyncio.Lock()
-        self._needs_members, self._has_polled_members = asyncio.Event(), asyncio.Event()
-        self._has_read_majority = False
-        self._refreshed_at = -math.inf  # The monotonic time at which the newest successful refresh began.
-        self._is_etcd_unreachable = False
-        self._refresh_lock = asyncio.Lock()
-        self._stored = self._copy or {}
+        self._stored = self._copy
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
+        self._confirmed_at = -math.inf  # The monotonic time at which the newest successful confirmation began.
+        self._refreshed_at = -math.inf  # The monotonic time of the newest answer from etcd.
+        self._confirmations: ReadBatcher[None, bool] = ReadBatcher(self._confirm_rotations, _MAX_BATCH_DELAY_SECONDS)
+        self._refreshes: ReadBatcher[None, None] = ReadBatcher(self._read_rotations)
+        # As of the newest read of etcd: its revision, and each scope's record with the revision of that.
+        self.etcd_revision = 0
+        self._etcd_rotations: Rotations = {}
+        self._mod_revisions: dict[str, int] = {}
+        self._keys_without_checksum: set[str] = set()
+        self._marked_generations: dict[str, int] = {}
 
     async def follow_rotations(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._poll_members())
-            while True:  # Linearizable reads, because the delay of a watch has no bound.
-                await self.refresh_rotations(timeout=None)
-                await asyncio.gather(self._write_copy(), asyncio.sleep(_REFRESH_INTERVAL_SECONDS))
+            tasks.create_task(self._store_rotations_periodically())
+            while True:  # Not a watch, whose delay has no bound.
+                await self._confirmations.read(None)
+                await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
 
-    async def refresh_rotations(self, timeout: float | None = _REFRESH_TIMEOUT_SECONDS) -> bool:
-        """Return whether etcd answered."""
-        started_at = time.monotonic()
-        with suppress(EtcdError, TimeoutError):
-            async with asyncio.timeout(timeout):
-                items = await asyncio.gather(*(self._etcd.get(keys.TOKENS + scope) for scope in self._rotations))
-            self._adopt_rotations(decode_rotations(filter(None, items)))
-            self._has_read_majority, self._is_etcd_unreachable = True, False
-            self._refreshed_at = max(self._refreshed_at, started_at)
-            return True
-        return False
+    async def refresh_rotations(self) -> None:
+        """Read the rotations from etcd, or raise one of ``UNAVAILABLE_ERRORS``."""
+        await self._refreshes.read(None)
 
-    async def authorize_request(self, authorization: str, required: Access) -> Access:
-        """Return the level of the token in the ``authorization`` header, if it is at least ``required``."""
+    async def authorize_request(
+        self, authorization: str, required: Access, *, needs_new_evidence: bool = False
+    ) -> Access:
+        """Return the level of the token in the ``authorization`` header, if it is at least ``required``.
+
+        Only ``needs_new_evidence`` is independent of the monotonic clock, which stops while a host is suspended.
+        """
         scheme, _, token = authorization.partition(" ")
         if scheme.lower() != "bearer":
             raise HttpError(401, "the header 'Authorization: Bearer TOKEN' is required")
-        if not self._has_read_majority:
-            self._needs_members.set()
-            await self._has_polled_members.wait()
-        elif self._needs_refresh:
-            async with self._refresh_lock:
-                if self._needs_refresh:
-                    self._is_etcd_unreachable = not await self.refresh_rotations(DEFAULT_TIMEOUT)
-        if not (level := self._find_level(token.strip())) or not self._knows_rotations:
-            is_current = await self.refresh_rotations()  # Another gateway may have just accepted the token.
-            level = self._find_level(token.strip())
-            if not (level or is_current or self._is_file_token(token.strip())):
-                raise HttpError(503, "this gateway cannot check a token that it does not know until it reaches etcd")
-        if not self._knows_rotations:
-            raise HttpError(503, "this gateway cannot check any token until it reaches a majority of the etcd members")
-        if not level:
+        token, is_outdated = token.strip(), time.monotonic() - self._confirmed_at > _PROPAGATION_SECONDS
+        if (needs_new_evidence or is_outdated) and not await self._confirmations.read(None):
+            raise HttpError(
+                503, "this gateway cannot check any token until it reaches a majority of etcd or of the storage nodes"
+            )
+        if not self._find_level(token):
+            try:  # Another gateway may have just accepted the token.
+                await self.refresh_rotations()
+            except UNAVAILABLE_ERRORS as error:
+                if not any(compute_token_digest(token) in each.known_digests for each in self._rotations.values()):
+                    message = "this gateway cannot check a token that it does not know until it reaches etcd"
+                    raise HttpError(503, message) from error
+        if not (level := self._find_level(token)):
             raise HttpError(401, "the token is not valid for this cluster")
         if level < required:
             raise HttpError(
@@ -111,68 +132,113 @@ class AccessControl:
             )
         return level
 
+    def require_unchanged_tokens(self) -> list[Compare]:
+        """Return the conditions that etcd has no rotation that this gateway does not know."""
+        return [Compare.mod_revision(keys.TOKENS + each, self._mod_revisions.get(each, 0)) for each in self._rotations]
+
     async def rotate_token(self, scope: str, token: str, overlap_seconds: float) -> None:
-        """Return once no gateway that reaches etcd can accept an earlier token beyond ``overlap_seconds``."""
-        key = keys.TOKENS + scope
+        """Return once no gateway can accept an earlier token beyond ``overlap_seconds``."""
         while True:
-            item = await self._etcd.get(key)
-            self._adopt_rotations(decode_rotations([item] if item else []))
+            await self.refresh_rotations()
             if self._find_level(token) not in (Access.PUBLIC, Access[scope.upper()]):
                 raise HttpError(409, f"the new {scope} token is already the token of another scope")
-            rotation = rotate_token(self._rotations[scope], token, overlap_seconds, CLUSTER_CLOCK.get_time())
-            is_unchanged = Compare.mod_revision(key, item.mod_revision if item else 0)
-            if (await self._etcd.transact([is_unchanged], [Put(key, json.encode(rotation))])).succeeded:
-                self._adopt_rotations({scope: rotation})
+            now = _get_confirmed_time() if overlap_seconds else CLUSTER_CLOCK.get_time()
+            rotation = rotate_token(self._rotations[scope], token, overlap_seconds, now)
+            try:
+                if await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0)):
+                    break
+            except HttpError:  # A retransmission finds the request's token revoked by the first transmission.
+                if self._etcd_rotations.get(scope) != rotation:
+                    raise
                 break
+        self._adopt_rotations({scope: rotation})
         await self._write_copy()
-        if overlap_seconds < _PROPAGATION_SECONDS:
-            await asyncio.sleep(_PROPAGATION_SECONDS)
+        await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
+        await asyncio.sleep(max(_PROPAGATION_SECONDS - overlap_seconds, 0.0))
 
-    @property
-    def _knows_rotations(self) -> bool:
-        return self._has_read_majority or self._copy is not None
+    async def _read_rotations(self, _: list[None]) -> list[None]:
+        started_at, gets = time.monotonic(), [Get(keys.TOKENS + scope) for scope in self._rotations]
+        result = await self._etcd.transact([], gets, traffic_class=TrafficClass.READ_BATCH)
+        items = [
+            item for items in await confirm_reads(self._etcd, gets, result.reads, result.revision) for item in items
+        ]
+        self._etcd_rotations = decode_rotations(items)
+        self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
+        self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
+        self.etcd_revision = result.revision
+        self._adopt_rotations(self._etcd_rotations)
+        self._confirmed_at, self._refreshed_at = max(self._confirmed_at, started_at), time.monotonic()
+        return [None]
 
-    @property
-    def _needs_refresh(self) -> bool:
-        """Whether a revocation may have returned since the last refresh, as after a pause of this process."""
-        return time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS and not self._is_etcd_unreachable
+    async def _confirm_rotations(self, _: list[None]) -> list[bool]:
+        is_etcd_silent = time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS
+        attempts = (self.refresh_rotations, self._confirm_with_storage_nodes)
+        try:
+            await run_hedged(
+                attempts, _MIN_HEDGE_SECONDS if is_etcd_silent else _STORAGE_HEDGE_SECONDS, UNAVAILABLE_ERRORS
+            )
+        except AttemptsFailedError:
+            return [False]
+        return [True]
 
-    async def _poll_members(self) -> None:
-        """Learn, without a quorum, what was rotated while this gateway was down.
+    async def _confirm_with_storage_nodes(self) -> None:
+        """The storage nodes give the newest generations. Any one etcd member's copy of those is right."""
+        started_at = time.monotonic()
+        marks = await read_current_marks(self._context)
 
-        A member that has not served answers from a copy of its directory, so an ordinary start does not ask.
-        """
-        await self._needs_members.wait()
-        while not (self._has_read_majority and self._has_polled_members.is_set()):
-            replicas = await read_replica_rotations(self._context)
-            for rotations in replicas:
+        def is_current(scope: str) -> bool:
+            mark, rotation = marks.get(format_token_counter(scope)), self._stored.get(scope)
+            return mark is not None and rotation is not None and rotation.generation >= mark.incarnation
+
+        if not all(map(is_current, self._rotations)):
+            for rotations in await read_replica_rotations(self._context):
                 self._adopt_rotations(rotations)
-            self._has_read_majority |= len(replicas) >= compute_majority(len(self._context.config.get_nodes(Role.ETCD)))
-            self._has_polled_members.set()
+        if not all(map(is_current, self._rotations)):
+            raise StorageUnavailableError("no reachable etcd member has the newest token rotations")
+        self._confirmed_at = max(self._confirmed_at, started_at)
+
+    async def _store_rotations_periodically(self) -> None:
+        while True:
             await self._write_copy()
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            with suppress(TimeoutError, *UNAVAILABLE_ERRORS):
+                async with asyncio.timeout(DEFAULT_TIMEOUT):
+                    await self._store_rotations()
+            await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
+
+    async def _store_rotations(self) -> None:
+        """Give etcd a first token, an edit of the file or a rotation that it has lost; then mark what etcd has."""
+        for scope in self._rotations if self.etcd_revision else ():
+            rotation, in_etcd = self._rotations[scope], self._etcd_rotations.get(scope)
+            if (
+                not in_etcd
+                or in_etcd.generation < rotation.generation
+                or keys.TOKENS + scope in self._keys_without_checksum
+            ):
+                await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0))
+                await self.refresh_rotations()
+        for scope, rotation in self._etcd_rotations.items():
+            if rotation.generation > self._marked_generations.get(scope, -1):
+                await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
+                self._marked_generations[scope] = rotation.generation
 
     async def _write_copy(self) -> None:
+        """An outdated copy, as after a failure here, only delays a start without a quorum."""
         async with self._copy_lock:
-            if self._knows_rotations and (rotations := self._stored) != self._copy:
-                try:
-                    await asyncio.to_thread(write_durably, self._copy_path, json.encode(rotations))
+            if (rotations := self._stored) != self._copy:
+                with suppress(OSError):
+                    await asyncio.to_thread(write_durably, self._copy_path, encode_rotation_file(rotations))
                     self._copy = rotations
-                except OSError:  # A full disk must neither stop the gateway nor leave it an outdated copy.
-                    with suppress(OSError):
-                        self._copy_path.unlink()
 
     def _adopt_rotations(self, rotations: Rotations) -> None:
-        self._stored = self._stored | {
-            scope: rotation
-            for scope, rotation in rotations.items()
-            if rotation.generation > self._rotations[scope].generation
-        }
+        for scope, rotation in rotations.items():
+            if known := self._stored.get(scope):
+                # A gateway of directory version 3 drops the retired digests when it writes a record.
+                newer, older = (known, rotation) if known.generation > rotation.generation else (rotation, known)
+                rotation = retire_digests(newer, older.known_digests)
+            elif self._is_first_start:  # A new gateway's file is not an edit, and may be older than the record.
+                rotation = retire_digests(rotation, [compute_token_digest(getattr(self._file_tokens, scope))])
+            self._stored = self._stored | {scope: rotation}
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
-
-    def _is_file_token(self, token: str) -> bool:
-        """Such a token is invalid only because of a known rotation, so etcd need not confirm that."""
-        return compute_token_digest(token) in {rotation.file_token_digest for rotation in self._rotations.values()}
 
     def _find_level(self, token: str) -> Access:
         presented = token.encode(errors="surrogateescape")
@@ -180,8 +246,13 @@ class AccessControl:
             rotation = self._rotations[level.name.lower()]
             if presented and hmac.compare_digest(presented, rotation.token.encode()):
                 return level
-            if rotation.expiry_times and CLUSTER_CLOCK.get_time() < rotation.expiry_times.get(
-                compute_token_digest(token), 0
-            ):
+            expiry_time = rotation.expiry_times and rotation.expiry_times.get(compute_token_digest(token))
+            if expiry_time and _get_confirmed_time() < expiry_time:
                 return level
         return Access.PUBLIC
+
+
+def _get_confirmed_time() -> float:
+    if CLUSTER_CLOCK.state and not CLUSTER_CLOCK.state.is_confirmed:
+        raise HttpError(503, "this gateway cannot time an overlap of tokens until a majority of the clocks agrees")
+    return CLUSTER_CLOCK.get_time()

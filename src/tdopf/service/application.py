@@ -5,12 +5,14 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import cache, partial
 from pathlib import Path
+from typing import Any
 
 from aiohttp import web
 
-from tdopf.cluster.catalog.cancellations import enter_request
+from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
-from tdopf.service.access import Access
+from tdopf.cluster.etcd.client import fence_writes
+from tdopf.service.access import REAUTHORIZE, Access, reauthorize_request
 from tdopf.service.admission import REQUEST_ACCESS
 from tdopf.service.errors import describe_error
 from tdopf.service.handlers import (
@@ -29,6 +31,7 @@ from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
 from tdopf.service.state import Gateway
+from tdopf.service.write_fence import Arrival, ConflictKeys, WriteFence, list_conflict_keys, record_write
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +51,6 @@ ROUTES = (
 )
 
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
-_MAX_JSON_BODY_BYTES = 1 << 16
 _COMMON_HEADERS = {
     "Cache-Control": "no-cache",
     "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
@@ -60,7 +62,7 @@ _ERROR_HEADERS = {401: {"WWW-Authenticate": "Bearer"}, 429: {"Retry-After": "1"}
 
 
 def create_application(gateway: Gateway) -> web.Application:
-    application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_JSON_BODY_BYTES)
+    application = web.Application(middlewares=[_convert_errors])
     application.on_response_prepare.append(_add_common_headers)
     dispatcher = _Dispatcher(gateway)
     for route in ROUTES:
@@ -80,19 +82,21 @@ class _Dispatcher:
         self._gateway = gateway
 
     async def serve_request(self, route: Route, request: web.Request) -> web.StreamResponse:
-        started_at = time.monotonic()
+        started_at, arrival = time.monotonic(), self._gateway.arrival_clock.estimate_arrival()
         is_read = route.method == "GET"
         level = Access.PUBLIC
         try:
             if route.access:
                 authorization = request.headers.get("Authorization", "")
+                REAUTHORIZE.set(partial(self._gateway.access.authorize_request, authorization, route.access))
                 level = await self._gateway.access.authorize_request(authorization, route.access)
             REQUEST_ACCESS.set(level)
             grid = request.match_info.get("grid", "")
-            request_id = None if is_read else requests.parse_request_id(request)
-            with enter_work_class(self._classify_request(route, grid)), enter_request(request_id):
+            with enter_work_class(self._classify_request(route, grid)):
                 await self._gateway.admission.admit_request(level, grid, is_read=is_read)
-                response = await self._call_handler(route, request)
+                response = await (
+                    self._serve_read(route, request) if is_read else self._serve_write(route, request, arrival)
+                )
         except Exception as error:
             response = _create_error_response(error)
         if response.status in (401, 403, 429):  # Sending a refusal takes time too, and its client may repeat at once.
@@ -108,8 +112,35 @@ class _Dispatcher:
         is_forecast = route.handler is cases.submit_forecast
         return self._gateway.priority.classify_forecast(grid) if is_forecast else WorkClass.ORDINARY
 
-    async def _call_handler(self, route: Route, request: web.Request) -> web.StreamResponse:
-        reply = await route.handler(self._gateway, **await route.parse_arguments(request))
+    async def _serve_read(self, route: Route, request: web.Request) -> web.StreamResponse:
+        """The token may be revoked while a request waits. A response that is streamed checks it for each chunk."""
+        try:
+            response = await self._call_handler(route, await route.parse_arguments(request))
+        except CatalogError:  # Its message describes the present state too.
+            await reauthorize_request(needs_new_evidence=True)
+            raise
+        if not response.prepared:
+            await reauthorize_request(needs_new_evidence=True)
+        return response
+
+    async def _serve_write(self, route: Route, request: web.Request, arrival: Arrival) -> web.StreamResponse:
+        gateway, request_id = self._gateway, requests.parse_request_id(request)
+        arguments = await route.parse_arguments(request)
+        is_cancellation = route.handler is requests.cancel_request  # It is right however late it is.
+        overwrites = not is_cancellation and (route.access is Access.ADMIN or route.method == "DELETE")
+        conflict_keys = ConflictKeys() if is_cancellation else list_conflict_keys(request, overwrites=overwrites)
+        fence = WriteFence(
+            gateway.access, gateway.arrival_clock, request, request_id, arrival, conflict_keys, overwrites
+        )
+        if not is_cancellation:
+            await fence.confirm_arrival()
+        with fence_writes(fence.run_transaction):
+            if overwrites and not route.request_media_types:  # An upload records itself once it is known to be valid.
+                await record_write(gateway.context.etcd)
+            return await self._call_handler(route, arguments)
+
+    async def _call_handler(self, route: Route, arguments: dict[str, Any]) -> web.StreamResponse:
+        reply = await route.handler(self._gateway, **arguments)
         if isinstance(reply, web.StreamResponse):
             return reply
         return web.Response(status=route.status) if reply is None else create_json_response(reply, route.status)

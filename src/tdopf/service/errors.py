@@ -30,6 +30,7 @@ _STATUS_CODES: dict[type[Exception], int] = {
     ExpiredError: 410,
     QueueFullError: 429,
     EtcdOverloadedError: 429,
+    ChildProcessError: 503,
     **dict.fromkeys(UNAVAILABLE_ERRORS, 503),
 }
 

@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 # While a thread runs Python code, the event loop waits this long for the GIL after each system call (default: 5 ms).
 _GIL_SWITCH_SECONDS = 0.0002
 _START_TIMEOUT_SECONDS = 4.0  # A gateway also starts without etcd or the storage nodes.
+_TOKENS_TIMEOUT_SECONDS = 1.0
 
 
 def preload() -> None:
@@ -40,11 +41,13 @@ async def run_gateway(context: NodeContext) -> None:
     runner = web.AppRunner(create_application(gateway), access_log=None, shutdown_timeout=0.5)
     await runner.setup()
     try:
-        await gateway.access.refresh_rotations()
+        with suppress(TimeoutError, *UNAVAILABLE_ERRORS):
+            await asyncio.wait_for(gateway.access.refresh_rotations(), _TOKENS_TIMEOUT_SECONDS)
         await _prepare_for_forecasts(gateway)
         tls_context = context.create_https_context()
         await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(gateway.arrival_clock.monitor_stalls())
             tasks.create_task(gateway.catalog.follow_grids())
             tasks.create_task(gateway.catalog.follow_studies())
             tasks.create_task(gateway.parsers.monitor_launcher())

@@ -23,6 +23,7 @@ from tdopf.service.import_process import StoredModel
 from tdopf.service.limits import iterate_body
 from tdopf.service.state import Gateway
 from tdopf.service.views import describe_grid
+from tdopf.service.write_fence import record_write
 
 # Progress is repeated at this interval, so that a client can tell a slow import from a gateway that has stopped.
 _HEARTBEAT_SECONDS = 1.0
@@ -120,6 +121,7 @@ async def _read_event(process: asyncio.subprocess.Process) -> import_process.Eve
 
 
 async def _register_model(gateway: Gateway, model: StoredModel) -> GridImport:
+    await record_write(gateway.context.etcd)
     record = await gateway.catalog.register_model(model.manifest)
     study_counts = await gateway.catalog.studies.count_studies([record.name])
     return GridImport(describe_grid(record, study_counts), model.imported_feeder_count, model.warnings)

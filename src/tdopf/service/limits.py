@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from tdopf.formats.grid.bundle import MAX_BUNDLE_BYTES
+from tdopf.service.access import reauthorize_request
 from tdopf.service.errors import HttpError
 
 _BURST_SECONDS = 10.0
@@ -85,6 +86,7 @@ async def iterate_body(request: web.Request, setting_name: str, max_bytes: int) 
                 f"the body paused for {_BODY_IDLE_TIMEOUT_SECONDS:g} s, or is that far behind a rate of "
                 f"{_MIN_BODY_BYTES_PER_SECOND} bytes per second",
             ) from error
+        await reauthorize_request()
         if not chunk:
             return
         size += len(chunk)

@@ -1,11 +1,16 @@
 """JSON and file responses."""
 
+import asyncio
+
 import msgspec
 from aiohttp import web
 
 from tdopf.api.types import JSON_MEDIA_TYPE
+from tdopf.service.access import reauthorize_request
+from tdopf.service.errors import HttpError
 
 _CHUNK_BYTES = 1 << 19
+_WRITE_TIMEOUT_SECONDS = 30.0
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
@@ -13,11 +18,27 @@ def create_json_response(value: object, status: int = 200) -> web.Response:
 
 
 async def send_file(request: web.Request, data: bytes, media_type: str) -> web.StreamResponse:
-    """Send ``data`` in chunks, so that the event loop never copies or encrypts a large file at once."""
     response = web.StreamResponse(headers={"Content-Type": media_type})
     response.content_length = len(data)
-    await response.prepare(request)
-    view = memoryview(data)
-    for start in range(0, len(view), _CHUNK_BYTES):
-        await response.write(view[start : start + _CHUNK_BYTES])
+    await write_body(request, response, data)
     return response
+
+
+async def write_body(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
+    """Send the headers if necessary, then ``data``. A client that stops reading, or loses its token, is disconnected.
+
+    Chunks keep the event loop from copying or encrypting a large file at once.
+    """
+    view = memoryview(data)
+    try:
+        for start in range(0, len(view) or 1, _CHUNK_BYTES):
+            await reauthorize_request(needs_new_evidence=not response.prepared)
+            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
+                await response.prepare(request)
+                await response.write(view[start : start + _CHUNK_BYTES])
+    except (TimeoutError, HttpError) as error:
+        if response.prepared and request.transport:
+            request.transport.abort()
+        if isinstance(error, HttpError):
+            raise
+        raise HttpError(408, f"the client read under {_CHUNK_BYTES} bytes in {_WRITE_TIMEOUT_SECONDS:g} s") from error

@@ -16,9 +16,12 @@ from aiohttp import web
 
 from tdopf.model.errors import InputError
 from tdopf.service.access import Access
+from tdopf.service.limits import iterate_body
 
 Handler = Callable[..., Awaitable[Any]]
 HandlerT = TypeVar("HandlerT", bound=Handler)
+
+_MAX_JSON_BODY_BYTES = 1 << 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,8 +68,9 @@ class Route:
                 except msgspec.ValidationError as error:
                     raise InputError(f"parameter {parameter.name}={text!r} is invalid: {error}") from error
         if "body" in self.annotations:
+            body = b"".join([chunk async for chunk in iterate_body(request, "the limit of JSON", _MAX_JSON_BODY_BYTES)])
             try:
-                arguments["body"] = msgspec.json.decode(await request.read(), type=self.annotations["body"])
+                arguments["body"] = msgspec.json.decode(body, type=self.annotations["body"])
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise InputError(f"request body is invalid: {error}") from error
         return arguments

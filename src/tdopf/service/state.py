@@ -18,8 +18,8 @@ from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.model.forecast_time import format_case_id, parse_revision
-from tdopf.service.access import AccessControl
-from tdopf.service.admission import AdmissionControl
+from tdopf.service.access import Access, AccessControl
+from tdopf.service.admission import REQUEST_ACCESS, AdmissionControl
 from tdopf.service.derived_files import DerivedFileCache
 from tdopf.service.health import HealthProbe
 from tdopf.service.inputs import InputCache
@@ -28,6 +28,7 @@ from tdopf.service.long_poll import LongPolls
 from tdopf.service.metrics import RequestMetrics
 from tdopf.service.result_reader import ResultReader
 from tdopf.service.table_writer import BackgroundTableWriter
+from tdopf.service.write_fence import ArrivalClock
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -52,6 +53,7 @@ class Gateway:
         self.health = HealthProbe(context, self.catalog)
         self.upload_directory = context.data_directory / "uploads"
         self.access = AccessControl(context)
+        self.arrival_clock = ArrivalClock(self.access)
         self.admission = AdmissionControl(self.settings)
         self.buffered_bytes = partition_resource(partial(Quota, "max_buffered_bytes", self.settings.max_buffered_bytes))
         self._validations = partition_resource(partial(Quota, "tables in validation", _MAX_VALIDATIONS))
@@ -71,6 +73,7 @@ class Gateway:
         self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
         self.comparisons = Quota("concurrent comparisons", _MAX_COMPARISONS)
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
+        self._csv_downloads = {level: Quota("CSV downloads of the token", _MAX_PENDING_VIEWS) for level in Access}
         self._view_executor = ThreadPoolExecutor(_VIEW_THREAD_COUNT)
 
     @contextmanager
@@ -80,13 +83,16 @@ class Gateway:
 
     async def compute_view(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """Run a reader's computation off the event loop, in a queue that submissions never wait in."""
-        with self.reserve_view() as run_function:
-            return await run_function(function, *arguments)
+        with self._pending_views.reserve():
+            return await asyncio.get_running_loop().run_in_executor(self._view_executor, function, *arguments)
 
     @contextmanager
-    def reserve_view(self) -> Iterator[Callable[..., Awaitable[Any]]]:
-        """Yield a function like ``compute_view`` that is never refused, for one computation at a time."""
-        with self._pending_views.reserve():
+    def reserve_csv_download(self) -> Iterator[Callable[..., Awaitable[Any]]]:
+        """Yield a function like ``compute_view`` that is never refused, for one computation at a time.
+
+        A download lasts as long as its client takes to read it, so each token has its own quota.
+        """
+        with self._csv_downloads[REQUEST_ACCESS.get()].reserve():
             yield partial(asyncio.get_running_loop().run_in_executor, self._view_executor)
 
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:

@@ -17,8 +17,9 @@ def test_restoration_with_the_saved_secrets_keeps_a_token_revoked(tmp_path):
         run_tdopf("cluster", "backup", *arguments)
 
         # As in a new cluster with the same tokens.json.
-        cluster.stop_node("gateway-0")
-        cluster.erase_disk("gateway-0")
+        for name in ("gateway-0", "gateway-1"):
+            cluster.stop_node(name)
+            cluster.erase_disk(name)
         cluster.run(lambda context: context.etcd.transact([], [Delete(keys.TOKENS, get_prefix_end(keys.TOKENS))]))
         cluster.start_node("gateway-0")
         assert read_status(cluster.tokens.read) == 200

@@ -1,19 +1,12 @@
-"""Cancelled requests. A paused or isolated gateway can hold a write that its client has since completed elsewhere.
+"""Cancelled requests. A gateway or the network can hold a write that its client has since completed elsewhere.
 
-Applying it late would undo the writes that followed it. See journal/fault-audit.md.
+Every etcd write of a request requires that its key is absent; see ``service/write_fence.py``.
 """
 
-from contextlib import AbstractContextManager
-
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.etcd.client import EtcdClient, fence_writes
+from tdopf.cluster.etcd.client import EtcdClient
 
 _RETENTION_SECONDS = 7 * 86400
-
-
-def enter_request(request_id: str | None) -> AbstractContextManager[None]:
-    """Make every etcd write in the context fail once ``request_id`` is cancelled. None cannot be cancelled."""
-    return fence_writes(keys.CANCELLED_REQUESTS + request_id if request_id else None)
 
 
 async def cancel_request(etcd: EtcdClient, request_id: str) -> None:

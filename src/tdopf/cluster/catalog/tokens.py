@@ -1,18 +1,21 @@
-"""Rotated tokens. A rotation overrides one token of ``tokens.json`` for as long as that file keeps the token."""
+"""The token of each scope. Its record in etcd is the authority: ``tokens.json`` counts only with an unknown token."""
 
 import asyncio
 import hashlib
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
-from msgspec import Struct, json
-from msgspec.structs import asdict
+from msgspec import DecodeError, Raw, Struct, json
+from msgspec.structs import asdict, replace
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_prefix
+from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
+from tdopf.cluster.catalog.errors import DamagedRecordError
 from tdopf.cluster.config.directory import Tokens, generate_tokens
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, KeyValue, Put, get_prefix_end
+from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError, Get, KeyValue, get_prefix_end
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
 from tdopf.cluster.runtime.context import ClusterContext
 
@@ -25,6 +28,12 @@ class TokenRotation(Struct, frozen=True):
     file_token_digest: str
     token: str
     expiry_times: dict[str, float] = {}  # By the digest of each earlier token.
+    # Of every earlier token, and of each outdated token of a ``tokens.json``. Directory version 3 did not record them.
+    retired_digests: frozenset[str] = frozenset()
+
+    @property
+    def known_digests(self) -> frozenset[str]:
+        return self.retired_digests | {self.file_token_digest, compute_token_digest(self.token), *self.expiry_times}
 
 
 Rotations = dict[str, TokenRotation]  # By scope: a field name of ``Tokens``.
@@ -35,18 +44,57 @@ def compute_token_digest(token: str) -> str:
 
 
 def decode_rotations(items: Iterable[KeyValue]) -> Rotations:
-    return {item.key.removeprefix(keys.TOKENS): json.decode(item.value, type=TokenRotation) for item in items}
+    """Raise ``EtcdUnavailableError`` for a damaged record, of which another member may have an intact copy."""
+    rotations = {}
+    for item in items:
+        try:
+            if is_damaged(item):
+                raise DecodeError("its checksum is wrong")
+            rotations[item.key.removeprefix(keys.TOKENS)] = json.decode(item.value, type=TokenRotation)
+        except (DecodeError, UnicodeDecodeError) as error:
+            raise EtcdUnavailableError(f"the record {item.key} in etcd is damaged: {error}") from error
+    return rotations
+
+
+def encode_rotation_file(rotations: Rotations) -> bytes:
+    return json.encode(
+        {scope: Raw(create_record_put(keys.TOKENS + scope, each).value) for scope, each in rotations.items()}
+    )
+
+
+def decode_rotation_file(data: bytes) -> Rotations:
+    """Raise ``EtcdUnavailableError`` if this copy of the records is damaged."""
+    try:
+        records = json.decode(data, type=dict[str, Raw])
+    except (DecodeError, UnicodeDecodeError) as error:
+        raise EtcdUnavailableError(f"the copy of the token rotations is damaged: {error}") from error
+    return decode_rotations(KeyValue(keys.TOKENS + scope, bytes(value), 0, 0, 0, 0) for scope, value in records.items())
 
 
 def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation]) -> Rotations:
-    """Return the state of every scope."""
+    """Return the state of every scope. A file token that its record has never known is an edit, and replaces it."""
     resolved = {}
     for scope, token in asdict(file_tokens).items():
         digest, rotation = compute_token_digest(token), rotations.get(scope)
-        if rotation is None or rotation.file_token_digest != digest:
-            rotation = TokenRotation(rotation.generation if rotation else 0, digest, token)
+        if rotation is None:
+            rotation = TokenRotation(0, digest, token)
+        elif digest not in rotation.known_digests:
+            rotation = TokenRotation(rotation.generation + 1, digest, token, retired_digests=rotation.known_digests)
         resolved[scope] = rotation
     return resolved
+
+
+def retire_digests(rotation: TokenRotation, digests: Iterable[str]) -> TokenRotation:
+    """Return ``rotation`` such that no ``tokens.json`` with one of ``digests`` counts as an edit."""
+    return replace(rotation, retired_digests=rotation.retired_digests | (set(digests) - rotation.known_digests))
+
+
+async def write_rotation(etcd: EtcdClient, scope: str, rotation: TokenRotation, mod_revision: int) -> bool:
+    """Write the record of ``scope`` if it is still at ``mod_revision`` (0: absent)."""
+    key = keys.TOKENS + scope
+    return (
+        await etcd.transact([Compare.mod_revision(key, mod_revision)], [create_record_put(key, rotation)])
+    ).succeeded
 
 
 def rotate_token(current: TokenRotation, token: str, overlap_seconds: float, now: float) -> TokenRotation:
@@ -55,7 +103,7 @@ def rotate_token(current: TokenRotation, token: str, overlap_seconds: float, now
     earlier.pop(compute_token_digest(token), None)
     expiry_times = {digest: min(time, now + overlap_seconds) for digest, time in earlier.items()}
     unexpired = {digest: time for digest, time in expiry_times.items() if time > now}
-    return TokenRotation(current.generation + 1, current.file_token_digest, token, unexpired)
+    return TokenRotation(current.generation + 1, current.file_token_digest, token, unexpired, current.known_digests)
 
 
 async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
@@ -71,34 +119,53 @@ async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
         for member in context.config.get_nodes(Role.ETCD)
     ]
     replies = await asyncio.gather(*calls, return_exceptions=True)
-    return [decode_rotations(reply[0]) for reply in replies if not isinstance(reply, BaseException)]
+    replicas = []
+    for reply in replies:
+        if not isinstance(reply, BaseException):
+            with suppress(EtcdUnavailableError):
+                replicas.append(decode_rotations(reply[0]))
+    return replicas
 
 
 async def read_current_tokens(context: ClusterContext) -> Tokens:
     """Return the tokens in effect or, while etcd is unavailable, those of ``tokens.json``."""
     rotations: Rotations = {}
-    with suppress(EtcdError):
-        rotations = decode_rotations((await context.etcd.get_prefix(keys.TOKENS, timeout=_READ_TIMEOUT_SECONDS)).items)
+    with suppress(EtcdError, DamagedRecordError):
+        rotations = decode_rotations(
+            await read_checked_prefix(context.etcd, keys.TOKENS, timeout=_READ_TIMEOUT_SECONDS)
+        )
     return Tokens(**{scope: state.token for scope, state in resolve_rotations(context.tokens, rotations).items()})
 
 
 async def read_revocations(etcd: EtcdClient) -> dict[str, float]:
-    """Return when each replaced token of ``tokens.json`` expires, by its digest. This reveals no token."""
-    rotations = decode_rotations((await etcd.get_prefix(keys.TOKENS)).items)
+    """Return when each replaced token expires, by its digest. This reveals no token."""
+    rotations = decode_rotations(await read_checked_prefix(etcd, keys.TOKENS))
     return {
-        rotation.file_token_digest: rotation.expiry_times.get(rotation.file_token_digest, 0.0)
+        digest: rotation.expiry_times.get(digest, 0.0)
         for rotation in rotations.values()
-        if compute_token_digest(rotation.token) != rotation.file_token_digest
+        for digest in rotation.known_digests - {compute_token_digest(rotation.token)}
     }
 
 
 async def apply_revocations(context: ClusterContext, revocations: Mapping[str, float]) -> tuple[str, ...]:
-    """Replace each token of ``tokens.json`` that ``revocations`` lists, unless it is rotated; return their scopes."""
-    scopes = []
+    """Replace each token in effect that ``revocations`` lists with a random one; return their scopes.
+
+    A token that a rotation in this cluster has reinstated stays.
+    """
+    scopes = set()
     for scope, new_token in asdict(generate_tokens()).items():
-        if (digest := compute_token_digest(getattr(context.tokens, scope))) in revocations:
-            rotation = TokenRotation(1, digest, new_token, {digest: revocations[digest]})
-            key = keys.TOKENS + scope
-            await context.etcd.transact([Compare.create_revision(key, 0)], [Put(key, json.encode(rotation))])
-            scopes.append(scope)
-    return tuple(scopes)
+        while revocations:
+            item = await read_checked_key(context.etcd, keys.TOKENS + scope)
+            current = (decode_rotations([item]) if item else resolve_rotations(context.tokens, {}))[scope]
+            rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
+            if digest in revocations and digest not in current.retired_digests:
+                expiry_times = {digest: revocations[digest]}
+                rotation = TokenRotation(
+                    current.generation + 1, current.file_token_digest, new_token, expiry_times, rotation.known_digests
+                )
+                scopes.add(scope)
+            if rotation == current or await write_rotation(
+                context.etcd, scope, rotation, item.mod_revision if item else 0
+            ):
+                break
+    return tuple(scope for scope in Tokens.__struct_fields__ if scope in scopes)

@@ -25,7 +25,7 @@ class EtcdOverloadedError(EtcdUnavailableError):
 
 
 class WriteCancelledError(Exception):
-    """The key of ``fence_writes`` exists. Unlike after an ``EtcdError``, a retry cannot succeed."""
+    """The request that makes the write was cancelled. Unlike after an ``EtcdError``, a retry cannot succeed."""
 
 
 def encode_bytes(value: str | bytes) -> str:

@@ -37,7 +37,7 @@ from tdopf.formats.result.violations import encode_violations
 from tdopf.local import export
 from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
-from tdopf.service.responses import create_json_response, send_file
+from tdopf.service.responses import create_json_response, send_file, write_body
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
 from tdopf.service.views import convert_record, describe_case
@@ -208,10 +208,9 @@ async def _send_csv(gateway: Gateway, request: web.Request, table: bytes) -> web
     """Convert one batch of rows at a time, so that memory is bounded and other readers' views run in between."""
     chunks, response = encode_csv_chunks(table), web.StreamResponse()
     response.content_type, response.charset = CSV_MEDIA_TYPE, "utf-8"
-    with gateway.reserve_view() as compute_view:  # No refusal is possible once the response has begun.
+    with gateway.reserve_csv_download() as compute_view:  # No refusal is possible once the response has begun.
         while chunk := await compute_view(partial(next, chunks, b"")):
-            await response.prepare(request)
-            await response.write(chunk)
+            await write_body(request, response, chunk)
     return response
 
 

@@ -1,0 +1,36 @@
+# A late write undid a later one, unless its client cancelled it
+
+Found by the second fault audit, which fixed it only for clients that cancel. With plain HTTP, a resumed gateway still deleted
+a grid that had been added again, restored a retention period or a revoked token, and gave a forecast to a grid's successor.
+A handler read the present state, so its compare-and-swap could not tell that the request was older than that state.
+
+## Fix
+
+`service/write_fence.py` adds conditions to every etcd write of a request.
+
+- Each write stores its attempt's ID under a hash of its path and of its grid. It requires that the keys of conflicting writes
+  are no newer than a revision from within 0.3 s of its arrival. Slow uploads are therefore unaffected, unless they conflict.
+- A submission conflicts with the deletion of its grid and the withdrawal of its path. Any other write conflicts with every
+  write of its path, also one that changed nothing. A grid's deletion conflicts with every write to that grid.
+- After a stall of the event loop, the requests in the sockets count as having arrived when the stall began.
+- A write is refused if etcd first answers over 5 s after its arrival, or if its connection has closed by then. The latter
+  covers a partition that delivers a request together with its close.
+
+| Option | Why not |
+|---|---|
+| Refuse every write in progress after any gap in etcd's answers | Each etcd election would fail all uploads and imports |
+| One key for all writes of a grid | A batch's upload would refuse every slow forecast |
+| The kernel's time of the last received segment | A large upload continues after the pause, and a paused virtual machine has none |
+
+## What no server can detect
+
+A proxy that holds a request and then delivers it on an open connection presents the same bytes as a client that sends it
+then. So does the network, for a suspended virtual machine whose client still waits. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
+code until its host is upgraded: that of 2ed56e9 ignores cancellations, and neither it nor 09ab128 has these conditions.
+
+## Costs
+
+One more etcd read for each write, and one more commit for each that is no submission. A slow write that overlaps a conflicting
+one gets 503. At most 3,072 small keys remain in etcd.
+
+Tests: `tests/service/test_delayed_requests.py`.

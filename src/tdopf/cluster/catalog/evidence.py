@@ -1,0 +1,45 @@
+"""Counters on the storage nodes, which show without an etcd quorum that a copy of a record is current.
+
+A counter is stored as the incarnation in the marks of a name that no grid can have. Their value is 0, so earlier
+releases ignore them.
+"""
+
+import asyncio
+
+from tdopf.cluster.catalog.marks import Mark, merge_stored_marks
+from tdopf.cluster.catalog.records import GridId
+from tdopf.cluster.config.schema import NodeConfig, compute_majority
+from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, READ_MARKS, StorageUnavailableError, merge_marks
+from tdopf.cluster.transport.tasks import AttemptsFailedError, BackgroundTasks, gather_quorum
+
+
+def format_token_counter(scope: str) -> str:
+    """Return the name of the counter that holds the newest generation of a token scope."""
+    return f"#token:{scope}"
+
+
+def format_policy_counter(grid: GridId) -> str:
+    """Return the name of the counter that holds an etcd revision with the current retention periods of ``grid``."""
+    return f"#policy:{grid.name}:{grid.incarnation}"
+
+
+async def advance_counter(blobs: BlobClient, name: str, value: int) -> None:
+    await blobs.advance_mark(Mark(value).format_stored_name(name), 0)
+
+
+async def read_current_marks(context: ClusterContext) -> dict[str, Mark]:
+    """Return the marks of a majority of every group. A write needs only one group's majority, which may be any."""
+    tasks = BackgroundTasks()
+
+    async def read_group(nodes: list[NodeConfig]) -> dict[str, int]:
+        calls = [context.rpc.call(node.address, READ_MARKS, None, timeout=QUERY_TIMEOUT_SECONDS) for node in nodes]
+        replies = [tasks.start(call, log_failure=False) for call in calls]
+        return merge_marks(*await gather_quorum(replies, compute_majority(len(nodes))))
+
+    try:
+        groups = await asyncio.gather(*(read_group(list(nodes)) for nodes in context.config.storage_groups.values()))
+    except AttemptsFailedError as error:
+        raise StorageUnavailableError(f"a storage group has no reachable majority: {error}") from error
+    return merge_stored_marks({}, merge_marks(*groups))
