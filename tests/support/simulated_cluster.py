@@ -40,6 +40,7 @@ from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.cluster.transport.versions import BUILD_ID
 from tdopf.cluster.worker import replicas, session
 from tdopf.cluster.worker.node import Worker
+from tdopf.cluster.worker.scheduler import Scheduler
 from tdopf.formats.codec import decode_value
 from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
@@ -125,6 +126,7 @@ def replace_numerics(monkeypatch):
         return asyncio.get_running_loop().time()
 
     monkeypatch.setattr(session, "time", SimpleNamespace(thread_time=get_time, process_time=get_time))
+    monkeypatch.setattr(Scheduler, "sum_less_urgent_cpu_seconds", lambda *_: 0.0)  # It reads real clocks.
     monkeypatch.setattr(replicas, "decode_feeder", lambda data: SimpleNamespace(name=data.decode(), conditions=None))
     monkeypatch.setattr(replicas, "encode_feeder", lambda feeder: feeder.name.encode())
     monkeypatch.setattr(lifecycle, "FeederSolver", HashingSolver)
@@ -320,7 +322,7 @@ class SimulatedLeader:
                 if before_confirmation:
                     await before_confirmation()
                 stored = await pool.confirm_storage(task, np.ones(len(replies)), batches)
-            self.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), 100.0)
+            self.membership.record_slow_workers(GRID_ID, pool.attempts[-1].find_slow_workers(), 100.0)
             self.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
             monitor.cancel()
@@ -423,7 +425,8 @@ class SimulatedStudy(SimulatedLeader):
     async def _route_attempt(self):
         grid = self._get_grid()
         tag = CaseTag("grid", 1, self.case_id, self.epoch, next(self.attempt_numbers), WorkClass.STUDY)
-        directory = await self.router.read_directory(grid, may_reuse=False)
-        if StudyName("grid", self.case_id).batch_id:
+        is_batch = bool(StudyName("grid", self.case_id).batch_id)
+        directory = await self.router.read_directory(grid, may_reuse=False, is_cold=is_batch)
+        if is_batch:
             directory = await self.router.route_batch_study(grid, self.batch, self.cluster.model.blobs, directory)
         return tag, directory

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from benchmarks.alternatives.checkpoint_standbys import CHECKPOINT_SWITCH, install_checkpoints
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkersUnavailableError
 from tdopf.cluster.coordinator.settings import StandbyMode
+from tdopf.cluster.protocol import work
 from tdopf.cluster.protocol.replication import ASSIGN_FEEDERS, Assignment, GridVersion
 from tdopf.cluster.protocol.work import FeederComputationError
 from tdopf.cluster.transport.method import RemoteError
@@ -426,7 +427,9 @@ def test_random_faults_of_relays_and_workers_never_give_the_master_a_wrong_row(s
 
 @pytest.fixture
 def skip_replayed_steps(monkeypatch):
+    """Also disable the workers' own detection of the diverged state, so that only the simulation can detect it."""
     replay_steps = session.Session._replay_steps
+    monkeypatch.setattr(work, "_CHECKSUM_WEIGHTS", np.zeros_like(work._CHECKSUM_WEIGHTS))
 
     def replay_first_and_last_step(self, request, steps, priority):
         return replay_steps(self, request, [steps[0], steps[-1]], priority)

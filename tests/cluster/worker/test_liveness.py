@@ -2,8 +2,11 @@
 
 import threading
 
+import numpy as np
 import pytest
 
+from tdopf.cluster.protocol.tags import CaseTag, RoundTag
+from tdopf.cluster.protocol.work import EXECUTE_WORK, GET_ROUND_CPU_SECONDS, Prepare, WorkRequest
 from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.worker import liveness
 from tdopf.cluster.worker.liveness import HangDetector, RunningItem
@@ -85,3 +88,19 @@ async def test_urgent_job_waits_for_one_item_and_a_cancelled_job_does_not_run(is
     is_released.set()
     assert await study == ["study 1", "study 2"]
     assert order == ["study 1", "handover", "forecast", "study 2"]
+
+
+@pytest.mark.parametrize(("priority", "is_reported"), [(Priority.FORECAST, True), (Priority.STUDY, False)])
+async def test_forecast_reports_no_cpu_time_of_a_study(is_released, priority, is_reported):
+    def compute_until_released(_):
+        while not is_released.is_set():
+            pass
+
+    worker, tag = Worker(None, None), RoundTag(CaseTag("grid", 1, "case", 1, 1), 1, 0.0, 0.0, "")
+    handlers, no_feeders = worker.get_handlers(), np.empty(0, np.int32)
+    await handlers[EXECUTE_WORK](WorkRequest(tag, Prepare(), no_feeders, np.empty((0, 0)), None, False))
+    job = worker._scheduler.map_items(priority, compute_until_released, [0])
+    await wait_until_async(lambda: (item := worker._scheduler.get_running_item()) and item.cpu_seconds > 0.5)
+    assert (handlers[GET_ROUND_CPU_SECONDS](tag) > 0.4) == is_reported
+    is_released.set()
+    await job

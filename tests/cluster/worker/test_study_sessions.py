@@ -67,16 +67,15 @@ async def test_study_survives_a_publication_and_the_loss_of_a_worker(pause_secon
 
 
 @pytest.mark.parametrize("publication_count", [1, 3])
-@pytest.mark.parametrize("case_id", ["study-1", "study-b.0"])
 @simulate
-async def test_study_keeps_its_warm_starts_through_publications_between_routing_and_setup(case_id, publication_count):
+async def test_study_keeps_its_warm_starts_through_publications_between_routing_and_setup(publication_count):
     cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=64)
-    study = SimulatedStudy(leader, case_id, 10)
+    study = SimulatedStudy(leader, "study-1", 10)
     route = await study._route_attempt()
     for _ in range(publication_count):
         await leader.solve_case(1)
         await leader.wait_until_settled()
-        await study._route_attempt()  # This replaces the borrowed warm starts too.
+        await study._route_attempt()
     with patch.object(study, "_route_attempt", return_value=route):
         outcome = await study.solve_case(1)
     assert len(outcome.attempts) == 1 and (outcome.origins == first.states).all()
@@ -85,7 +84,9 @@ async def test_study_keeps_its_warm_starts_through_publications_between_routing_
     await asyncio.sleep(RETENTION_SECONDS)
     stores = [node.worker._grids[GRID_ID].study_replicas for node in cluster.workers.values()]
     solve_id = first.attempts[0].tag.solve_id
-    assert not any(store.has_warm_start(key, solve_id) for store in stores for key in cluster.model.blobs)
+    assert not any(
+        store._pinned.find_warm_start(key, solve_id) is not None for store in stores for key in cluster.model.blobs
+    )
 
 
 @simulate
@@ -103,7 +104,7 @@ async def test_later_claim_fences_the_earlier_one_and_an_abandoned_session_expir
 
 
 @simulate
-async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publications_and_expire():
+async def test_batch_runs_on_its_hosts_group_with_copies_that_expire():
     cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=128)
     placement = dict(leader.placement)
 
@@ -120,14 +121,14 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
     with patch.object(cluster.blobs, "get_many", side_effect=AssertionError("read from a storage node")):
         outcomes = [await solve_study(index, host) for index, host in enumerate(("host-0", "host-1", "host-3"))]
     assert list(map(list_hosts, outcomes)) == [{"host-0", "host-1"}] * 2 + [{"host-2", "host-3"}]
-    assert all((outcome.origins == first.states).all() for outcome in outcomes)
+    assert not any(outcome.origins.any() for outcome in outcomes)
     assert 128 < count_copies() <= 256
     second = await leader.solve_case()
     await leader.wait_until_settled()
     assert (second.origins == first.states).all() and leader.placement == placement
 
     disturbed = await solve_study(3, "host-0", run_at_round(2, partial(cluster.kill_worker, "worker-0")))
-    assert len(disturbed.attempts) == 1 and (disturbed.origins == second.states).all()
+    assert len(disturbed.attempts) == 1 and not disturbed.origins.any()
     assert set((await solve_study(4, "host-0")).attempts[0].home_batches) & {"worker-0", "worker-4"} == {"worker-4"}
     await asyncio.sleep(RETENTION_SECONDS)
     assert count_copies() == 0
@@ -135,7 +136,7 @@ async def test_batch_runs_on_its_hosts_group_with_copies_that_follow_publication
 
 @simulate
 async def test_study_replaces_a_loaded_host_by_one_of_another_group_without_further_copies():
-    cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=128)
+    cluster, leader, _ = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=128)
     study = SimulatedStudy(leader, "study-b.0", 10, "host-0")
     await study.prefetch_copies()
     for name, node in cluster.workers.items():
@@ -145,7 +146,7 @@ async def test_study_replaces_a_loaded_host_by_one_of_another_group_without_furt
         outcome = await study.solve_case(1)
     (attempt,) = outcome.attempts
     assert {cluster.config.get_node(worker).host for worker in attempt.home_batches} == {"host-0", "host-3"}
-    assert len(attempt.home_batches) == 32 and (outcome.origins == first.states).all()
+    assert len(attempt.home_batches) == 32 and not outcome.origins.any()
 
 
 @simulate

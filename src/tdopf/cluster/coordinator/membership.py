@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 from weakref import WeakSet
 
+from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.coordinator.replication.capacities import compute_slowdowns, update_capacities
 from tdopf.cluster.runtime.context import ClusterContext
@@ -61,11 +62,12 @@ class Membership:
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._members: dict[str, _Member] = {}
-        self._slow_solve_counts: Counter[str] = Counter()
+        self._slow_solve_counts: dict[GridId, dict[str, int]] = {}  # The consecutive slow solves of each worker.
         self._failed_assignment_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
         self.workers: dict[str, NodeConfig] = {}  # Every configured worker, reachable or not.
         self.reachable_workers: set[str] = set()  # A worker or relay of another build counts as unreachable.
+        self.workers_without_storage: set[str] = set()  # By their last heartbeat, or an error after it.
         self.reachable_relays: dict[str, str] = {}  # The relay of each failure domain.
         self.domain_capacities: dict[str, float] = {}  # Of the failure domains that are slower than the others.
         self.changed_at = self._loop.time()
@@ -178,10 +180,11 @@ class Membership:
     def get_demoted_workers(self) -> set[str]:
         return {name for name, until in self._demoted_until.items() if until > self._loop.time()}
 
-    def record_slow_workers(self, slow_workers: set[str], demotion_seconds: float) -> None:
-        """Record the workers that fell behind in one solve, and demote those that have done so repeatedly."""
-        self._slow_solve_counts = Counter({name: self._slow_solve_counts[name] + 1 for name in slow_workers})
-        for name, count in self._slow_solve_counts.items():
+    def record_slow_workers(self, grid: GridId, slow_workers: set[str], demotion_seconds: float) -> None:
+        """Record the workers that fell behind in one solve of ``grid``, and demote those that do so repeatedly."""
+        previous_counts = self._slow_solve_counts.get(grid, {})
+        self._slow_solve_counts[grid] = {name: previous_counts.get(name, 0) + 1 for name in slow_workers}
+        for name, count in self._slow_solve_counts[grid].items():
             if count >= _SLOW_SOLVES_BEFORE_DEMOTION:
                 self._demote_worker(name, "slow", demotion_seconds, _MAX_SLOW_FRACTION)
 
@@ -235,6 +238,9 @@ class Membership:
                 member.build = status.build
                 if member.build == BUILD_ID:
                     self._mark_reachable(member, status.details.get("incarnation"))
+                    self.workers_without_storage.discard(member.node.name)
+                    if status.details.get("lacks_storage"):
+                        self.workers_without_storage.add(member.node.name)
                 else:
                     self._mark_unreachable(member, f"it runs build {member.build}, not {BUILD_ID}")
             except RpcError as error:

@@ -68,7 +68,8 @@ ASSIGN_FEEDERS = Method(qualify_with_build("worker.assign_feeders"), Assignment,
 LIST_GRIDS = Method(qualify_with_build("worker.list_grids"), NoneType, list[HeldGrid])
 # Drops all state of the grid, unless the worker has seen another epoch since its reply to LIST_GRIDS.
 UNLOAD_GRID = Method(qualify_with_build("worker.unload_grid"), HeldGrid, NoneType)
-# Adds copies for a batch, which expire. The request's epoch and sequence number are ignored.
+# Adds copies of models for a batch, from ``warm_sources``. They expire.
+# The request's epoch and sequence number are ignored.
 BORROW_FEEDERS = Method(qualify_with_build("worker.borrow_feeders"), Assignment, Inventory)
 # The count of a worker's open studies, queued jobs and unanswered BORROW_FEEDERS.
 GET_STUDY_LOAD = Method(qualify_with_build("worker.get_study_load"), NoneType, int)

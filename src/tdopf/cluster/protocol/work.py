@@ -2,22 +2,27 @@
 
 from types import NoneType
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.method import Method, RefusedError
 from tdopf.cluster.transport.versions import qualify_with_build
-from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
 from tdopf.model.violations import ViolatedLimits
 from tdopf.results.pipeline import FeederResult
 from tdopf.solver.interface import FeederCommand
+from tdopf.solver.protocol import Reply
 
 # Hedging and heartbeats bound the wait for a worker; this timeout only ends a call that they have not.
 WORK_TIMEOUT_SECONDS = 600.0
+# Odd, so that a change of any one column changes a reply's checksum.
+_CHECKSUM_WEIGHTS = np.cumprod(np.full(len(Reply), 0x5851F42D4C957F2D, np.int64))
 
 
 class FencedError(RefusedError):
@@ -26,6 +31,10 @@ class FencedError(RefusedError):
 
 class MissingStateError(RefusedError):
     """The worker's feeder is not in the state that the request builds on."""
+
+
+class DivergedStateError(MissingStateError):
+    """The worker's feeder computed another reply than the one that the master accepted, as on another processor."""
 
 
 class FeederComputationError(Exception):
@@ -39,6 +48,11 @@ class WorkerResourceError(Exception):
 def wrap_feeder_error(feeder_name: str, error: Exception) -> Exception:
     error_type = WorkerResourceError if isinstance(error, MemoryError | OSError) else FeederComputationError
     return error_type(f"feeder {feeder_name}: {error!r}")
+
+
+def compute_reply_checksums(rows: FloatArray) -> IntegerArray:
+    """Return a checksum of the bits of each reply; the last axis of ``rows`` has the columns of ``Reply``."""
+    return rows.view(np.int64) @ _CHECKSUM_WEIGHTS
 
 
 class Prepare(Struct, frozen=True, tag=True):
@@ -105,6 +119,8 @@ class WorkRequest(Struct, frozen=True, array_like=True):
     state_round: int | None  # The last round that changed the feeders' state. None for a START, which needs no state.
     is_hedge: bool
     history: History | None = None  # None if this worker has been sent every earlier step of these feeders.
+    # Per feeder, the checksum of the reply that the master accepted in state_round. None if state_round is.
+    state_checksums: IntegerArray | None = None
 
 
 class FinalizedFeeders(Struct, frozen=True):
@@ -112,6 +128,13 @@ class FinalizedFeeders(Struct, frozen=True):
     node_parts: BlobRef | None  # The feeders' node parts, concatenated, once a majority has stored them.
     results: list[FeederResult]  # Empty, like cpu_seconds, if the reply to Finalize had them.
     cpu_seconds: list[float]  # The CPU time that each feeder took in the whole solve.
+
+
+def select_feeders(request: WorkRequest, positions: slice | IntegerArray) -> WorkRequest:
+    """Return ``request`` for the feeders at ``positions`` of its ``feeder_indices``. Its ``history`` is unchanged."""
+    checksums = None if request.state_checksums is None else request.state_checksums[positions]
+    indices, rows = request.feeder_indices[positions], request.rows[positions]
+    return replace(request, feeder_indices=indices, rows=rows, state_checksums=checksums)
 
 
 class WorkReply(Struct, frozen=True, array_like=True):

@@ -22,6 +22,7 @@ from tdopf.cluster.protocol.work import (
     RelayRequest,
     WorkReply,
     WorkRequest,
+    select_feeders,
 )
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.transport.client import RpcClient
@@ -35,8 +36,7 @@ def split_request(request: WorkRequest, feeder_counts: Sequence[int]) -> Iterato
             steps = [replace(step, rows=step.rows[start:end]) for step in history.steps]
             overrides = history.overrides.select_feeders(np.arange(start, end))
             history = History(history.settings, history.setups[start:end], overrides, steps)
-        indices, rows = request.feeder_indices[start:end], request.rows[start:end]
-        yield replace(request, feeder_indices=indices, rows=rows, history=history)
+        yield replace(select_feeders(request, slice(start, end)), history=history)
 
 
 def merge_replies(replies: Sequence[WorkReply], machine_seconds: float) -> WorkReply:

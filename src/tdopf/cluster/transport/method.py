@@ -33,6 +33,11 @@ class RemoteError(RpcError):
         self.message = message
 
 
+def is_remote_error(error: BaseException | None, *error_types: type[Exception]) -> bool:
+    """Return whether a peer's handler raised exactly one of ``error_types``."""
+    return isinstance(error, RemoteError) and error.error_type in [each.__name__ for each in error_types]
+
+
 @dataclass(frozen=True)
 class EncodedRequest(Generic[Request]):
     """The encoding of a request is ``head`` followed by ``tail``."""

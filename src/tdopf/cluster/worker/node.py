@@ -6,11 +6,11 @@ import math
 import os
 import sys
 import uuid
+from collections.abc import Awaitable
 from contextlib import suppress
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
 from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.config.schema import Role
@@ -32,9 +32,17 @@ from tdopf.cluster.protocol.replication import (
 )
 from tdopf.cluster.protocol.screening import SCREEN_OUTAGES
 from tdopf.cluster.protocol.tags import CaseTag
-from tdopf.cluster.protocol.work import END_ATTEMPT, EXECUTE_WORK, GET_ROUND_CPU_SECONDS, FencedError
+from tdopf.cluster.protocol.work import (
+    END_ATTEMPT,
+    EXECUTE_WORK,
+    GET_ROUND_CPU_SECONDS,
+    FencedError,
+    WorkReply,
+    WorkRequest,
+)
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK, BackgroundGate
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import RefusedError
@@ -57,6 +65,7 @@ _BASE_NICENESS = 10
 _WEIGHT_RATIO_PER_NICE_LEVEL = 1.25  # The Linux scheduler's ratio between adjacent nice levels.
 _GIL_SWITCH_SECONDS = 0.001  # Bounds the event loop's wait for the scheduler's thread; the default is 5 ms.
 _STUDY_MEMORY_FRACTION = 0.25
+_STORAGE_PROBE_SECONDS = 3.0
 
 
 class WorkerSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -88,6 +97,7 @@ class Worker:
         self._grids: dict[GridId, _GridState] = {}
         self._studies = StudySessions(self._create_study_session, study_memory_bytes)
         self._incarnation = uuid.uuid4().hex
+        self._storage_probe: asyncio.Task[None] | None = None  # Runs from a storage error until storage answers.
 
     def get_handlers(self) -> Handlers:
         return {
@@ -101,7 +111,7 @@ class Worker:
             FETCH_MODELS: lambda request: self._get_grid(request[0]).replicas.export_models(request[1]),
             FETCH_WARM_STARTS: self._export_warm_starts,
             PAUSE_BACKGROUND_WORK: self._gate.pause_work,
-            EXECUTE_WORK: lambda request: self._enter_session(request.tag.case).execute_work(request),
+            EXECUTE_WORK: self._execute_work,
             GET_ROUND_CPU_SECONDS: lambda tag: self._enter_session(tag.case).get_cpu_seconds(tag.round_number),
             SCREEN_OUTAGES: ScreeningHandler(self._blobs, self._scheduler, self._gate).screen_outages,
             END_ATTEMPT: self._end_session,
@@ -112,7 +122,25 @@ class Worker:
         if hang := self._hang_detector.find_hang(self._scheduler.get_running_item(), asyncio.get_running_loop().time()):
             raise RefusedError(hang)
         feeder_count = sum(len(grid.replicas.assigned) for grid in self._grids.values())
-        return {"incarnation": self._incarnation, "feeder_count": feeder_count}
+        lacks_storage = bool(self._storage_probe and not self._storage_probe.done())
+        return {"incarnation": self._incarnation, "feeder_count": feeder_count, "lacks_storage": lacks_storage}
+
+    def _execute_work(self, request: WorkRequest) -> Awaitable[WorkReply]:
+        return self._observe_storage_errors(self._enter_session(request.tag.case).execute_work(request))
+
+    async def _observe_storage_errors(self, work: Awaitable[WorkReply]) -> WorkReply:
+        try:
+            return await work
+        except StorageUnavailableError:
+            if self._storage_probe is None or self._storage_probe.done():
+                self._storage_probe = asyncio.create_task(self._wait_for_storage())
+            raise
+
+    async def _wait_for_storage(self) -> None:
+        while True:
+            await asyncio.sleep(_STORAGE_PROBE_SECONDS)
+            with suppress(StorageUnavailableError):
+                return await self._blobs.check_writable()
 
     def _get_grid(self, grid_id: GridId) -> _GridState:
         if grid_id not in self._grids:
@@ -150,10 +178,7 @@ class Worker:
         return grid.study_replicas.pin_owned_inventory()
 
     async def _borrow_feeders(self, request: Assignment) -> Inventory:
-        grid = self._get_grid(request.version.grid_id)
-        return await grid.study_replicas.borrow_feeders(
-            replace(request, version=replace(request.version, epoch=grid.epoch))
-        )
+        return await self._get_grid(request.version.grid_id).study_replicas.borrow_feeders(request)
 
     def _get_study_load(self) -> int:
         borrow_count = sum(grid.study_replicas.pending_borrow_count for grid in self._grids.values())

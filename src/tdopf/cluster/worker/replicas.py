@@ -82,10 +82,6 @@ class ReplicaStore:
         assigned_models = {replica.model for replica in self.assigned.values()}
         self._models = {ref: model for ref, model in self._models.items() if ref in assigned_models}
 
-    def has_warm_start(self, key: str, warm_id: int) -> bool:
-        warm_start = self.warm_starts.adopted.get(key)
-        return warm_id == COLD_START or (warm_start is not None and warm_start.solve_id == warm_id)
-
     def get_warm_start(self, key: str, warm_id: int) -> FloatArray | None:
         """This runs on the scheduler's thread, while the event loop may replace the warm start."""
         if warm_id == COLD_START:

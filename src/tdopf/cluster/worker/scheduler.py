@@ -67,6 +67,8 @@ class Scheduler:
         self._item_numbers = itertools.count()
         # The running item's number, its thread's CPU clock, and that clock's value when the item began.
         self._item_start: tuple[int, int, float] | None = None
+        # The CPU time of the ended runs by priority; and the running one's priority, CPU clock and initial reading.
+        self._cpu_usage: tuple[dict[Priority, float], tuple[Priority, int, float] | None] = ({}, None)
         self._batches_paused_until = 0.0
         self._pause_timer: asyncio.TimerHandle | None = None  # Set while it is what has scheduled _start_job.
 
@@ -84,6 +86,12 @@ class Scheduler:
             return None
         number, cpu_clock, start_seconds = item_start
         return RunningItem(number, time.clock_gettime(cpu_clock) - start_seconds)
+
+    def sum_less_urgent_cpu_seconds(self, priority: Priority) -> float:
+        """Return the CPU time so far of all items that are less urgent than ``priority``, with the running one."""
+        ended_seconds, running = self._cpu_usage
+        seconds = sum(value for other, value in ended_seconds.items() if other > priority)
+        return seconds + (time.clock_gettime(running[1]) - running[2] if running and running[0] > priority else 0.0)
 
     def map_items(
         self, priority: Priority, function: Callable[..., Result], *iterables: Iterable[Any]
@@ -114,6 +122,8 @@ class Scheduler:
     def _run_items(self, job: _Job) -> bool:
         """Compute until a more urgent job arrives, and return whether ``job`` is complete."""
         cpu_clock = time.pthread_getcpuclockid(threading.get_ident())
+        ended_seconds, start_seconds = self._cpu_usage[0], time.clock_gettime(cpu_clock)
+        self._cpu_usage = (ended_seconds, (job.priority, cpu_clock, start_seconds))
         try:
             while self._jobs[0] is job and not job.future.cancelled():
                 self._item_start = (next(self._item_numbers), cpu_clock, time.clock_gettime(cpu_clock))
@@ -122,6 +132,8 @@ class Scheduler:
             return True
         finally:
             self._item_start = None
+            seconds = ended_seconds.get(job.priority, 0.0) + time.clock_gettime(cpu_clock) - start_seconds
+            self._cpu_usage = (ended_seconds | {job.priority: seconds}, None)
         return False
 
     def _finish_run(self, job: _Job, run: asyncio.Future[bool]) -> None:

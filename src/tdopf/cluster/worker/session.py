@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import repeat
 from typing import TypeVar
 
 import numpy as np
@@ -15,6 +16,7 @@ from tdopf.cluster.protocol.tags import CaseTag, RoundTag
 from tdopf.cluster.protocol.work import (
     ConfirmStorage,
     DescribeViolations,
+    DivergedStateError,
     Exchange,
     FeederSetup,
     FencedError,
@@ -25,6 +27,8 @@ from tdopf.cluster.protocol.work import (
     Step,
     WorkReply,
     WorkRequest,
+    compute_reply_checksums,
+    select_feeders,
     wrap_feeder_error,
 )
 from tdopf.cluster.storage.client import BlobClient
@@ -114,7 +118,7 @@ class Session:
         if request.is_hedge:
             self._newest_hedged_round = max(self._newest_hedged_round, request.tag.round_number)
         elif request.tag.round_number > self._own_round_start[0]:
-            self._own_round_start = (request.tag.round_number, time.process_time())
+            self._own_round_start = (request.tag.round_number, self._read_cpu_clock())
         async with self._queues[priority]:
             if request.history:
                 await self._set_up_feeders(request, request.history, priority)
@@ -137,7 +141,12 @@ class Session:
 
     def get_cpu_seconds(self, round_number: int) -> float:
         own_round, started = self._own_round_start
-        return time.process_time() - started if round_number == own_round else 0.0
+        return self._read_cpu_clock() - started if round_number == own_round else 0.0
+
+    def _read_cpu_clock(self) -> float:
+        """Return the process's CPU time without that of less urgent work, for which a request must not wait."""
+        priority = get_request_priority(self.tag.work_class, is_hedge=True)
+        return time.process_time() - self._scheduler.sum_less_urgent_cpu_seconds(priority)
 
     def interrupt(self) -> None:
         """Make queued and later requests fail with ``FencedError``, but keep the feeders for a new leader."""
@@ -205,17 +214,24 @@ class Session:
     def _map_feeders(
         self, request: WorkRequest, priority: Priority, function: Callable[[_FeederState, FloatArray], T]
     ) -> asyncio.Future[list[T]]:
-        """Apply ``function`` to each feeder and its row, provided that the feeder is at ``request.state_round``."""
+        """Apply ``function`` to each feeder and its row, if it has the state that ``request`` builds on."""
 
-        def apply_function(state: _FeederState, row: FloatArray) -> T:
+        def apply_function(state: _FeederState, row: FloatArray, checksum: int | None) -> T:
             if not _can_answer(state.state_round, request):
                 raise MissingStateError(
                     f"feeder {state.setup.key} is at round {state.state_round}, not {request.state_round}"
                 )
+            if state.state_round == request.state_round and compute_reply_checksums(state.reply) != checksum:
+                raise DivergedStateError(
+                    f"feeder {state.setup.key} did not compute the accepted reply of round {state.state_round}"
+                )
             return function(state, row)
 
+        checksums = repeat(None) if request.state_checksums is None else request.state_checksums
         call_feeder = partial(self._call_feeder, apply_function)
-        return self._scheduler.map_items(priority, call_feeder, request.feeder_indices.tolist(), request.rows)
+        return self._scheduler.map_items(
+            priority, call_feeder, request.feeder_indices.tolist(), request.rows, checksums
+        )
 
     def _call_feeder(self, function: Callable[..., T], feeder_index: int, *arguments: object) -> T:
         self.check_open()
@@ -253,7 +269,7 @@ class Session:
         feeder_count, groups, unconfirmed = len(request.feeder_indices), [], []
         blob_count = min(max(feeder_count // _MIN_FEEDERS_PER_BLOB, 1), _MAX_BLOBS_PER_REQUEST)
         for group in np.array_split(np.arange(feeder_count), blob_count):
-            part = structs.replace(request, feeder_indices=request.feeder_indices[group], rows=request.rows[group])
+            part = select_feeders(request, group)
             outputs = await self._map_feeders(part, priority, partial(self._finalize_feeder, task))
             results, node_parts, cpu_seconds = zip(*outputs, strict=True)
             upload = None

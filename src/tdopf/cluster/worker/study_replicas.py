@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from tdopf.cluster.protocol.replication import FETCH_MODELS, Assignment, Inventory
 from tdopf.cluster.storage.client import BlobClient
@@ -47,7 +45,7 @@ class StudyReplicaStore(ReplicaStore):
         return self._owned.get_inventory()
 
     async def borrow_feeders(self, request: Assignment) -> Inventory:
-        """Fetch what is missing of ``request.replicas``, and return those that are then complete."""
+        """Fetch the missing models of ``request.replicas``, and return those replicas. A batch uses no warm start."""
         self.pending_borrow_count += 1
         try:
             async with self._lock:
@@ -59,34 +57,19 @@ class StudyReplicaStore(ReplicaStore):
         self._models |= {ref: self._owned._models[ref] for ref in refs if ref in self._owned._models}
         return await super().load_models(refs, priority)
 
-    def has_warm_start(self, key: str, warm_id: int) -> bool:
-        is_pinned = self._pinned.find_warm_start(key, warm_id) is not None
-        return is_pinned or self._owned.has_warm_start(key, warm_id) or super().has_warm_start(key, warm_id)
-
     def get_warm_start(self, key: str, warm_id: int) -> FloatArray | None:
         if (values := self._pinned.find_warm_start(key, warm_id)) is not None:
             return values
-        if self._owned.has_warm_start(key, warm_id):
-            return self._owned.get_warm_start(key, warm_id)
-        return super().get_warm_start(key, warm_id)
+        return self._owned.get_warm_start(key, warm_id)
 
     async def _copy_feeders(self, request: Assignment) -> Inventory:
-        self._pinned.pin_warm_starts(self._owned.warm_starts.adopted)
         replicas, loop = request.replicas, asyncio.get_running_loop()
         self.assigned = self.assigned | replicas
         self._expiry_times |= dict.fromkeys(replicas, loop.time() + RETENTION_SECONDS)
         if self._expiry_timer is None:
             self._schedule_expiry()
-        sources = {
-            key: source
-            for key, source in request.warm_sources.items()
-            if not self.has_warm_start(key, replicas[key].warm_id)
-        }
-        await asyncio.gather(
-            self._fetch_warm_starts(replace(request, warm_sources=sources)), self._copy_models(request)
-        )
-        self._pinned.pin_warm_starts(self.export_warm_starts(list(replicas)))
-        return {key: replica for key, replica in replicas.items() if self.has_warm_start(key, replica.warm_id)}
+        await self._copy_models(request)
+        return replicas
 
     async def _copy_models(self, request: Assignment) -> None:
         """Read each model from its holder if possible, since all groups at once would saturate the storage nodes."""
@@ -121,6 +104,5 @@ class StudyReplicaStore(ReplicaStore):
         """Each feeder expires by itself, because the leader may move it to another shard during a batch."""
         self._expiry_times = {key: expires_at for key, expires_at in self._expiry_times.items() if expires_at > now}
         self.assigned = {key: self.assigned[key] for key in self._expiry_times}
-        self.warm_starts.adopted = self.export_warm_starts(list(self.assigned))
         self.drop_unassigned_models()
         self._schedule_expiry()

@@ -18,7 +18,7 @@ from tdopf.cluster.catalog.errors import (
 )
 from tdopf.cluster.catalog.manifests import ResultManifest, StoredFile
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
-from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
 from tdopf.cluster.coordinator.cases.result_storage import lay_out_nodes, store_files
@@ -143,7 +143,9 @@ class CaseRunner:
                     self._store_warm_state(model, warm_state, master, batches),
                 )
             if case.kind is CaseKind.FORECAST:  # A study's reply times are mostly waits for other studies.
-                self._services.membership.record_slow_workers(pool.attempts[-1].find_slow_workers(), demotion_seconds)
+                self._services.membership.record_slow_workers(
+                    self._grid.id, pool.attempts[-1].find_slow_workers(), demotion_seconds
+                )
                 self._services.membership.record_machine_seconds(pool.attempts[-1].machine_seconds.values())
         finally:
             pool.close()
@@ -192,7 +194,9 @@ class CaseRunner:
 
     async def _solve_case(self, case: Case, warm_state: WarmState, pool: ClusterFeederPool) -> MasterResult:
         # After a restart of the whole cluster, the master's warm start has no feeders to match it.
-        is_warm = pool.attempts[0].cold_feeder_count <= len(case.header.feeder_names) / 2
+        is_warm = (
+            not must_start_cold(self._case) and pool.attempts[0].cold_feeder_count <= len(case.header.feeder_names) / 2
+        )
         warm_start, observe_iteration = warm_state.master if is_warm else None, partial(self._observe_iteration, pool)
         solving = asyncio.get_running_loop().run_in_executor(
             None, case.solve_master, pool, warm_start, observe_iteration

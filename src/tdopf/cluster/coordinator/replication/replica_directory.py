@@ -70,7 +70,8 @@ class ReplicaDirectory:
     def plan_inventories(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> dict[str, WorkerPlan]:
         """Return what each ``reachable`` worker should hold next.
 
-        A worker that is no longer a feeder's primary or standby keeps it until both of those have caught up.
+        A worker that is no longer a feeder's primary or standby keeps it until both of those have caught up, unless
+        both already have a warm start as new as its own outdated one.
         """
         plans = {worker: WorkerPlan({}, {}) for worker in sorted(reachable)}
         for key, model in models.items():
@@ -78,16 +79,18 @@ class ReplicaDirectory:
             source = max(holders, key=lambda worker: holders[worker].warm_id, default=None)
             warm_id = holders[source].warm_id if source else COLD_START
             targets = [worker for worker in self.placement[key] if worker and worker in reachable]
-            is_caught_up = bool(targets)
+            is_caught_up, oldest_warm_id = bool(targets), warm_id
             for worker in targets:
                 held = holders.get(worker, Replica(None, False, COLD_START))
                 plans[worker].replicas[key] = Replica(model, worker == targets[0], warm_id)
                 if source and held.warm_id != warm_id:
                     plans[worker].warm_sources[key] = source
                 is_caught_up &= held.model == model and held.warm_id == warm_id
+                oldest_warm_id = min(oldest_warm_id, held.warm_id)
             for worker, held in holders.items():
-                if not is_caught_up and worker not in targets and held.warm_id == warm_id and (held.model or warm_id):
-                    plans[worker].replicas[key] = Replica(held.model, False, warm_id)
+                is_useful = held.warm_id > oldest_warm_id or (held.warm_id == warm_id and (held.model or warm_id))
+                if not is_caught_up and worker not in targets and is_useful:
+                    plans[worker].replicas[key] = Replica(held.model, False, held.warm_id)
         return plans
 
     def choose_routes(self, models: Mapping[str, BlobRef], reachable: Set[str]) -> Sequence[Route]:

@@ -148,8 +148,13 @@ class Replicator:
     def get_health(self, leader: str) -> GridHealth:
         workers, reachable = self._membership.workers, self._membership.reachable_workers
         loaded_counts, warm_counts = [0, 0], [0, 0]  # Each counts primaries, then standbys.
+        domains = {name: node.failure_domain for name, node in workers.items()}
+        has_several_domains = len({node.failure_domain for node in workers.values() if not node.draining}) > 1
         for key, model in self._model.blobs.items():
-            for rank, worker in enumerate(self.directory.placement.get(key, ())):
+            primary, standby = self.directory.placement.get(key, (None, None))
+            if has_several_domains and domains.get(primary or "") == domains.get(standby or ""):
+                standby = None  # One machine's loss would take both copies.
+            for rank, worker in enumerate((primary, standby)):
                 if replica := self.directory.get_replica(key, worker, reachable):
                     loaded_counts[rank] += replica.model == model
                     warm_counts[rank] += replica.warm_id == self._version.published_id != COLD_START

@@ -41,6 +41,7 @@ from tdopf.cluster.protocol.work import (
     RELAY_END_ATTEMPT,
     RELAY_WORK,
     WORK_TIMEOUT_SECONDS,
+    DivergedStateError,
     Exchange,
     FeederSetup,
     Prepare,
@@ -49,7 +50,8 @@ from tdopf.cluster.protocol.work import (
     WorkReply,
     WorkRequest,
 )
-from tdopf.cluster.transport.method import EncodedRequest, Method, UnavailableError
+from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.transport.method import EncodedRequest, Method, UnavailableError, is_remote_error
 from tdopf.formats.codec import encode_value
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.forecast import OverrideTable
@@ -91,6 +93,7 @@ class _ActiveRound:
     finished: asyncio.Future[None]
     reply_rows: FloatArray
     accepted: list[AcceptedReply] = field(default_factory=list)
+    errors: dict[str, BaseException] = field(default_factory=dict)  # The last one of each worker.
     timer: asyncio.TimerHandle | None = None
 
 
@@ -125,7 +128,10 @@ class Attempt:
         workers = self._get_usable_workers()
         if model.blobs and not workers:
             raise WorkersUnavailableError("every reachable worker has raised an error in this case")
-        routes = directory.choose_routes(model.blobs, (workers - membership.silent_workers) or workers)
+        responsive = (workers - membership.silent_workers) or workers
+        routes = directory.choose_routes(model.blobs, (responsive - membership.workers_without_storage) or responsive)
+        # Where replicas diverge, a standby's reply would only make the primary's state useless.
+        self._exclusive_routes = routes if errors.has_diverged_replicas else None
         self.home_batches = group_feeders({index: route.worker for index, route in enumerate(routes)})
         self.cold_feeder_count = sum(route.warm_id == COLD_START for route in routes)
         self._setups = [
@@ -181,7 +187,7 @@ class Attempt:
             if active.timer:
                 active.timer.cancel()
         if isinstance(task, Exchange):
-            self._log.record_round(tag, task, rows)
+            self._log.record_round(tag, task, rows, reply_rows)
         audit.seconds = self._loop.time() - started
         return RoundResult(active.accepted, reply_rows)
 
@@ -257,6 +263,8 @@ class Attempt:
     def _list_replicas(self, feeder_index: int) -> list[str]:
         setup = self._setups[feeder_index]
         replicas = self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._get_usable_workers())
+        if self._exclusive_routes:
+            return [worker for worker in replicas if worker == self._exclusive_routes[feeder_index].worker]
         return sorted(replicas, key=self._membership.silent_workers.__contains__)
 
     def _execute_actions(self, active: _ActiveRound, actions: list[Action]) -> None:
@@ -266,8 +274,7 @@ class Attempt:
             elif isinstance(action, QueryCpuTime):
                 self._query_cpu_time(active, action.request)
         if abandonment := next((action for action in actions if isinstance(action, AbandonRound)), None):
-            keys = [self._setups[index].key for index in abandonment.feeder_indices]
-            message = f"no replica is left of {len(keys)} feeders, the first being {keys[0]}"
+            message = self._describe_abandonment(active, abandonment.feeder_indices)
             self._lost_feeders = abandonment.feeder_indices
             active.finished.set_exception(FeederStateLostError(message))
         elif active.logic.is_complete:
@@ -277,6 +284,15 @@ class Attempt:
                 active.timer.cancel()
             # The further callback lets the replies that have already been received count as punctual.
             active.timer = self._loop.call_at(active.logic.timer_at, self._loop.call_soon, self._handle_timer, active)
+
+    def _describe_abandonment(self, active: _ActiveRound, feeder_indices: list[int]) -> str:
+        setup = self._setups[feeder_indices[0]]
+        replicas = self._directory.list_replicas(setup.key, setup.model, setup.warm_id, self._membership.workers.keys())
+        causes = "; ".join(f"{worker}: {active.errors[worker]}" for worker in replicas if worker in active.errors)
+        return (
+            f"no replica completed {active.audit.operation} for {len(feeder_indices)} feeders, the first being "
+            f"{setup.key}: {causes or 'its workers are unreachable or have failed'}"
+        )
 
     def _query_cpu_time(self, active: _ActiveRound, request: SendRequest) -> None:
         def report_cpu_time(call: asyncio.Future[float]) -> None:
@@ -332,6 +348,9 @@ class Attempt:
         if error and not send.group:
             self._log.record_failure(send.node, send.feeder_indices)
             self._errors.record_error(send.node, error, self._membership.workers.keys())
+            active.errors[send.node] = error
+            if is_remote_error(error, StorageUnavailableError):
+                self._membership.workers_without_storage.add(send.node)
         if send.group and not error and call.result().rows.size:
             self.machine_seconds[call.result().tag.round_number][send.node] = call.result().machine_seconds
         if active.finished.done():
@@ -340,7 +359,8 @@ class Attempt:
             active.finished.set_exception(self._errors.confirmed_error)
             return
         if error:
-            self._execute_actions(active, active.logic.handle_event(RequestFailed(send, not has_history, now)))
+            may_retry = not (has_history or is_remote_error(error, StorageUnavailableError, DivergedStateError))
+            self._execute_actions(active, active.logic.handle_event(RequestFailed(send, may_retry, now)))
             return
         reply = call.result()
         match actions := active.logic.handle_event(ReplyReceived(send, reply.tag, now)):

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from tdopf.cluster.protocol.tags import RoundTag
-from tdopf.cluster.protocol.work import Exchange, FeederSetup, History, Step, Task, WorkRequest
+from tdopf.cluster.protocol.work import Exchange, FeederSetup, History, Step, Task, WorkRequest, compute_reply_checksums
 from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.forecast import OverrideTable
 from tdopf.model.grid import GridSettings
@@ -32,6 +32,7 @@ class RequestLog:
         self._setups = setups
         self._overrides = overrides
         self.steps: list[Step] = []  # The completed exchanges, from the last START on.
+        self._checksums = np.zeros(len(setups), np.int64)  # Of the accepted replies to the last step.
         # Every worker is sent the setups and each step of its home batch. These may have missed one.
         self.outdated_workers: set[str] = set()
         self._home_batches = home_batches
@@ -51,7 +52,8 @@ class RequestLog:
                 [Step(step.round_number, step.command, step.rows[indices]) for step in steps],
             )
         state_round = steps[-1].round_number if steps else None
-        return WorkRequest(tag, task, indices, rows.take(indices, 0), state_round, is_hedge, history)
+        checksums = self._checksums.take(indices) if steps else None
+        return WorkRequest(tag, task, indices, rows.take(indices, 0), state_round, is_hedge, history, checksums)
 
     def record_request(self, worker: str, indices: IndexArray, tag: RoundTag, task: Task) -> bool:
         """Note that ``worker`` is sent ``task`` for the feeders ``indices``. Return whether it lacks their history."""
@@ -67,11 +69,12 @@ class RequestLog:
             return False
         return is_outdated or home_batch is None or not set(indices[~is_current].tolist()) <= set(home_batch.tolist())
 
-    def record_round(self, tag: RoundTag, task: Exchange, rows: FloatArray) -> None:
+    def record_round(self, tag: RoundTag, task: Exchange, rows: FloatArray, replies: FloatArray) -> None:
         """Append a completed round to the log."""
         if _is_start(task):
             self.steps = []
         self.steps.append(Step(tag.round_number, task.command, rows.copy()))
+        self._checksums = compute_reply_checksums(replies)
 
     def record_failure(self, worker: str, indices: IndexArray) -> None:
         """Note that ``worker`` may have missed a request, so that its next one carries the history."""

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from collections.abc import Set
 
-from tdopf.cluster.protocol.work import FeederComputationError, WorkerResourceError
-from tdopf.cluster.transport.method import RemoteError
+from tdopf.cluster.protocol.work import DivergedStateError, FeederComputationError, WorkerResourceError
+from tdopf.cluster.transport.method import RemoteError, is_remote_error
 
 _RECORDED_ERROR_TYPES = {FeederComputationError.__name__, WorkerResourceError.__name__, MemoryError.__name__}
 
@@ -19,6 +19,7 @@ class WorkerErrors:
     def __init__(self) -> None:
         self.faulty_workers: set[str] = set()
         self.confirmed_error: FeederComputationError | None = None  # Set once the fault is known to be the case's.
+        self.has_diverged_replicas = False  # Whether two workers have computed other bits from equal requests.
         self._workers_by_message: dict[str, set[str]] = defaultdict(set)
 
     def record_error(self, worker: str, error: BaseException, workers: Set[str]) -> None:
@@ -27,6 +28,7 @@ class WorkerErrors:
         It is confirmed if a second worker has raised it in the same feeder, or if every worker has raised an error. A
         lack of memory on one worker says nothing about another.
         """
+        self.has_diverged_replicas |= is_remote_error(error, DivergedStateError)
         if not isinstance(error, RemoteError) or error.error_type not in _RECORDED_ERROR_TYPES:
             return
         self.faulty_workers.add(worker)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.priority import classify_case
 from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridRecord, Progress
 from tdopf.cluster.catalog.study_claims import Claim, put_study_progress
-from tdopf.cluster.coordinator.cases.inputs import CaseInputs
+from tdopf.cluster.coordinator.cases.inputs import CaseInputs, must_start_cold
 from tdopf.cluster.coordinator.cases.progress import FINISHED_PHASE
 from tdopf.cluster.coordinator.replication.replica_directory import ReplicaDirectory
 from tdopf.cluster.coordinator.services import Services
@@ -62,7 +62,9 @@ class StudyOwner:
         if not model.blobs:
             return tag, ReplicaDirectory()
         grid = await self.services.catalog.get_grid(self.grid.id)
-        directory = await self.router.read_directory(grid, may_reuse=self.attempt_count == 1)
+        directory = await self.router.read_directory(
+            grid, may_reuse=self.attempt_count == 1, is_cold=must_start_cold(case)
+        )
         if self.batch:
             directory = await self.router.route_batch_study(grid, self.batch, model.blobs, directory)
         return tag, directory

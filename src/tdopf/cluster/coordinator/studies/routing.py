@@ -6,6 +6,8 @@ import random
 from collections import defaultdict
 from collections.abc import Hashable, Mapping
 
+from msgspec.structs import replace
+
 from tdopf.cluster.catalog.records import BatchRecord, GridRecord
 from tdopf.cluster.config.schema import NodeConfig
 from tdopf.cluster.coordinator.cases.owner import ROUTING_TIMEOUT_SECONDS
@@ -20,6 +22,7 @@ from tdopf.cluster.protocol.replication import (
     READ_INVENTORY,
     Assignment,
     GridVersion,
+    Inventory,
     Replica,
 )
 from tdopf.cluster.storage.digest import BlobRef
@@ -35,6 +38,10 @@ _MAX_REUSE_SECONDS = 30.0
 _POLL_SECONDS = 0.02
 # A worker that keeps crashing would otherwise delay each study of its group by copying its feeders again.
 _RESTART_EXCLUSION_SECONDS = 120.0
+
+
+def _omit_warm_starts(inventory: Inventory) -> Inventory:
+    return {key: replace(held, warm_id=COLD_START) for key, held in inventory.items()}
 
 
 class StudyRouter:
@@ -54,11 +61,14 @@ class StudyRouter:
                 raise WorkersUnavailableError(f"no worker answered within {ROUTING_TIMEOUT_SECONDS:g} s")
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def read_directory(self, grid: GridRecord, *, may_reuse: bool) -> ReplicaDirectory:
-        """An outdated directory costs time only: a worker fetches a missing model, and refuses a missing warm start."""
+    async def read_directory(self, grid: GridRecord, *, may_reuse: bool, is_cold: bool) -> ReplicaDirectory:
+        """An outdated directory costs time only: a worker fetches a missing model, and refuses a missing warm start.
+
+        With ``is_cold``, it lists no warm start. That is the only start that every study of a batch is sure to get.
+        """
         await self.wait_for_workers()
         membership, published_id = self._membership, grid.latest.solve_id if grid.latest else COLD_START
-        inputs, now = (grid.id, grid.model, published_id, membership.changed_at), self._loop.time()
+        inputs, now = (grid.id, grid.model, published_id, membership.changed_at, is_cold), self._loop.time()
         if may_reuse and inputs == self._inputs and now < self._expires_at:
             return self._directory
         directory, requests = (
@@ -66,7 +76,7 @@ class StudyRouter:
             dict.fromkeys(sorted(membership.reachable_workers), (grid.id, published_id)),
         )
         for worker, inventory in (await self._call_workers(READ_INVENTORY, requests)).items():
-            directory.record_inventory(worker, inventory)
+            directory.record_inventory(worker, _omit_warm_starts(inventory) if is_cold else inventory)
         directory.infer_placement()
         if inputs != self._inputs:
             self._inputs, self._inputs_changed_at = inputs, now
@@ -76,7 +86,7 @@ class StudyRouter:
     async def prefetch_copies(self, grid: GridRecord, batch: BatchRecord, models: Mapping[str, BlobRef]) -> None:
         """Have every group borrow its feeders, so that this overlaps the upload and loading of the first studies."""
         if len(groups := self._divide_workers(batch)) > 1:
-            holders = await self.read_directory(grid, may_reuse=True)
+            holders = await self.read_directory(grid, may_reuse=True, is_cold=True)
             borrowers = [
                 {shard: worker.name for shard, worker in enumerate(group) if self._is_stable(worker.name)}
                 for group in groups
@@ -130,7 +140,7 @@ class StudyRouter:
         if not membership.reachable_workers:
             return holders
         targets = {worker.name: borrowers.get(shard) for group in groups for shard, worker in enumerate(group)}
-        version = GridVersion(grid.name, 0, grid.latest.solve_id if grid.latest else COLD_START, grid.incarnation)
+        version = GridVersion(grid.name, 0, COLD_START, grid.incarnation)
         requests: dict[str, Assignment] = defaultdict(lambda: Assignment(version, 0, {}, {}))
         directory = ReplicaDirectory()
         routes = holders.choose_routes(models, membership.reachable_workers)
@@ -138,7 +148,7 @@ class StudyRouter:
             worker = targets.get(route.worker) or route.worker
             directory.placement[key] = Replicas(worker, route.worker)
             if worker != route.worker:
-                requests[worker].replicas[key] = Replica(blob, True, route.warm_id)
+                requests[worker].replicas[key] = Replica(blob, True, COLD_START)
                 requests[worker].warm_sources[key] = membership.get_address(route.worker)
         copies = await self._call_workers(BORROW_FEEDERS, requests, _BORROW_TIMEOUT_SECONDS)
         for worker in holders.inventories | copies:
