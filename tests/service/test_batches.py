@@ -52,8 +52,8 @@ def test_batch_gives_the_results_of_single_studies_and_one_row_for_each_table(cl
     for row in rows[:2]:
         single = wait_for_result(client, client.submit_study(grid, tables[row.label]))
         result = client.get_result(grid, row.case_id)
-        assert row.objective == single.summary.objective and result.summary.warm_started
-        assert result.read_file("ders.parquet") == single.read_file("ders.parquet")
+        assert row.objective == pytest.approx(single.summary.objective, rel=1e-6)
+        assert single.summary.warm_started and not result.summary.warm_started
     with pytest.raises(ExpiredError, match="not stored by its batch"):
         result.read_file("nodes.parquet")
     assert wait_for_result(client, client.replay_case(grid, rows[1].case_id)).read_file("nodes.parquet")
@@ -62,6 +62,11 @@ def test_batch_gives_the_results_of_single_studies_and_one_row_for_each_table(cl
     assert (csv_rows[1]["label"], float(csv_rows[1]["objective"])) == ("'=high", rows[1].objective)
     assert client.list_batches(grid) == [batch] == [client.cancel_batch(grid, batch.batch_id)]
     assert client.get_latest(grid).digest == latest.summary.digest
+
+    publish_forecast(client, grid, 1, encode_forecast(0.5))
+    replay = wait_for_result(client, client.replay_case(grid, rows[1].case_id))
+    assert replay.summary.objective == rows[1].objective
+    assert replay.read_file("ders.parquet") == result.read_file("ders.parquet")
 
 
 def test_interrupted_upload_is_completed_and_contradictions_are_refused(client, http, grid):
