@@ -281,6 +281,21 @@ async def test_rolled_back_etcd_is_refused_until_the_loss_is_acknowledged(grid):
 
 
 @run_with_grid
+async def test_marks_that_were_cached_before_an_etcd_outage_are_read_again(grid):
+    await grid.publish_case(await grid.submit_case(0))
+    old_record, isolated = await grid.etcd.get(keys.GRIDS + grid.name), grid.create_catalog()
+    await isolated.get_latest(grid.name)
+    with patch.object(grid.etcd, "get_range", side_effect=EtcdUnavailableError), pytest.raises(EtcdUnavailableError):
+        await isolated.store.read_all_grids()
+    await grid.publish_case(await grid.submit_case(10))
+    await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
+    await grid.etcd.put(old_record.key, old_record.value)
+    with pytest.raises(errors.MetadataBehindError):
+        await isolated.get_latest(grid.name)
+    await grid.catalog.store.delete_grid(grid.name)
+
+
+@run_with_grid
 async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
     old, latest = [await grid.publish_case(await grid.submit_case(minute)) for minute in (0, 5)]
     (old_nodes,) = (await grid.catalog.read_result_manifest(old)).files["nodes.parquet"].blobs

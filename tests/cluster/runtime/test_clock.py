@@ -90,6 +90,15 @@ def test_upper_bound_stays_close_with_one_host_down_and_another_wrong(error):
     assert all(0 <= get_cluster_bounds(state).latest <= 2 for state in states.values())
 
 
+@pytest.mark.parametrize("error", ERRORS)
+def test_lower_bound_keeps_up_with_one_host_down_and_another_wrong(error):
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    states = {"a": None, "b": states["b"]}
+    exchange_clocks(states, {"a": error, "b": 0.0, "c": 0.0})
+    assert all(-2 <= get_cluster_bounds(state).earliest <= 0 for state in states.values())
+
+
 def test_resumed_host_without_a_majority_has_no_upper_bound_in_the_past():
     states = dict.fromkeys("abc")
     exchange_clocks(states, dict.fromkeys("abc", 0.0))

@@ -37,11 +37,6 @@ def is_damaged(item: KeyValue) -> bool:
     return (_FIELD_PREFIX in item.value or _KEYED_FIELD_PREFIX in item.value) and not has_valid_checksum(item)
 
 
-def has_wrong_checksum(value: bytes) -> bool:
-    body, prefix, _ = value.rpartition(_FIELD_PREFIX)
-    return bool(prefix) and value != _append_checksum(body)
-
-
 def _append_checksums(key: str, body: bytes) -> bytes:
     return _append_checksum(b'%s%s%08x"' % (body, _KEYED_FIELD_PREFIX, zlib.crc32(body, zlib.crc32(key.encode()))))
 

@@ -29,7 +29,17 @@ from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
 from tdopf.cluster.etcd.client import EtcdClient
-from tdopf.cluster.etcd.messages import Compare, Delete, Get, KeyValue, Operation, Put, RangeResult, get_prefix_end
+from tdopf.cluster.etcd.messages import (
+    Compare,
+    Delete,
+    EtcdOverloadedError,
+    EtcdUnavailableError,
+    Get,
+    KeyValue,
+    Operation,
+    Put,
+    get_prefix_end,
+)
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.client import BlobClient
@@ -37,6 +47,9 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.formats.result.files import NODES_FILE
 from tdopf.model.case_status import CaseStatus
+
+# Above the longest interval of a catalog's periodic reads, so that only a paused process exceeds it.
+_MARK_LIFETIME_SECONDS = 40.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -96,6 +109,7 @@ class GridStore:
         self._blobs = blobs
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
+        self._marks_expiry_time = 0.0
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
         self._majority_reads = ReadBatcher[str, list[KeyValue]](
             lambda names: read_from_majority(etcd, list(map(Get, names)))
@@ -136,7 +150,14 @@ class GridStore:
         """Like ``read_all_grids``, with None for each damaged record."""
         read_started, grids = time.monotonic(), dict[str, GridRecord | None]()
         request = Get(keys.GRIDS, get_prefix_end(keys.GRIDS))
-        result = await self._etcd.get_range(request)
+        try:
+            result = await self._etcd.get_range(request)
+        except EtcdUnavailableError as error:
+            if not isinstance(error, EtcdOverloadedError):
+                self._marks_expiry_time = 0.0
+            raise
+        if time.monotonic() < self._marks_expiry_time:
+            self._marks_expiry_time = read_started + _MARK_LIFETIME_SECONDS
         [items] = await confirm_reads(self._etcd, [request], [result.items], result.revision)
         for item in items:
             grids[name := item.key.removeprefix(keys.GRIDS)] = None
@@ -277,10 +298,15 @@ class GridStore:
         return UnusedGridId(GridId(name, incarnation), _require_unchanged_name(name, None, tombstone))
 
     async def get_marks(self) -> dict[str, Mark]:
-        return self.cached_marks if self.cached_marks is not None else await self.refresh_marks()
+        """The cache holds while ``read_grids_by_name`` keeps succeeding: etcd loses data only during an outage."""
+        if self.cached_marks is not None and time.monotonic() < self._marks_expiry_time:
+            return self.cached_marks
+        return await self.refresh_marks()
 
     async def refresh_marks(self) -> dict[str, Mark]:
+        start_time = time.monotonic()
         stored = await self._blobs.read_marks()
+        self._marks_expiry_time = start_time + _MARK_LIFETIME_SECONDS
         self.cached_marks = merge_stored_marks(self.cached_marks or {}, stored)
         return self.cached_marks
 
@@ -310,12 +336,6 @@ class GridStore:
                 with suppress(DamagedRecordError):
                     marks[name] = Mark(decode_grid(grid).incarnation if grid else decode_tombstone(tombstone))
         await self._store_marks(marks)
-
-    async def reread_if_damaged(self, item: KeyValue | None) -> KeyValue | None:
-        return await self._read_majority_item(item.key) if item and is_damaged(item) else item
-
-    async def list_intact_items(self, result: RangeResult) -> list[KeyValue]:
-        return [intact for item in result.items if (intact := await self.reread_if_damaged(item))]
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:
         stored = await self.get_marks()

@@ -6,7 +6,7 @@ advance it with the host's monotonic clock, so reading the time never blocks.
 
 import statistics
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -102,6 +102,20 @@ class ClusterClock:
 
     def __init__(self) -> None:
         self.state: ClockState | None = None
+        self.confirm_state: Callable[[], Awaitable[None]] | None = None  # Set while ``state`` is kept current.
+
+    async def confirm_time(self) -> float:
+        """Return the time of this call, as a majority has confirmed it since, or raise ``EtcdUnavailableError``.
+
+        ``get_time`` is wrong for some seconds after this host was suspended, or started cut off with a wrong clock.
+        """
+        start_time = time.monotonic()
+        if self.confirm_state:
+            await self.confirm_state()
+        return self.get_time() - (time.monotonic() - start_time)
+
+    def is_unconfirmed(self) -> bool:
+        return self.state is not None and not self.state.is_confirmed
 
     def get_time(self) -> float:
         """Return the best estimate, for timestamps and ages."""

@@ -4,11 +4,13 @@ import asyncio
 import math
 import time
 from contextlib import suppress
+from functools import partial
 from types import NoneType
 
 import msgspec
 
-from tdopf.cluster.config.schema import HostConfig
+from tdopf.cluster.config.schema import HostConfig, Role, compute_majority
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.clock import (
     CLOCK_TOLERANCE_SECONDS,
     CLUSTER_CLOCK,
@@ -26,6 +28,7 @@ from tdopf.cluster.transport.method import Method, RpcError
 _INTERVAL_SECONDS = 2.0
 _RETRY_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.0
+_CONFIRMATION_TIMEOUT_SECONDS = 5.0
 _HISTORY_WRITE_INTERVAL_SECONDS = 60.0
 
 
@@ -104,6 +107,7 @@ async def fetch_clock_state(context: ClusterContext) -> None:
 
 
 async def follow_clock_state(context: ClusterContext) -> None:
+    CLUSTER_CLOCK.confirm_state = partial(_confirm_clock_state, context)
     while True:
         await asyncio.sleep(_get_interval(CLUSTER_CLOCK.state))
         await fetch_clock_state(context)
@@ -120,6 +124,39 @@ async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple
     readings = [reply for reply in replies if isinstance(reply, ClockReading)]
     bounds = compute_bounds([TimeRange(each.wall_time, each.wall_time) for each in readings], len(hosts))
     return bounds, tuple(gap for reading in readings for gap in reading.gaps)
+
+
+async def _confirm_clock_state(context: ClusterContext) -> None:
+    try:
+        async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
+            while len(context.config.hosts) > 1 and not await _is_time_confirmed(context):
+                await asyncio.sleep(_RETRY_SECONDS)
+                await fetch_clock_state(context)
+    except TimeoutError:
+        raise EtcdUnavailableError("no majority of the etcd members' hosts confirms this host's time") from None
+
+
+async def _is_time_confirmed(context: ClusterContext) -> bool:
+    """Ask the hosts of the etcd members, whose majority every write needs anyway.
+
+    A time that was once confirmed can only have fallen behind. If that majority remembers no agreement, its answers
+    confirm the best estimate, which is the latest clock.
+    """
+    hosts = [context.config.get_host(member.host) for member in context.config.get_nodes(Role.ETCD)]
+    start_time, majority = time.monotonic(), compute_majority(len(hosts))
+    calls = [context.rpc.call(host.address, READ_CLOCKS, None, timeout=2 * _TIMEOUT_SECONDS) for host in hosts]
+    readings, match_count = list[ClockReading](), 0
+    for call in asyncio.as_completed(calls):
+        with suppress(RpcError):
+            readings.append(reading := await call)
+            lead_seconds = CLUSTER_CLOCK.get_time() - (reading.confirmed_time or reading.wall_time)
+            max_lead_seconds = time.monotonic() - start_time if CLUSTER_CLOCK.is_unconfirmed() else math.inf
+            match_count += -CLOCK_TOLERANCE_SECONDS <= lead_seconds <= max_lead_seconds + CLOCK_TOLERANCE_SECONDS
+            if match_count >= majority:
+                return True
+    if len(readings) < majority or any(reading.confirmed_time for reading in readings):
+        return False
+    return CLUSTER_CLOCK.get_time() >= max(reading.wall_time for reading in readings) - CLOCK_TOLERANCE_SECONDS
 
 
 async def _sample_clocks(context: ClusterContext, hosts: list[HostConfig]) -> dict[str, ClockSample]:

@@ -51,7 +51,7 @@ async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: B
     The same request again gives the same batch. One that would take half of the free disk space gives 409, as does
     the ID of an earlier batch whose studies remain.
     """
-    record, now = await gateway.catalog.get_grid(grid), CLUSTER_CLOCK.get_time()
+    record, now = await gateway.catalog.get_grid(grid), await CLUSTER_CLOCK.confirm_time()
     try:
         await gateway.catalog.batches.get_batch(record.id, batch)
     except NotFoundError:

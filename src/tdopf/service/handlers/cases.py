@@ -65,7 +65,7 @@ async def submit_forecast(
     Replies once the table is validated and on a majority of the storage nodes. The same bytes again give the same case.
     Other bytes for that time, or a time older than the newest accepted one, give 409.
     """
-    received_at = CLUSTER_CLOCK.get_time()
+    received_at = await CLUSTER_CLOCK.confirm_time()
     forecast_time, revision = parse_revision(time)
     record = await gateway.catalog.get_grid(grid)
     _check_not_too_far_ahead(gateway, record, forecast_time, received_at)
@@ -179,7 +179,7 @@ async def replay_case(
     The replay has the original's forecast, model version and initial state. If the original never started, the replay
     starts from `latest`, as a study does.
     """
-    received_at = CLUSTER_CLOCK.get_time()
+    received_at = await CLUSTER_CLOCK.confirm_time()
     grid_id, case_id = await _resolve_case(gateway, grid, time)
     # Since the first request, `latest` may have changed and the original may have expired.
     if case := await gateway.catalog.find_requested_study(grid_id, request_id):
@@ -207,7 +207,7 @@ async def submit_study(
     A study is solved, verified and stored like a forecast, but yields to forecasts and never becomes `latest`. Its
     `time` is only a label, and defaults to the present.
     """
-    now = datetime.fromtimestamp(CLUSTER_CLOCK.get_time(), UTC)
+    now = datetime.fromtimestamp(await CLUSTER_CLOCK.confirm_time(), UTC)
     forecast_time = parse_time(time) if time else now.replace(microsecond=0)
     record = await gateway.catalog.get_grid(grid)
     async with receive_table(gateway, request) as table:
