@@ -18,8 +18,15 @@ from msgspec import UNSET, UnsetType
 
 from tdopf.api import batches, types
 from tdopf.api.batch_upload import upload_studies
-from tdopf.api.errors import AccessDeniedError, InvalidRequestError, NotFoundError, UnavailableError, create_error
-from tdopf.api.gateways import GatewayPool, format_path
+from tdopf.api.errors import (
+    AccessDeniedError,
+    ExpiredError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+    create_error,
+)
+from tdopf.api.gateways import GatewayPool, decode_reply, format_path
 from tdopf.api.result import Result
 from tdopf.model.forecast_time import format_revision
 
@@ -91,7 +98,7 @@ class Client:
 
     def delete_grid(self, grid: str) -> None:
         """Delete ``grid`` with all of its model versions, cases and results. This cannot be undone."""
-        self._gateways.send_request("DELETE", format_path("grids", grid), httpx.Response.read)
+        self._gateways.request_no_content("DELETE", format_path("grids", grid))
 
     def list_model_versions(self, grid: str) -> list[types.ModelInfo]:
         return self._gateways.request_json("GET", format_path("grids", grid, "models"), list[types.ModelInfo])
@@ -128,13 +135,26 @@ class Client:
     def correct_forecast(
         self, grid: str, forecast: ForecastTable, forecast_time: str | datetime, *, deadline: float | None = None
     ) -> types.Case:
-        """Submit the next revision of the newest forecast. Its result replaces the earlier one as ``latest``."""
-        forecast_time = self.get_case(grid, forecast_time).forecast_time
-        revision = 1
+        """Submit the next revision of the newest forecast. Its result replaces the earlier one as ``latest``.
+
+        A table that is already a correction of that time gives its case, so the call is safe to repeat. The exception
+        is the newest correction if it failed, was late or superseded, or was for an earlier model.
+        """
+        forecast_time, table = self.get_case(grid, forecast_time).forecast_time, _read_table(forecast)
+        corrections: list[types.Case] = []
         with suppress(NotFoundError):
-            while self.get_case(grid, format_revision(forecast_time, revision)):
-                revision += 1
-        return self.submit_forecast(grid, forecast, format_revision(forecast_time, revision), deadline=deadline)
+            while True:
+                corrections.append(self.get_case(grid, format_revision(forecast_time, len(corrections) + 1)))
+        next_id = format_revision(forecast_time, len(corrections) + 1)
+        for case in reversed(corrections):
+            with suppress(ExpiredError):
+                if self.read_forecast(grid, case.case_id) != table:
+                    continue
+                if case is corrections[-1] and self._needs_new_solve(case):
+                    break
+                warning = f"this table is already case {case.case_id}; to solve it again, submit it for {next_id}"
+                return msgspec.structs.replace(case, warnings=(warning,))
+        return self.submit_forecast(grid, forecast, next_id, deadline=deadline)
 
     def withdraw_case(self, grid: str, case_id: CaseId) -> types.Case:
         """End an unpublished case, so that it neither blocks earlier forecast times nor makes ``latest`` stale."""
@@ -196,7 +216,7 @@ class Client:
 
     def wait_for_batch(self, batch: batches.Batch, *, report_progress: ReportProgress | None = None) -> batches.Batch:
         """Return ``batch`` once it has ended. An outage is waited out for as long as the batch's deadline."""
-        expiry = time.monotonic() + batch.deadline_seconds
+        expiry, created_at = time.monotonic() + batch.deadline_seconds, batch.created_at
         while batch.status == "running":
             if report_progress:
                 report_progress(batch.finished_count, batch.study_count)
@@ -205,6 +225,10 @@ class Client:
             except UnavailableError:
                 if time.monotonic() > expiry:
                     raise
+            if batch.created_at != created_at:
+                raise NotFoundError(
+                    f"batch {batch.batch_id} of grid {batch.grid!r} was deleted; another now has its ID", 404
+                )
         return batch
 
     def list_batches(self, grid: str) -> list[batches.Batch]:
@@ -231,13 +255,17 @@ class Client:
     def wait_for_case(self, case: types.Case) -> types.Case:
         """Return ``case`` once its status is final. An outage is waited out for as long as the case's deadline."""
         expiry = time.monotonic() + case.deadline_seconds
-        warnings = case.warnings
+        warnings, received_at = case.warnings, case.received_at
         while not case.status.is_final:
             try:
                 case = self.get_case(case.grid, case.case_id, wait=_POLL_SECONDS)
             except UnavailableError:
                 if time.monotonic() > expiry:
                     raise
+            if case.received_at != received_at:
+                raise NotFoundError(
+                    f"case {case.case_id} of grid {case.grid!r} was deleted; another now has its ID", 404
+                )
         return msgspec.structs.replace(case, warnings=warnings)
 
     def list_cases(
@@ -287,7 +315,7 @@ class Client:
                 if body := self._gateways.send_request(
                     "GET", path, httpx.Response.read, headers=headers, wait_seconds=wait
                 ):
-                    return msgspec.json.decode(body, type=types.LatestSummary)
+                    return decode_reply(body, types.LatestSummary)
             except NotFoundError:
                 self.get_grid(grid)  # Raises for an unknown grid; a grid without a result is polled again.
             if time.monotonic() >= expiry:
@@ -308,7 +336,7 @@ class Client:
 
     def acknowledge_metadata_loss(self, grid: str) -> None:
         """Resume serving ``grid`` although etcd has lost some of its publications."""
-        self._gateways.send_request("POST", format_path("grids", grid, "acknowledge-loss"), httpx.Response.read)
+        self._gateways.request_no_content("POST", format_path("grids", grid, "acknowledge-loss"))
 
     def rotate_token(
         self,
@@ -320,19 +348,29 @@ class Client:
         """Return the new token: ``token`` or a random one. Earlier ones expire within ``overlap_seconds``."""
         token = token or f"{scope}-{secrets.token_hex(24)}"
         body = msgspec.json.encode(types.TokenUpdate(token, overlap_seconds))
-        send_update = partial(
-            self._gateways.send_request, "PUT", format_path("tokens", scope), httpx.Response.read, body=body
-        )
+        send_update = partial(self._gateways.request_no_content, "PUT", format_path("tokens", scope), body=body)
         headers = {"Content-Type": types.JSON_MEDIA_TYPE}
         new_authorization = {"Authorization": f"Bearer {token}"} if scope == "admin" and token.isascii() else {}
         try:
-            send_update(headers=headers, cancellation_headers=new_authorization)
-        except AccessDeniedError as error:
-            if scope != "admin" or error.status_code != 401:
-                raise
-            # An attempt whose response was lost may have revoked this client's own token.
-            send_update(headers=headers | new_authorization)
+            try:
+                send_update(headers=headers, cancellation_headers=new_authorization)
+            except AccessDeniedError as error:
+                if scope != "admin" or error.status_code != 401:
+                    raise
+                # An attempt whose response was lost may have revoked this client's own token.
+                send_update(headers=headers | new_authorization)
+        except UnavailableError as error:
+            message = f"{error}. The rotation may have taken effect: if so, the {scope} token is now {token}"
+            raise UnavailableError(message, error.status_code) from error
         return token
+
+    def _needs_new_solve(self, case: types.Case) -> bool:
+        has_failed = case.status in (
+            types.CaseStatus.FAILED,
+            types.CaseStatus.MISSED_DEADLINE,
+            types.CaseStatus.SUPERSEDED,
+        )
+        return has_failed or case.model_number != self.get_grid(case.grid).model.number
 
     def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
         body, query = _read_table(forecast), query | {"file_name": _get_file_name(forecast)}

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 import pytest
 
-from tdopf.api import gateways
+from tdopf.api import failover, gateways
 from tdopf.api.errors import UnavailableError
 from tdopf.api.types import REQUEST_ID_HEADER
 from testbed.cluster import wait_until
@@ -120,11 +120,14 @@ def test_only_a_write_with_an_unanswered_attempt_is_cancelled(simulate_gateways,
     assert simulated.cancelled_ids == [request_id] * is_cancelled
 
 
-def test_failed_write_is_cancelled_after_the_next_answered_write(simulate_gateways):
+def test_every_failed_write_is_cancelled_before_the_next_write(simulate_gateways, monkeypatch):
+    monkeypatch.setattr(failover, "_RETRY_DELAYS_SECONDS", (0.0,))
     simulated = simulate_gateways("timed out")
-    with pytest.raises(UnavailableError):
-        simulated.send_request()
-    simulated.states = ["ready"]
+    for _ in range(20):
+        with pytest.raises(UnavailableError):
+            simulated.send_request()
+    simulated.states, simulated.cancelled_ids = ["ready"], []
+    failed_ids = [request.headers[REQUEST_ID_HEADER] for request in simulated.requests]
+    cancelled_ids = simulated.pool.send_request("PUT", "/v1/table", lambda _: list(simulated.cancelled_ids))
     simulated.send_request()
-    simulated.send_request()
-    assert simulated.cancelled_ids == [simulated.requests[0].headers[REQUEST_ID_HEADER]]
+    assert sorted(cancelled_ids) == sorted(simulated.cancelled_ids) == sorted(failed_ids)

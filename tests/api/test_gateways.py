@@ -1,10 +1,12 @@
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from unittest.mock import Mock
 
+import httpx
 import pytest
 
-from tdopf.api.errors import UnavailableError
+from tdopf.api.errors import ServiceError, UnavailableError
 from tdopf.client import Client
 
 
@@ -51,3 +53,21 @@ def test_https_to_another_host_is_tunnelled_without_the_token(proxy_requests):
     with Client("https://gateway.invalid", "secret") as client, pytest.raises(UnavailableError):
         client.list_grids()
     assert set(proxy_requests) == {("CONNECT", None)}
+
+
+@pytest.mark.parametrize("status_code", [200, 301, 304, 308])
+def test_response_of_a_proxy_is_no_success(monkeypatch, status_code):
+    def respond(_, request):
+        return httpx.Response(status_code, headers={"Location": "https://gateway.invalid"})
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", respond)
+    with Client("http://127.0.0.1:8000", "secret") as client:
+        for method in (client.delete_grid, client.acknowledge_metadata_loss, client.rotate_token, client.get_latest):
+            with pytest.raises(ServiceError, match=str(status_code) if status_code != 200 else "tdopf gateway"):
+                method("admin")
+
+
+def test_unconfirmed_rotation_names_the_token_that_may_be_in_effect(monkeypatch):
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", Mock(side_effect=httpx.ReadTimeout("timed out")))
+    with Client("http://127.0.0.1:8000", "secret") as client, pytest.raises(UnavailableError, match="is now admin-"):
+        client.rotate_token("admin", overlap_seconds=0)

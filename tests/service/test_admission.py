@@ -68,7 +68,7 @@ def test_upload_that_never_pauses_for_long_still_needs_a_minimum_rate(monkeypatc
 
     async def run_scenario():
         monkeypatch.setattr(limits, "time", SimpleNamespace(monotonic=asyncio.get_running_loop().time))
-        request = SimpleNamespace(content_length=None, content=SimpleNamespace(readany=read_chunk))
+        request = SimpleNamespace(headers={}, content_length=None, content=SimpleNamespace(readany=read_chunk))
         try:
             async for _ in iterate_body(request, "max_bundle_bytes", 1 << 30):
                 pass

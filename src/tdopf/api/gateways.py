@@ -23,7 +23,6 @@ from tdopf.api.types import REQUEST_ID_HEADER, ErrorReply
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
-_MAX_UNCANCELLED_WRITES = 16
 
 
 def quote_segment(name: str) -> str:
@@ -33,6 +32,13 @@ def quote_segment(name: str) -> str:
 
 def format_path(*segments: str) -> str:
     return "/".join(["/v1", *map(quote_segment, segments)])
+
+
+def decode_reply(body: bytes, reply_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=reply_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ServiceError(f"the response {body[:80]!r} is not that of a tdopf gateway: {error}") from error
 
 
 class GatewayPool:
@@ -55,10 +61,17 @@ class GatewayPool:
             headers={"Authorization": f"Bearer {token}"}, verify=tls, mounts=direct_mounts, limits=limits
         )
         self._probes = GatewayProbes(self._session)
-        self._uncancelled_ids: deque[str] = deque(maxlen=_MAX_UNCANCELLED_WRITES)
+        self._uncancelled_ids: deque[str] = deque()
+        self._headers: Mapping[str, str] = {}
 
     def close(self) -> None:
         self._session.close()
+
+    def add_headers(self, headers: Mapping[str, str]) -> "GatewayPool":
+        """Return a pool that shares this one's connections, and also sends ``headers`` with each request."""
+        pool = copy.copy(self)
+        pool._headers = {**self._headers, **headers}
+        return pool
 
     def split_by_gateway(self) -> list["GatewayPool"]:
         """Return one pool that prefers each gateway. They share this pool's connections, and fail over separately."""
@@ -69,7 +82,12 @@ class GatewayPool:
 
     def request_json(self, method: str, path: str, reply_type: type[T], **options: Any) -> T:
         """Send a request with the ``options`` of ``send_request``, and decode the body as ``reply_type``."""
-        return msgspec.json.decode(self.send_request(method, path, httpx.Response.read, **options), type=reply_type)
+        return decode_reply(self.send_request(method, path, httpx.Response.read, **options), reply_type)
+
+    def request_no_content(self, method: str, path: str, **options: Any) -> None:
+        """Send a write that a gateway confirms with 204. A proxy's 200, as for a sign-in page, confirms nothing."""
+        if (status_code := self.send_request(method, path, _read_status_code, **options)) != 204:
+            raise ServiceError(f"{method} {path} got HTTP {status_code}; a tdopf gateway answers 204", status_code)
 
     def get_bytes(self, path: str) -> bytes:
         return self.send_request("GET", path, httpx.Response.read)
@@ -92,8 +110,10 @@ class GatewayPool:
         A write's unanswered attempts are cancelled, by a request with ``cancellation_headers``, before it returns.
         """
         request_id = None if method == "GET" or path.startswith(format_path("requests")) else uuid.uuid4().hex
+        headers = {**self._headers, **(headers or {})}
         if request_id:
-            headers = {**(headers or {}), REQUEST_ID_HEADER: request_id}
+            headers[REQUEST_ID_HEADER] = request_id
+            self._cancel_requests(None, None)  # Otherwise an earlier write could still undo this one.
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_end_time = time.monotonic() + wait_seconds
 
@@ -112,7 +132,8 @@ class GatewayPool:
                 ),
             )
             with closing(self._session.send(request, stream=True)) as response:
-                if response.is_error:
+                is_unchanged = response.status_code == 304 and "If-None-Match" in request.headers
+                if not (response.is_success or is_unchanged):
                     raise create_error(_read_error(response))
                 return read_response(response)
 
@@ -164,8 +185,16 @@ def _normalize_url(text: str) -> str:
     return str(url).rstrip("/")
 
 
+def _read_status_code(response: httpx.Response) -> int:
+    response.read()  # Keeps the connection reusable.
+    return response.status_code
+
+
 def _read_error(response: httpx.Response) -> ErrorReply:
     try:
         return msgspec.json.decode(response.read(), type=ErrorReply)
     except msgspec.DecodeError:  # The response came from a proxy.
-        return ErrorReply(response.status_code, f"HTTP {response.status_code} {response.reason_phrase}")
+        message = f"HTTP {response.status_code} {response.reason_phrase}"
+        if location := response.headers.get("Location"):
+            message += f": {response.url} redirects to {location}; use the gateway's own URL"
+        return ErrorReply(response.status_code, message)

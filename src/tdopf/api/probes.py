@@ -76,7 +76,9 @@ class GatewayProbes:
             response = self._session.head(f"{url}/readyz?wait={_READINESS_SECONDS}", timeout=_PROBE_TIMEOUT_SECONDS)
         except httpx.TransportError:
             return _Readiness.UNREACHABLE
-        return _Readiness.NOT_READY if response.is_server_error else _Readiness.READY
+        return (
+            _Readiness.NOT_READY if response.is_server_error or 300 <= response.status_code < 400 else _Readiness.READY
+        )
 
 
 def _get_readiness(probe: Future[_Readiness]) -> _Readiness:

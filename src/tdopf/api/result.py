@@ -14,7 +14,7 @@ from tdopf.api.contingencies import Contingencies, ContingencyTableName
 from tdopf.api.errors import InvalidRequestError
 from tdopf.api.explanation import BranchFlows, BusPrices, Comparison
 from tdopf.api.gateways import GatewayPool, format_path, quote_segment
-from tdopf.api.types import BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
+from tdopf.api.types import EXPECTED_CASE_HEADER, BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
 
 if TYPE_CHECKING:
     import pandas
@@ -39,10 +39,10 @@ _MAX_CONCURRENT_EXPORTS = 32
 
 
 class Result:
-    """One immutable result. Everything read through it belongs to the same case, even after newer publications."""
+    """One immutable result. Everything read through it belongs to the same case, or raises ``NotFoundError``."""
 
     def __init__(self, gateways: GatewayPool, info: ResultInfo) -> None:
-        self._gateways = gateways
+        self._gateways = gateways.add_headers({EXPECTED_CASE_HEADER: info.case.format_identity()})
         self._format_path = partial(format_path, "grids", info.case.grid, "results", info.case.result_id)
         self.info = info
         self.case = info.case
@@ -75,7 +75,9 @@ class Result:
     def list_feeders(self) -> list[FeederInfo]:
         """Return the feeders of the model version that this result was solved on."""
         path = format_path("grids", self.case.grid, "feeders")
-        return self._gateways.request_json("GET", path, list[FeederInfo], query={"model": self.case.model_number})
+        feeders = self._gateways.request_json("GET", path, list[FeederInfo], query={"model": self.case.model_number})
+        self._check_exists()
+        return feeders
 
     def get_feeder_setpoints(self, feeder: str) -> FeederSetpoints:
         return self._gateways.request_json("GET", self._format_path("feeders", feeder), FeederSetpoints)
@@ -101,7 +103,9 @@ class Result:
         if isinstance(base, Result):
             if base.case.grid != self.case.grid:
                 raise InvalidRequestError(f"base is a result of grid {base.case.grid!r}; expected {self.case.grid!r}")
-            base = base.case.result_id
+            comparison = self.compare_with(base.case.result_id, limit=limit)
+            base._check_exists()
+            return comparison
         path = self._format_path("comparison", base.isoformat() if isinstance(base, datetime) else base)
         return self._gateways.request_json("GET", path, Comparison, query={"limit": limit})
 
@@ -146,3 +150,7 @@ class Result:
             yield from map(bytes.decode, executor.map(GatewayPool.get_bytes, cycle(pools), paths))
         finally:
             executor.shutdown(cancel_futures=True)
+
+    def _check_exists(self) -> None:
+        """Raise ``NotFoundError``, or confirm that what was read under the grid's name so far was this grid's."""
+        self._gateways.get_bytes(format_path("grids", self.case.grid, "forecasts", self.case.case_id))

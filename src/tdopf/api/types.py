@@ -8,7 +8,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from tdopf.model.case_status import CaseKind as CaseKind
 from tdopf.model.case_status import CaseStatus as CaseStatus
-from tdopf.model.forecast_time import format_revision
+from tdopf.model.forecast_time import format_revision, format_time
 
 CSV_MEDIA_TYPE = "text/csv"
 PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
@@ -17,6 +17,7 @@ JSON_MEDIA_TYPE = "application/json"
 JSON_LINES_MEDIA_TYPE = "application/x-ndjson"
 
 REQUEST_ID_HEADER = "Tdopf-Request-Id"  # The same in every attempt of one write, so that they can be cancelled.
+EXPECTED_CASE_HEADER = "Tdopf-Expected-Case"  # ``Case.format_identity()``: a later case of that ID gives 404.
 
 DEFAULT_DEADLINE_SECONDS = 90.0
 LATEST = "latest"  # Accepted in place of a forecast time.
@@ -137,6 +138,10 @@ class Case(Struct, frozen=True):
     revision: Annotated[int, Meta(description="From 1 for the corrections of a forecast.")] = 0
     warnings: Annotated[tuple[str, ...], Meta(description="About the table; only in the reply to its submission.")] = ()
     violation_count: Annotated[int, Meta(description="The rows of an infeasible case's violations.parquet.")] = 0
+
+    def format_identity(self) -> str:
+        """Return what distinguishes this case from one of the same ID in a later grid of the same name."""
+        return f"{self.case_id} {format_time(self.received_at)}"
 
     @property
     def result_id(self) -> str:

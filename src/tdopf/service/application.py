@@ -1,6 +1,7 @@
 """Builds the aiohttp application from the route table."""
 
 import logging
+import re
 import time
 from collections.abc import Awaitable, Callable
 from functools import cache, partial
@@ -9,12 +10,13 @@ from typing import Any
 
 from aiohttp import web
 
-from tdopf.cluster.catalog.errors import CatalogError
+from tdopf.api.types import EXPECTED_CASE_HEADER, JSON_MEDIA_TYPE
+from tdopf.cluster.catalog.errors import CatalogError, NotFoundError
 from tdopf.cluster.catalog.priority import WorkClass, enter_work_class
 from tdopf.cluster.etcd.client import fence_writes
 from tdopf.service.access import REAUTHORIZE, Access, reauthorize_request
 from tdopf.service.admission import REQUEST_ACCESS
-from tdopf.service.errors import describe_error
+from tdopf.service.errors import HttpError, describe_error
 from tdopf.service.handlers import (
     batches,
     cases,
@@ -30,7 +32,7 @@ from tdopf.service.handlers import (
 from tdopf.service.openapi import build_openapi_document
 from tdopf.service.responses import create_json_response
 from tdopf.service.routing import Route
-from tdopf.service.state import Gateway
+from tdopf.service.state import EXPECTED_CASE, Gateway
 from tdopf.service.write_fence import Arrival, ConflictKeys, WriteFence, list_conflict_keys, record_write
 
 logger = logging.getLogger(__name__)
@@ -51,6 +53,7 @@ ROUTES = (
 )
 
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
+_GRID_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")  # As in grid.toml.
 _COMMON_HEADERS = {
     "Cache-Control": "no-cache",
     "Content-Security-Policy": "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
@@ -75,6 +78,18 @@ def create_application(gateway: Gateway) -> web.Application:
     return application
 
 
+class ConnectionHandler(web.RequestHandler):
+    """Gives aiohttp's own refusals, as of a malformed request, the JSON body that every error has."""
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if resp.status >= 400 and isinstance(resp, web.Response) and resp.content_type != JSON_MEDIA_TYPE:
+            resp = _create_error_response(HttpError(resp.status, resp.text or resp.reason))
+            resp.force_close()
+        return await super().finish_response(request, resp, start_time)
+
+
 class _Dispatcher:
     """Applies access control and admission control before a handler, and records the request after it."""
 
@@ -91,7 +106,10 @@ class _Dispatcher:
                 REAUTHORIZE.set(partial(self._gateway.access.authorize_request, authorization, route.access))
                 level = await self._gateway.access.authorize_request(authorization, route.access)
             REQUEST_ACCESS.set(level)
+            EXPECTED_CASE.set(request.headers.get(EXPECTED_CASE_HEADER, ""))
             grid = request.match_info.get("grid", "")
+            if grid and route.handler is not grids.add_grid and not _GRID_NAME.fullmatch(grid):
+                raise NotFoundError(f"no grid is named {grid!r}")
             with enter_work_class(self._classify_request(route, grid)):
                 await self._gateway.admission.admit_request(level, grid, is_read=is_read)
                 response = await (

@@ -6,6 +6,8 @@ import logging
 import shutil
 import sys
 from contextlib import suppress
+from functools import partial
+from typing import Any
 
 from aiohttp import web
 
@@ -15,7 +17,7 @@ from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cpu import GC_ALLOCATION_THRESHOLD
 from tdopf.formats.forecast.reader import load_forecast_kernels
 from tdopf.model.errors import InputError
-from tdopf.service.application import create_application
+from tdopf.service.application import ConnectionHandler, create_application
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.state import Gateway
 
@@ -38,14 +40,20 @@ async def run_gateway(context: NodeContext) -> None:
     gateway = Gateway(context)
     shutil.rmtree(gateway.upload_directory, ignore_errors=True)
     gateway.upload_directory.mkdir(parents=True, exist_ok=True)
-    runner = web.AppRunner(create_application(gateway), access_log=None, shutdown_timeout=0.5)
+    runner = web.AppRunner(create_application(gateway), shutdown_timeout=0.5)
     await runner.setup()
+    server = None
     try:
         with suppress(TimeoutError, *UNAVAILABLE_ERRORS):
             await asyncio.wait_for(gateway.access.refresh_rotations(), _TOKENS_TIMEOUT_SECONDS)
         await _prepare_for_forecasts(gateway)
-        tls_context = context.create_https_context()
-        await web.TCPSite(runner, context.listen_host, context.node.port, ssl_context=tls_context, backlog=1024).start()
+        assert runner.server
+        loop, tls_context = asyncio.get_running_loop(), context.create_https_context()
+        options: dict[str, Any] = {"loop": loop, "access_log": None, "auto_decompress": False}
+        create_handler = partial(ConnectionHandler, runner.server, **options)
+        server = await loop.create_server(
+            create_handler, context.listen_host, context.node.port, ssl=tls_context, backlog=1024
+        )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(gateway.arrival_clock.monitor_stalls())
             tasks.create_task(gateway.catalog.follow_grids())
@@ -54,6 +62,8 @@ async def run_gateway(context: NodeContext) -> None:
             tasks.create_task(gateway.access.follow_rotations())
             tasks.create_task(_prefetch_models(gateway))
     finally:
+        if server:
+            server.close()
         await runner.cleanup()
         gateway.parsers.close()
 

@@ -17,6 +17,7 @@ from tdopf.api.types import ErrorReply, GridImport, ImportProgress
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.monitoring import get_health
 from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.runtime.upgrade import confirm_upgrade
 from tdopf.service import import_process
 from tdopf.service.errors import HttpError
 from tdopf.service.import_process import StoredModel
@@ -53,6 +54,8 @@ async def receive_bundle(gateway: Gateway, request: web.Request) -> AsyncIterato
 async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGenerator[ImportProgress | GridImport]:
     """Yield progress, then the outcome. Closing the generator stops an unfinished import, which changes nothing."""
     yield ImportProgress(0, None)
+    if not await confirm_upgrade(gateway.context):
+        raise HttpError(409, f"grid {grid!r} cannot be added until every host is upgraded: some may not read its model")
     bundle_digest = await asyncio.to_thread(lambda: blake3().update_mmap(bundle_path).digest())
     if manifest := await _find_imported_manifest(gateway, grid, bundle_digest):
         yield await _register_model(gateway, StoredModel(manifest, 0, ()))

@@ -4,33 +4,38 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
 from tdopf.formats.grid.bundle import MAX_BUNDLE_BYTES
 from tdopf.service.access import reauthorize_request
+from tdopf.service.content_encoding import decode_body
 from tdopf.service.errors import HttpError
 
 _BURST_SECONDS = 10.0
 _BODY_IDLE_TIMEOUT_SECONDS = 30.0
 _MIN_BODY_BYTES_PER_SECOND = 16 << 10  # On average, after the first _BODY_IDLE_TIMEOUT_SECONDS.
 
+_PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
+_Rate = Annotated[float, msgspec.Meta(gt=0)]
+
 
 class GatewaySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """``[settings.gateway]`` in ``cluster.toml``. Every limit applies to each gateway separately."""
 
-    max_future_seconds: float | None = None  # By default, two intervals of the grid and at least ten minutes.
-    max_forecast_bytes: int = 512 << 20
-    max_buffered_bytes: int = (
-        1 << 30
-    )  # Of the tables being received or validated; as much again for priority forecasts.
-    max_download_bytes: int = 2 << 30  # Of all the distinct result files being sent.
-    max_bundle_bytes: int = MAX_BUNDLE_BYTES
-    max_concurrent_imports: int = 4
-    max_long_polls: int = 2000  # Per token.
-    reads_per_second: float = 5000.0  # Per token, so that readers cannot exhaust the submitter's rate.
-    writes_per_second: float = 50.0
+    # By default, two intervals of the grid and at least ten minutes.
+    max_future_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    max_forecast_bytes: _PositiveInt = 512 << 20
+    # Of the tables being received or validated; as much again for priority forecasts.
+    max_buffered_bytes: _PositiveInt = 1 << 30
+    max_download_bytes: _PositiveInt = 2 << 30  # Of all the distinct result files being sent.
+    max_bundle_bytes: Annotated[int, msgspec.Meta(gt=0, le=MAX_BUNDLE_BYTES)] = MAX_BUNDLE_BYTES
+    max_concurrent_imports: _PositiveInt = 4
+    max_long_polls: _PositiveInt = 2000  # Per token.
+    reads_per_second: _Rate = 5000.0  # Per token, so that readers cannot exhaust the submitter's rate.
+    writes_per_second: _Rate = 50.0
 
 
 class RateLimiter:
@@ -74,8 +79,21 @@ class Quota:
 
 async def iterate_body(request: web.Request, setting_name: str, max_bytes: int) -> AsyncIterator[bytes]:
     """Yield the decoded body in chunks. A declared length over ``max_bytes`` is refused before any is read."""
+    size, excess = 0, HttpError(413, f"the request body exceeds {setting_name} = {max_bytes}")
+    if (request.content_length or 0) > max_bytes:
+        raise excess
+    if content_range := request.headers.get("Content-Range"):
+        raise HttpError(400, f"Content-Range {content_range!r} is not supported; send the whole body")
+    async for chunk in decode_body(_receive_chunks(request), request.headers.get("Content-Encoding", "")):
+        size += len(chunk)
+        if size > max_bytes:
+            raise excess
+        yield chunk
+
+
+async def _receive_chunks(request: web.Request) -> AsyncIterator[bytes]:
     size, started_at = 0, time.monotonic()
-    while max(size, request.content_length or 0) <= max_bytes:
+    while True:
         delay_seconds = max(time.monotonic() - started_at - size / _MIN_BODY_BYTES_PER_SECOND, 0.0)
         try:
             async with asyncio.timeout(_BODY_IDLE_TIMEOUT_SECONDS - delay_seconds):
@@ -91,4 +109,3 @@ async def iterate_body(request: web.Request, setting_name: str, max_bytes: int) 
             return
         size += len(chunk)
         yield chunk
-    raise HttpError(413, f"the request body exceeds {setting_name} = {max_bytes}")

@@ -1,15 +1,18 @@
 """What a gateway's handlers share: its clients, limits and caches. None of it is durable."""
 
 import asyncio
+import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
 
 from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.priority import PartitionedResource, PriorityControl, partition_resource
@@ -28,11 +31,16 @@ from tdopf.service.long_poll import LongPolls
 from tdopf.service.metrics import RequestMetrics
 from tdopf.service.result_reader import ResultReader
 from tdopf.service.table_writer import BackgroundTableWriter
+from tdopf.service.views import describe_case
 from tdopf.service.write_fence import ArrivalClock
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
+# The current request's ``EXPECTED_CASE_HEADER``.
+EXPECTED_CASE: ContextVar[str] = ContextVar("expected_case")
+
+_STUDY_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _VIEW_THREAD_COUNT = 2
 _MAX_PENDING_VIEWS = 128
 _MAX_COMPARISONS = 8  # Each holds the tables of two results.
@@ -99,19 +107,32 @@ class Gateway:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""
         if case_name == LATEST:
             return (await self.catalog.get_latest(grid)).case
-        return await self._cases.find_case(grid, parse_case_id(case_name))
+        return require_expected_case(await self._cases.find_case(grid, parse_case_id(case_name)))
+
+    async def resolve_case_id(self, grid: str, case_name: str) -> str:
+        return (await self.find_case(grid, case_name)).case_id if case_name == LATEST else parse_case_id(case_name)
 
     async def find_result(self, grid: str, case_name: str) -> CaseRecord:
         """Like ``find_case``, but a time without a revision suffix stands for its newest published revision."""
         if case_name != LATEST and not case_name.startswith(STUDY_ID_PREFIX):
             time, revision = parse_revision(case_name)
             if revision is None:
-                return await self._cases.find_current_revision(grid, time)
+                return require_expected_case(await self._cases.find_current_revision(grid, time))
         return await self.find_case(grid, case_name)
+
+
+def require_expected_case(case: CaseRecord) -> CaseRecord:
+    """Return ``case``, unless the request expects another one of its ID, which a deleted grid or batch had."""
+    expected = EXPECTED_CASE.get("")
+    if expected.partition(" ")[0] == case.case_id and expected != describe_case(case).format_identity():
+        raise NotFoundError(f"case {case.case_id} of grid {case.grid!r} was deleted; another case now has its ID")
+    return case
 
 
 def parse_case_id(text: str) -> str:
     if text.startswith(STUDY_ID_PREFIX):
+        if not _STUDY_ID.fullmatch(text):
+            raise NotFoundError(f"no study has the ID {text!r}")
         return text
     time, revision = parse_revision(text)
     return format_case_id(time, revision or 0)

@@ -114,3 +114,21 @@ async def test_watch_follows_changes_and_leaves_a_paused_member(cluster, context
 async def test_requests_leave_no_warning_in_the_log_of_etcd(cluster, context):
     await context.etcd.put("key", b"value", timeout=60)
     assert not any("ignoring common name" in cluster.read_log(name) for name in cluster.get_node_names("etcd"))
+
+
+@pytest.mark.parametrize("change", [Put("silent/a", b"new"), Put("silent/b", b"new"), Delete("silent/a")])
+async def test_watch_whose_own_connection_is_silent_is_restarted(context, monkeypatch, change):
+    etcd, stream_count = context.etcd, 0
+
+    async def stream_nothing(*_):
+        nonlocal stream_count
+        stream_count += 1
+        yield await asyncio.Event().wait()
+
+    monkeypatch.setattr(etcd.endpoints, "stream_from_member", stream_nothing)
+    await etcd.transact([], [Put("silent/a", b"old"), Delete("silent/b")])
+    async with aclosing(etcd.watch_prefix("silent/")) as watch:
+        await read_until_values(watch, {"silent/a": b"old"})
+        await wait_until_async(lambda: stream_count)
+        await etcd.transact([], [change])
+        await read_until_values(watch, {item.key: item.value for item in (await etcd.get_prefix("silent/")).items})

@@ -64,6 +64,7 @@ class Compare:
     target: Literal["CREATE", "MOD", "VALUE"]
     operand: int | bytes
     relation: Relation = "EQUAL"
+    end: str | None = None  # With it, the condition is on every key in [``key``, ``end``).
 
     @classmethod
     def create_revision(cls, key: str, revision: int, relation: Relation = "EQUAL") -> Self:
@@ -80,7 +81,7 @@ class Compare:
     def to_json(self) -> Json:
         field = {"CREATE": "create_revision", "MOD": "mod_revision", "VALUE": "value"}[self.target]
         operand = encode_bytes(self.operand) if isinstance(self.operand, bytes) else str(self.operand)
-        return {"key": encode_bytes(self.key), "target": self.target, "result": self.relation, field: operand}
+        return encode_key_range(self.key, self.end) | {"target": self.target, "result": self.relation, field: operand}
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,7 +16,7 @@ from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
-from tdopf.service.state import Gateway
+from tdopf.service.state import Gateway, require_expected_case
 from tdopf.service.views import convert_record
 
 ROUTES = RouteTable("Results")
@@ -44,6 +44,7 @@ async def get_contingencies(
     case, absence = await gateway.long_polls.poll_until(
         request, grid, lambda: _find_screening(gateway, grid, time), is_final, wait
     )
+    require_expected_case(case)  # Long polls share their reads.
     if absence:
         return absence
     report = await gateway.results.read_contingencies(case)
@@ -80,7 +81,7 @@ async def _find_screening(gateway: Gateway, grid: str, time: str) -> _Screening:
     case = (
         record.latest.case if record.latest and is_latest else await gateway.catalog.get_case(record.id, case.case_id)
     )
-    if case.contingencies:
+    if require_expected_case(case).contingencies:
         return case, None
     if not record.policy.screens_contingencies:
         reason = f"screening is off; turn it on with: tdopf grid policy {grid} --contingencies"

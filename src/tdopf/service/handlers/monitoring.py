@@ -15,7 +15,7 @@ from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
 from tdopf.service.handlers.parameters import CaseName, GridName, Wait
 from tdopf.service.metrics import encode_cluster_metrics, encode_collection_metrics
 from tdopf.service.routing import RouteTable
-from tdopf.service.state import Gateway, parse_case_id
+from tdopf.service.state import Gateway
 from tdopf.service.views import convert_record
 
 ROUTES = RouteTable("Monitoring")
@@ -28,9 +28,10 @@ async def get_progress(gateway: Gateway, grid: GridName, case: CaseName | None =
     Without `case`, a running forecast precedes the studies.
     """
     pending_ids = {pending.case_id for pending in (await gateway.catalog.get_grid(grid)).pending}
+    case_id = case and await gateway.resolve_case_id(grid, case)
     reports = await monitoring.list_progress(gateway.context.etcd, grid)
     for report in sorted(reports, key=lambda report: report.case_id not in pending_ids):
-        if case is None or report.case_id == parse_case_id(case):
+        if case is None or report.case_id == case_id:
             return convert_record(report, Progress)
     raise NotFoundError(f"grid {grid!r} is not solving {case}" if case else f"grid {grid!r} has not started any case")
 
