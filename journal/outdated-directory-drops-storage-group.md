@@ -23,3 +23,7 @@ upgrade.
 `move-node` usable after the loss of a majority.
 
 **Tests.** `tests/cluster/supervisor/test_config_changes.py`.
+
+**Upgrade.** Three hosts were upgraded from 09ab128 one at a time under load, with commands of both releases in between
+(`scale`, `add-host`, `add-storage-group`, `move-node`, `backup`). All 65 forecasts were published, the hosts agreed on every
+revision, and a refused edit in one host's `cluster.toml` was not adopted at its upgrade.

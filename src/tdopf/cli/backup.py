@@ -102,7 +102,10 @@ def _run_copy(
 
 def _describe_omissions(report: "BackupReport") -> Iterator[str]:
     if report.lost_blob_count:
-        yield f"the snapshot lacks {report.lost_blob_count} blobs of which no storage node had an intact copy"
+        yield (
+            f"the snapshot lacks {report.lost_blob_count} blobs of which no reachable storage node had an intact copy; "
+            "if such a node returns, the next backup copies them"
+        )
     for name in report.omitted_grids:
         yield f"the snapshot lacks grid {name!r}, of which etcd had lost data; restore it with --snapshot and --grid"
     for path in report.damaged_files[:_MAX_LISTED_FILES]:

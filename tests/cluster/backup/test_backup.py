@@ -29,6 +29,8 @@ from tests.support.stored_directory import GRID_NAME, read_contents
 # These describe the running processes, and are not needed in another cluster.
 TRANSIENT_PREFIXES = (keys.LEADERS, keys.ANNOUNCEMENTS, keys.PROGRESS, keys.HEALTH, keys.LAST_COLLECTION)
 TRANSIENT_PREFIXES += (keys.COLLECTION_REPORT, keys.COLLECTOR, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS)
+# A snapshot has only the digests of the revoked tokens, and no request can outlive its cluster.
+TRANSIENT_PREFIXES += (keys.TOKENS, f"{keys.ROOT}last-writes/")
 
 
 def ignore_progress(completed_count, total_count):
@@ -135,7 +137,9 @@ def test_restored_cluster_serves_the_snapshot_and_solves_new_cases(source, targe
         run_collection(target)
         assert read_contents(client) == expected_first
         assert client.get_batch_summary(GRID_NAME, "loads") == expected_summary
+        assert "restored from a backup" in client.get_latest(GRID_NAME).stale_reason
         assert publish_forecast(client, GRID_NAME, 4).summary.digest == client.get_latest(GRID_NAME).digest
+        assert not client.get_latest(GRID_NAME).stale
         first_case = client.get_case(GRID_NAME, format_interval(0))
         replay = wait_for_result(client, client.replay_case(GRID_NAME, first_case.case_id))
         assert replay.summary.objective == pytest.approx(first_case.objective, rel=1e-6)

@@ -2,9 +2,11 @@
 
 import pytest
 
+from tdopf.cluster.backup import restore
 from tdopf.cluster.backup.create import create_backup
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
+from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import MetadataBehindError
 from tdopf.cluster.collection.collector import collect_garbage
 from testbed.service import run_tdopf
@@ -89,3 +91,36 @@ async def test_grid_that_is_behind_its_mark_fails_the_backup_but_not_the_other_g
     await grid.catalog.store.delete_grid(behind.name)
     report = await delete_and_restore(grid, tmp_path)
     assert (list(report.latest_forecast_times), report.omitted_grids) == ([grid.name], (behind.name,))
+
+
+async def test_restored_latest_is_stale_until_a_forecast_after_the_snapshot_is_published(grid, tmp_path):
+    pending = await grid.submit_case(3)
+    await back_up(grid, tmp_path)
+    assert (await grid.get_latest()).stale_reason is None
+    await delete_and_restore(grid, tmp_path)
+    assert "restored from a backup" in (await grid.get_latest()).stale_reason
+
+    grid.id = (await grid.catalog.get_grid(grid.name)).id
+    await grid.elect_leader()
+    await grid.publish_case(pending)
+    assert "restored from a backup" in (await grid.get_latest()).stale_reason
+    await grid.publish_case(await grid.submit_case(4))
+    assert (await grid.get_latest()).stale_reason is None
+
+
+async def test_interrupted_restoration_queues_no_study(grid, tmp_path, monkeypatch):
+    commit_step = restore._Restoration.commit_step
+
+    async def interrupt_last_step(restoration, operations):
+        if any(operation.key == keys.GRIDS + grid.name for operation in operations):
+            raise InterruptedError
+        await commit_step(restoration, operations)
+
+    await grid.submit_case(3, accept=grid.catalog.accept_study)
+    await back_up(grid, tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(restore._Restoration, "commit_step", interrupt_last_step)
+        await delete_and_restore(grid, tmp_path)
+    assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 0}
+    await delete_and_restore(grid, tmp_path)
+    assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 1}

@@ -19,17 +19,15 @@ from tdopf.cluster.catalog.tokens import read_revocations
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
-from tdopf.cluster.storage.client import BlobClient
+from tdopf.cluster.runtime.upgrade import GET_FORMAT_VERSION
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.lookup import BlobLookup
+from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.model.forecast_time import format_time
 
 _CONCURRENT_COPIES = 2  # A forecast's transfers share the same disks and links.
-
-
-class _PossiblyCollectedError(Exception):
-    """No reachable node has a blob. While a node is down, only the catalog can tell whether it was collected."""
+_REFS_PER_LOOKUP = 100_000
 
 
 class _ManifestWalker(ReferenceWalker):
@@ -40,10 +38,12 @@ class _ManifestWalker(ReferenceWalker):
 
 
 class _BlobCopier:
-    def __init__(self, blobs: BlobClient, directory: BackupDirectory) -> None:
-        self._blobs, self._directory = blobs, directory
+    def __init__(self, context: ClusterContext, directory: BackupDirectory) -> None:
+        self._context, self._directory = context, directory
         self._verified: set[BlobRef] = set()
-        self._unavailable: set[BlobRef] = set()
+        self._unlocated: list[BlobRef] = []
+        # Not requested again until this is cleared: a manifest that arrived late would be copied without its blobs.
+        self.absent_refs: set[BlobRef] = set()
         self.copied_bytes = 0
         self.repaired_files: list[str] = []
 
@@ -54,8 +54,9 @@ class _BlobCopier:
     async def copy_blobs(
         self, refs: set[BlobRef], essential_refs: set[BlobRef], report_progress: ReportProgress
     ) -> set[BlobRef]:
-        """Return those of ``refs`` that neither the directory nor any storage node has."""
+        """Return those of ``refs`` that neither the directory nor any reachable storage node has."""
         unverified, counter = refs - self._verified, itertools.count(1)
+        self._unlocated = list(unverified)
 
         async def copy_if_found(ref: BlobRef) -> None:
             with suppress(BlobNotFoundError):
@@ -74,15 +75,26 @@ class _BlobCopier:
 
     async def _read_blob(self, ref: BlobRef) -> bytes:
         if (data := await asyncio.to_thread(self._directory.read_blob, ref)) is None:
+            if ref in self.absent_refs:
+                raise BlobNotFoundError(f"no reachable storage node has blob {ref.digest}")
             try:
-                data = await self._blobs.get(ref)
-            except StorageUnavailableError as error:
-                if ref in self._unavailable:
-                    raise
-                self._unavailable.add(ref)
-                raise _PossiblyCollectedError from error
+                data = await self._context.blobs.get(ref)
+            except (BlobNotFoundError, StorageUnavailableError) as error:
+                self.absent_refs.add(ref)
+                if isinstance(error, StorageUnavailableError):
+                    await self._find_absent_refs()
+                raise BlobNotFoundError(str(error)) from error
             self.copied_bytes += ref.size
         return data
+
+    async def _find_absent_refs(self) -> None:
+        """Ask for all remaining blobs at once, so that a node that does not answer costs one timeout, not one each."""
+        unlocated, self._unlocated = self._unlocated, []
+        for offset in range(0, len(unlocated), _REFS_PER_LOOKUP):
+            refs = unlocated[offset : offset + _REFS_PER_LOOKUP]
+            lookup = BlobLookup.query_nodes(self._context.config, self._context.rpc, refs)
+            await lookup.wait_until_complete()
+            self.absent_refs.update(ref for ref in refs if not lookup.holders[ref])
 
 
 async def create_backup(
@@ -91,13 +103,13 @@ async def create_backup(
     """Add a snapshot that has everything that the cluster had acknowledged when this was called.
 
     Garbage collection may delete a blob after the catalog was read. The catalog is then read again, and no longer needs
-    that blob. One that two readings need, and that no replica has, is lost.
+    that blob. One that two readings need, and that no reachable replica has, is omitted as lost.
 
     Raises ``MetadataBehindError`` if etcd has lost data of a grid, after adding a snapshot of the other grids.
     """
     async with MajorityContext(context.directory) as majority_context:
         with directory.open_for_writing():
-            copier = _BlobCopier(context.blobs, directory)
+            copier = _BlobCopier(context, directory)
             snapshot, refs = await _copy_catalog(majority_context, copier, report_progress)
             errors = "; ".join(snapshot.omitted_grids.values())
             if errors and not snapshot.grids:
@@ -120,16 +132,21 @@ async def _copy_catalog(
         created_at = format_time(datetime.now(UTC).replace(microsecond=0))
         errors = (await Catalog(context.etcd, context.blobs).list_grids()).errors
         grids = await read_grid_snapshots(context.etcd, errors)
-        try:
-            refs = await list_blobs(grids, copier.read_essential_blob)
-            essential_refs = await _list_essential_blobs(grids, copier)
-            previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
-        except _PossiblyCollectedError:
-            continue
+        copier.absent_refs.clear()
+        refs = await list_blobs(grids, copier.read_essential_blob)
+        essential_refs = await _list_essential_blobs(grids, copier)
+        previously_lost, lost = lost, await copier.copy_blobs(refs, essential_refs, report_progress)
         if lost <= previously_lost:
             revocations = await read_revocations(context.etcd)
-            snapshot = Snapshot(DIRECTORY_FORMAT_VERSION, created_at, grids, frozenset(lost), errors, revocations)
-            return snapshot, refs - lost
+            version = await _fetch_format_version(context)
+            return Snapshot(version, created_at, grids, frozenset(lost), errors, revocations), refs - lost
+
+
+async def _fetch_format_version(context: ClusterContext) -> int:
+    """Return the oldest host's version, whose release can restore the snapshot: no newer format is written yet."""
+    addresses = [] if context.directory.are_hosts_upgraded() else [host.address for host in context.config.hosts]
+    versions = await context.rpc.gather_replies(addresses, GET_FORMAT_VERSION, None, QUERY_TIMEOUT_SECONDS)
+    return min(versions.values(), default=DIRECTORY_FORMAT_VERSION)
 
 
 async def _list_essential_blobs(grids: tuple[GridSnapshot, ...], copier: _BlobCopier) -> set[BlobRef]:

@@ -17,7 +17,7 @@ class BackupReport(Struct, frozen=True):
     latest_forecast_times: dict[str, datetime | None]  # By grid.
     stored_bytes: int  # Of all the blobs that the snapshot needs.
     copied_bytes: int
-    lost_blob_count: int  # The cluster had lost these before the backup.
+    lost_blob_count: int  # No reachable storage node had these during the backup.
     omitted_grids: tuple[str, ...] = ()  # etcd had lost data of these, so the snapshot lacks them.
     repaired_files: tuple[str, ...] = ()  # Damaged files that a backup has written again.
     damaged_files: tuple[str, ...] = ()  # Damaged or missing files that a restoration has omitted.

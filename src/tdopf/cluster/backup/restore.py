@@ -18,7 +18,7 @@ from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_rep
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveRoot
-from tdopf.cluster.catalog.checksums import encode_record
+from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
@@ -26,6 +26,7 @@ from tdopf.cluster.catalog.tokens import apply_revocations
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.upgrade import confirm_upgrade
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import cancel_tasks, map_concurrently
@@ -35,6 +36,7 @@ from tdopf.results.warm_starts import COLD_START
 _LEASE_SECONDS = 15
 _CONCURRENT_COPIES = 8
 _KEYS_PER_TRANSACTION = 500
+_MAX_FINAL_KEYS = 4000  # etcd accepts 4,096 operations in a transaction.
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
 
@@ -99,6 +101,11 @@ async def restore_backup(
 
     store = GridStore(context.etcd, context.blobs)
     unused_ids = [await store.find_unused_id(grid.record.name, continues_lost_grid=False) for grid in snapshot.grids]
+    if not await confirm_upgrade(context):
+        raise ConflictError(
+            "nothing was restored, because some host is unreachable or runs an earlier tdopf release: "
+            "start, upgrade or remove it, or restore with that release"
+        )
     etcd, counter = context.etcd, itertools.count(1)
     lease = await etcd.grant_lease(_LEASE_SECONDS)
     renewal = asyncio.create_task(etcd.hold_lease(lease, _LEASE_SECONDS))
@@ -113,11 +120,7 @@ async def restore_backup(
         grids = tuple(
             _adapt_grid(grid, unused, damaged) for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )
-        for grid in grids:
-            await _write_values(restoration, grid)
-        await restoration.commit_step(
-            [Put(keys.GRIDS + grid.record.name, encode_record(grid.record)) for grid in grids]
-        )
+        await _write_grids(restoration, grids)
     finally:
         await cancel_tasks([renewal])
         with suppress(EtcdError):  # The lease expires by itself.
@@ -145,17 +148,28 @@ def _select_grids(snapshot: Snapshot, number: int, names: Collection[str]) -> Sn
     return replace(snapshot, grids=tuple(grid for name, grid in grids.items() if name in names), omitted_grids={})
 
 
-async def _write_values(restoration: _Restoration, grid: GridSnapshot) -> None:
-    """Replace whatever an interrupted restoration has left of ``grid``."""
-    await restoration.commit_step(list_range_deletions(grid.record.name))
-    puts = [Put(key, value.encode()) for key, value in grid.values.items()]
+async def _write_grids(restoration: _Restoration, grids: Sequence[GridSnapshot]) -> None:
+    """Replace whatever an interrupted restoration has left of ``grids``.
+
+    Study coordinators act on a queue entry at once, so the last transaction has as many of them as fit.
+    """
+    for grid in grids:
+        await restoration.commit_step(list_range_deletions(grid.record.name))
+    puts = [Put(key, value.encode()) for grid in grids for key, value in grid.values.items()]
+    entries = [put for put in puts if put.key.startswith(keys.STUDY_ENTRIES)]
+    final_count = max(_MAX_FINAL_KEYS - len(grids), 0)
+    puts = [put for put in puts if not put.key.startswith(keys.STUDY_ENTRIES)] + entries[final_count:]
     for offset in range(0, len(puts), _KEYS_PER_TRANSACTION):
         await restoration.commit_step(puts[offset : offset + _KEYS_PER_TRANSACTION])
+    records = [create_record_put(keys.GRIDS + grid.record.name, grid.record) for grid in grids]
+    await restoration.commit_step([*entries[:final_count], *records])
 
 
 def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef]) -> GridSnapshot:
     """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
-    record, values = replace(grid.record, incarnation=unused.id.incarnation), dict(grid.values)
+    record, values = grid.record, dict(grid.values)
+    times = (record.newest_accepted_time, record.latest.case.sequence_time if record.latest else None)
+    record = replace(record, incarnation=unused.id.incarnation, restored_until=max(filter(None, times), default=None))
     if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
         record = replace(record, latest=None, lost_until=record.latest.case.sequence_time)
     elif record.latest:  # A solve ID labels warm starts on the workers of the grid that was backed up.

@@ -11,7 +11,7 @@ class Snapshot(Struct, frozen=True, tag_field="format", tag="backup/1"):
     directory_format_version: int  # Of the cluster, which determines the formats of the records and blobs.
     created_at: str
     grids: tuple[GridSnapshot, ...]
-    lost_blobs: frozenset[BlobRef] = frozenset()  # The cluster itself had no intact copy of these.
+    lost_blobs: frozenset[BlobRef] = frozenset()  # No reachable storage node had an intact copy of these.
     omitted_grids: dict[str, str] = {}  # By name: why the cluster refused to read the grid.
     token_revocations: dict[str, float] = {}  # The result of ``read_revocations``.
 

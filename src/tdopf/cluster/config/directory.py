@@ -153,7 +153,7 @@ class ClusterDirectory:
         """Return the directory format version that every host is known to have reached; 0 if unknown."""
         try:
             return int(self.common_format_version_path.read_bytes())
-        except (FileNotFoundError, ValueError):
+        except (OSError, ValueError):
             return 0
 
     def are_hosts_upgraded(self) -> bool:

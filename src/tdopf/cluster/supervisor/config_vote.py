@@ -7,8 +7,9 @@ accepted it, so neither concurrent nor interrupted commands can give one revisio
 import asyncio
 import random
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
-from msgspec import json
+from msgspec import DecodeError, json
 from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -31,7 +32,7 @@ _MAX_RETRY_DELAY_SECONDS = 0.2
 def read_vote(directory: ClusterDirectory) -> Vote:
     """Return the host's vote on the successor of its configuration."""
     revision = directory.get_config(max_age_seconds=0.0).revision
-    if directory.config_vote_path.exists():
+    with suppress(FileNotFoundError, DecodeError, UnicodeDecodeError):  # A damaged file counts as a lost disk.
         vote = json.decode(directory.config_vote_path.read_bytes(), type=Vote)
         if vote.revision == revision:
             return vote

@@ -51,7 +51,8 @@ class Supervisor:
         """Supervise until cancelled, then stop every node."""
         host = self._context.config.get_host(self._host_name)
         # A host that was replaced while it was down must not start the nodes that have moved.
-        await asyncio.gather(adopt_newest_config(self._context), self._confirm_upgrade())
+        await adopt_newest_config(self._context)
+        await confirm_upgrade(self._context, self._host_name)
         host = next((other for other in self._context.config.hosts if other.name == host.name), host)
         address = Address(host.listen_host or host.hostname, host.port)
         if self._directory.has_unapplied_edit(self._context.config):
@@ -157,7 +158,9 @@ class Supervisor:
         await finish_interrupted_change(self._context)
 
     async def _confirm_upgrade(self) -> None:
-        await confirm_upgrade(self._context, self._host_name)
+        if not self._directory.are_hosts_upgraded():
+            await adopt_newest_config(self._context)  # A missed revision may have added a host of an earlier release.
+            await confirm_upgrade(self._context, self._host_name)
 
     async def _rotate_logs(self) -> None:
         await asyncio.to_thread(rotate_logs, self._directory.log_directory)

@@ -1,0 +1,92 @@
+"""Backups while a storage group or a host is down, and restoration after the loss of every host."""
+
+import asyncio
+import os
+
+import pytest
+
+from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.backup.restore import restore_backup
+from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.supervisor.operations import add_storage_group
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
+from testbed.deployment import start_deployment
+from tests.cluster.backup.test_damaged_backup import back_up, delete_and_restore
+from tests.cluster.catalog.test_catalog import GridDriver
+
+SAVED_NAMES = ("secrets", "host-name", "cluster.toml")
+
+
+async def create_grid(context):
+    grid = GridDriver(context)
+    await grid.register_model()
+    await grid.elect_leader()
+    return grid
+
+
+def test_backup_omits_only_the_blobs_of_an_unreachable_group_and_the_next_one_adds_them(tmp_path):
+    async def check_backups(context):
+        grid = await create_grid(context)
+        await grid.publish_case(await grid.submit_case(0))  # Only the first group has its blobs.
+        await back_up(grid, tmp_path / "backup")
+        unmirrored = await grid.publish_case(await grid.submit_case(1))
+        await add_storage_group(context)
+        names = [node.name for node in context.config.storage_groups[0]]
+        for name in names:
+            cluster.stop_node(name)
+        newest = await grid.publish_case(await grid.submit_case(2))
+
+        report = await back_up(grid, tmp_path / "backup")
+        directory = BackupDirectory(tmp_path / "backup")
+        lost_blobs = {unmirrored.forecast, unmirrored.result, unmirrored.tables}
+        assert (report.snapshot, directory.read_snapshot(2)[1].lost_blobs) == (2, lost_blobs)
+        assert (await delete_and_restore(grid, directory.path)).lost_blob_count == 3
+        assert (await grid.get_latest()).case == newest
+
+        for name in names:
+            cluster.start_node(name, wait=False)
+        cluster.wait_until_ready()
+        assert (await back_up(grid, directory.path)).lost_blob_count == 0
+        await grid.catalog.store.delete_grid(grid.name)
+        report = await restore_backup(context, directory, 2, lambda *_: None)
+        assert (report.lost_blob_count, report.damaged_files) == (0, ())
+
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        cluster.run(check_backups)
+
+
+def test_backups_are_complete_beside_publications_and_collections_while_a_host_is_down(tmp_path):
+    async def check_backups(context):
+        grid = await create_grid(context)
+        await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+        await grid.publish_case(await grid.submit_case(0))
+        for minute in range(1, 6):
+            await grid.publish_case(await grid.submit_case(minute))
+            report, _ = await asyncio.gather(back_up(grid, tmp_path / os.urandom(4).hex()), collect_garbage(context, 0))
+            assert report.lost_blob_count == 0
+
+    with start_deployment(tmp_path, "abc", 0, INFRASTRUCTURE_ROLES) as cluster:
+        cluster.get_host("a").kill_all()
+        cluster.run(check_backups)
+
+
+def test_restoration_is_refused_until_every_host_is_known_to_be_upgraded(tmp_path):
+    async def back_up_and_delete(context):
+        grid = await create_grid(context)
+        await back_up(grid, tmp_path / "backup")
+        await grid.catalog.store.delete_grid(grid.name)
+
+    def restore(context):
+        return restore_backup(context, BackupDirectory(tmp_path / "backup"), None, lambda *_: None)
+
+    with start_deployment(tmp_path, "abcd", 0, INFRASTRUCTURE_ROLES) as cluster:
+        cluster.run(back_up_and_delete)
+        cluster.get_host("d").stop()
+        for path in cluster.path.rglob("common-format-version"):
+            path.unlink()
+        with pytest.raises(ConflictError, match="earlier tdopf release"):
+            cluster.run(restore)
+        cluster.start_host("d")
+        wait_until(lambda: cluster.get_host("d").read_log("supervisor").count("supervisor started") == 2)
+        cluster.run(restore)
