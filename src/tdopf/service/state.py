@@ -52,7 +52,7 @@ class Gateway:
     def __init__(self, context: NodeContext) -> None:
         self.context = context
         self.settings = context.config.get_settings("gateway", GatewaySettings)
-        self.catalog = Catalog(context.etcd, context.blobs)
+        self.catalog = Catalog(context.etcd, context.blobs, context.directory.are_hosts_upgraded)
         self.priority = PriorityControl(self.catalog)
         self._cases = CaseFinder(context, self.catalog)
         self.parsers = ParserPool()

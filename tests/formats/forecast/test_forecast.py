@@ -151,6 +151,24 @@ def test_offer_replaces_the_cost_and_does_not_hide_a_class_scale():
     assert forecast.transmission.generators.cost_polynomial.tolist() == [[100, 18, 0.04], [50, 35, 0]]
 
 
+def test_reactive_filler_does_not_hide_a_class_scale():
+    lines = ["feeder,element,scale,q_mvar,cost_per_mwh", "*,pvsystem.*,0,,", ",gen.*,0.5,,", "*,load.*,2,,"]
+    lines += ["radial,pvsystem.roof,,0,3", ",gen.2,,0,35", ",bus.2,,0,"]
+    forecast, own = parse_lines(*lines), build_grid()[0].header.transmission
+    assert get_radial_ders(forecast, "der_p_max_kw")[1] == 0
+    assert forecast.transmission.generators.p_max_mw.tolist() == (own.generators.p_max_mw / 2).tolist()
+    assert forecast.transmission.buses.load_mvar[1] == 0 < own.buses.load_mvar[1]
+    stored = parse_forecast("\n".join(lines).encode(), build_grid()[1], table_version=2)
+    assert get_radial_ders(stored, "der_p_max_kw")[1] == 240
+
+
+def test_stored_table_of_version_2_is_read_with_its_long_row():
+    table, index = b"element,p_mw,q_mvar\nbus.2,1,5,\n", build_grid()[1]
+    with pytest.raises(InputError, match="has 4 cells"):
+        parse_forecast(table, index)
+    assert parse_forecast(table, index, table_version=2).transmission.buses.load_mvar[1] == 5
+
+
 def test_generator_limit_lowers_its_minimum():
     generators = parse_lines("element,p_mw,scale", "gen.1,4,", "gen.2,,0.5").transmission.generators
     assert (generators.p_min_mw.tolist(), generators.p_max_mw.tolist()) == ([4, 0], [4, 60])

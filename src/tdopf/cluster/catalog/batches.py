@@ -1,6 +1,7 @@
 """Batches: studies that share a model version, an initial state and a deadline."""
 
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -28,7 +29,6 @@ from tdopf.cluster.etcd.messages import Compare, Delete, Operation, Put, get_pre
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.transport.tasks import map_concurrently
-from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.case_status import CaseKind, CaseStatus
 
 # For each grid. A further batch replaces the oldest one that has ended, whose studies remain.
@@ -45,7 +45,10 @@ def count_final_statuses(counts: Counter[CaseStatus]) -> int:
 
 
 class BatchStore:
-    def __init__(self, etcd: EtcdClient, store: GridStore, queue: StudyQueue) -> None:
+    def __init__(
+        self, etcd: EtcdClient, store: GridStore, queue: StudyQueue, get_table_version: Callable[[], int]
+    ) -> None:
+        self._get_table_version = get_table_version
         self._etcd, self._store, self._queue = etcd, store, queue
 
     async def create_batch(self, grid: GridId, batch: BatchRecord) -> None:
@@ -91,7 +94,9 @@ class BatchStore:
         identity = (grid.name, format_batch_study_id(batch.batch_id, index), CaseKind.STUDY)
         content = (datetime.fromtimestamp(int(batch.created_at), UTC), forecast, batch.model)
         timing = (batch.created_at, CLUSTER_CLOCK.get_time(), batch.deadline_seconds)
-        case = CaseRecord(*identity, *content, *timing, CaseStatus.QUEUED, table_version=TABLE_VERSION, label=label)
+        case = CaseRecord(
+            *identity, *content, *timing, CaseStatus.QUEUED, table_version=self._get_table_version(), label=label
+        )
         return await self._queue.accept_study(grid, replace(case, nodes_expired=not batch.stores_nodes))
 
     async def count_statuses(self, grid: GridId, batch: BatchRecord) -> Counter[CaseStatus]:

@@ -30,9 +30,10 @@ from tdopf.formats.forecast.rules import (
     check_generator_capability,
     check_rating_scales,
     check_restored_elements,
+    clear_reactive_fillers,
     find_representative_rows,
 )
-from tdopf.formats.forecast.versions import TABLE_VERSION, VERSION_1_VALUE_COLUMNS
+from tdopf.formats.forecast.versions import LENIENT_TABLE_VERSION, TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
@@ -62,7 +63,10 @@ _VALUE_COLUMNS_BY_VERSION = {
         Column(name, ColumnKind.BOOLEAN if VALUE_COLUMNS[name].kind is ColumnKind.BOOLEAN else ColumnKind.RATIO)
         for name in VERSION_1_VALUE_COLUMNS
     ],
-    TABLE_VERSION: [Column(name, column.kind) for name, column in VALUE_COLUMNS.items()],
+    **{
+        version: [Column(name, column.kind) for name, column in VALUE_COLUMNS.items()]
+        for version in (LENIENT_TABLE_VERSION, TABLE_VERSION)
+    },
 }
 # The first and last section of a feeder's targets that each column of FeederOverrides lists.
 _FEEDER_SECTIONS = {
@@ -99,9 +103,12 @@ def parse_forecast(
     """
     header = index.header
     pa.set_cpu_count(THREAD_COUNT)  # Arrow's default follows OMP_NUM_THREADS, which is 1 in a solver process.
-    table = parse_table(data, source, [*_NAME_COLUMNS, *_VALUE_COLUMNS_BY_VERSION[table_version]])
+    is_lenient = table_version <= LENIENT_TABLE_VERSION
+    table = parse_table(
+        data, source, [*_NAME_COLUMNS, *_VALUE_COLUMNS_BY_VERSION[table_version]], is_lenient=is_lenient
+    )
     warnings = list(table.warnings)
-    values, feeders = _resolve_values(table.data, index, source, warnings)
+    values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)
     network = _override_network(values, index, source)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
     if "in_service" in values:
@@ -123,7 +130,7 @@ def _describe_feeder_outages(names: tuple[str, ...], feeders: OverrideTable) -> 
 
 
 def _resolve_values(
-    table: pa.Table, index: GridIndex, source: str, warnings: list[str]
+    table: pa.Table, index: GridIndex, source: str, warnings: list[str], is_lenient: bool
 ) -> tuple[dict[str, FloatArray], OverrideTable]:
     """Return each column's value per target of the transmission network, and the feeders' overrides."""
     problems = ProblemList(source)
@@ -136,6 +143,8 @@ def _resolve_values(
     check_names(rows, index, problems)
     check_cells(names, cells, rows, representatives, index, problems)
     problems.raise_if_any()
+    if "q_mvar" in names and not is_lenient:
+        clear_reactive_fillers(cells[:, names.index("q_mvar")], rows, representatives, index)
 
     feeder_rows = [row for row in representatives if rows.target[row] < index.transmission_start]
     feeder_columns = [name for k, name in enumerate(names) if not np.isnan(cells[feeder_rows, k]).all()]

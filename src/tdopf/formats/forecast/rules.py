@@ -88,6 +88,18 @@ def check_cells(
             problems.add_where(is_invalid & (rows.target != NOT_FOUND), describe_problem, template)
 
 
+def clear_reactive_fillers(
+    q_mvar: FloatArray, rows: ResolvedRows, representatives: list[int], index: GridIndex
+) -> None:
+    """Empty each source's ``q_mvar`` of 0, which would otherwise select its row for the active power too."""
+
+    def find_fillers(selection: slice | list[int]) -> BoolArray:
+        return (q_mvar[selection] == 0) & np.isin(index.target_kind[rows.target[selection]] % WHOLE_CLASS, _SOURCES)
+
+    if find_fillers(representatives).any():
+        q_mvar[find_fillers(slice(None))] = np.nan
+
+
 def find_representative_rows(cells: FloatArray, target: IndexArray, target_kind: np.ndarray) -> list[int]:
     """Return at least one row for each combination of the properties that ``_apply_rules`` may depend on.
 

@@ -1,6 +1,9 @@
 """The version of the rules by which a forecast table is read. A stored case keeps the version that accepted it."""
 
-TABLE_VERSION = 2
+TABLE_VERSION = 3
+# The newest that directory version 3 reads. It accepts rows that a stray comma or quote has damaged, and a source's
+# q_mvar of 0 hides the power of less specific rows.
+LENIENT_TABLE_VERSION = 2
 
 # Version 1 ignored every other column.
 VERSION_1_VALUE_COLUMNS = (

@@ -9,7 +9,6 @@ import csv
 import difflib
 import io
 import re
-import textwrap
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -31,12 +30,12 @@ from tdopf.formats.tables.cells import (
 )
 from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
 from tdopf.formats.tables.problems import ProblemList
+from tdopf.formats.tables.row_checks import abbreviate_cells, check_rows
 from tdopf.model.errors import InputError
 
 _PARQUET_MAGIC = b"PAR1"
 _DELIMITERS = ",;\t|"
 _CSV_BLOCK_BYTES = 4 << 20
-_MAX_QUOTED_LENGTH = 500
 _MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
 _HEADER_SEARCH_BYTES = 1 << 16
 _THREE_DECIMALS = re.compile(rb"\.\d\d\d(?![\deE])")
@@ -97,15 +96,29 @@ def read_file(path: Path) -> bytes:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def parse_table(data: bytes, source: str, columns: Sequence[Column]) -> Table:
-    """Parse CSV or Parquet ``data``; ``source`` names it in error messages."""
+def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenient: bool = False) -> Table:
+    """Parse CSV or Parquet ``data``; ``source`` names it in error messages.
+
+    ``is_lenient`` omits the checks for damaged CSV rows, for a stored table that was accepted without them.
+    """
     problems = ProblemList(source)
     try:
         if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
             (cells, header), delimiter = _read_parquet(data, source, columns), ","
         else:
             header, delimiter, body_offset = _find_header(data, source, columns)
-            cells = _read_csv(data, header, delimiter, body_offset, source, columns)
+            cells, is_regular = _read_csv(data, header, delimiter, body_offset, source, columns)
+            if not is_lenient and not is_regular:
+                check_rows(data[body_offset:].decode(errors="replace"), delimiter, len(header), source)
+            if (
+                not is_lenient
+                and not data[:body_offset].endswith((b"\n", b"\r"))
+                and (ignored := _list_ignored_columns(header, columns))
+            ):
+                raise InputError(
+                    f"{source}: the table is one line, with the unknown columns {abbreviate_cells(ignored)}; its line "
+                    "breaks may have been removed, as by curl -d instead of --data-binary"
+                )
         numbers, ratios = (
             [cells[column.name] for column in columns if column.kind in kinds and column.name in cells.column_names]
             for kinds in (_NUMERIC_KINDS, (ColumnKind.RATIO,))
@@ -130,12 +143,13 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> tuple[
 
 def _read_csv(
     data: bytes, header: list[str], delimiter: str, body_offset: int, source: str, columns: Sequence[Column]
-) -> pa.Table:
+) -> tuple[pa.Table, bool]:
+    """Return the cells, and whether each row is known to be one line with a cell for each column."""
     matched = _match_header(header, source, columns)
     names = [matched[position].name if position in matched else str(position) for position in range(len(header))]
     text_types = {column.name: pa.string() for column in matched.values()}
     if body_offset >= len(data):
-        return pa.schema(text_types).empty_table()
+        return pa.schema(text_types).empty_table(), True
     body = copy_to_arrow(data).slice(body_offset)
     number_types = {column.name: pa.float64() for column in matched.values() if column.kind in _NUMERIC_KINDS}
     if delimiter in DECIMAL_COMMA_DELIMITERS and _THREE_DECIMALS.search(data, body_offset):
@@ -154,10 +168,14 @@ def _read_csv(
         return arrow_csv.read_csv(buffer, read_options, parse_options, convert_options)
 
     try:
-        return read_cells(body, text_types | number_types)
+        cells = read_cells(body, text_types | number_types)
     except pa.ArrowInvalid:
         # Arrow stops at the first short row or unusual number. Text cells let the converters accept or report each.
-        return read_cells(_pad_rows(body, delimiter, len(header), source), text_types)
+        return read_cells(_pad_rows(body, delimiter, len(header), source), text_types), False
+    if not parse_options.newlines_in_values:
+        return cells, True
+    end = len(data.rstrip())
+    return cells, len(cells) > max(data.count(b"\n", body_offset, end), data.count(b"\r", body_offset, end))
 
 
 def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[list[str], str, int]:
@@ -200,7 +218,7 @@ def _match_header(header: Sequence[str], source: str, columns: Sequence[Column])
     problems = ProblemList(source)
     for name, column in declared.items():
         if column.required and name in absent:
-            problems.add(f"the required column {name!r} is missing; the header has {_abbreviate_cells(header)}")
+            problems.add(f"the required column {name!r} is missing; the header has {abbreviate_cells(header)}")
         if names.count(name) > 1:
             problems.add(f"the column {name!r} appears {names.count(name)} times")
     for original, name in zip(header, names, strict=True):
@@ -210,15 +228,15 @@ def _match_header(header: Sequence[str], source: str, columns: Sequence[Column])
     return {position: declared[name] for position, name in enumerate(names) if name in declared}
 
 
-def _describe_ignored_columns(header: Sequence[str], source: str, columns: Sequence[Column]) -> tuple[str, ...]:
+def _list_ignored_columns(header: Sequence[str], columns: Sequence[Column]) -> list[str]:
     """A column without a name, and the index that pandas stores, need no warning."""
     known = {"", "__index_level_0__", *(column.name for column in columns)}
-    ignored = [name for name in header if _normalize_name(name) not in known]
-    return (f"{source}: unknown columns are ignored: {_abbreviate_cells(ignored)}",) if ignored else ()
+    return [name for name in header if _normalize_name(name) not in known]
 
 
-def _abbreviate_cells(cells: Sequence[str]) -> str:
-    return textwrap.shorten(str(list(cells[:_MAX_QUOTED_LENGTH])), _MAX_QUOTED_LENGTH)
+def _describe_ignored_columns(header: Sequence[str], source: str, columns: Sequence[Column]) -> tuple[str, ...]:
+    ignored = _list_ignored_columns(header, columns)
+    return (f"{source}: unknown columns are ignored: {abbreviate_cells(ignored)}",) if ignored else ()
 
 
 def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Buffer:
@@ -230,7 +248,7 @@ def _pad_rows(body: pa.Buffer, delimiter: str, width: int, source: str) -> pa.Bu
         for row in csv.reader(lines, delimiter=delimiter, skipinitialspace=True):
             if "".join(row[width:]).strip():
                 raise InputError(
-                    f"{source}: the row {_abbreviate_cells(row)} has {len(row)} cells, but the header has {width}"
+                    f"{source}: the row {abbreviate_cells(row)} has {len(row)} cells, but the header has {width}"
                 )
             writer.writerow(row[:width] + [""] * (width - len(row)))
     except csv.Error as error:
