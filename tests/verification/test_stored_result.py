@@ -1,6 +1,9 @@
 """What `tdopf verify` checks beyond the equations: the summary, the prices, the initial state and the inputs."""
 
+import hashlib
 import json
+import subprocess
+import sys
 from dataclasses import replace
 
 import numpy as np
@@ -12,7 +15,7 @@ from tdopf.formats.result.files import INITIAL_STATE_FILE, read_result_directory
 from tdopf.local.verify import verify_result, verify_result_directory
 from tdopf.model.errors import InputError
 from tdopf.results.pipeline import VerificationError
-from testbed.service import INFEASIBLE_FORECAST, format_interval, run_tdopf, write_grid
+from testbed.service import INFEASIBLE_FORECAST, encode_forecast, format_interval, run_tdopf, write_grid
 from tests.verification.test_release_check import edit_table, find_violations
 
 
@@ -94,6 +97,17 @@ def test_result_of_other_inputs_does_not_pass_silently(solved, tmp_path):
     assert "forecast_digest" in warning
     renamed = replace(solved.grid, header=replace(solved.grid.header, name="other"))
     assert "model_digest" in verify_result_directory(renamed, tmp_path, forecast_path).warnings[0]
+
+
+def test_forecast_from_a_pipe_has_the_digest_of_its_bytes(tmp_path):
+    grid, table = write_grid(tmp_path, "g"), encode_forecast(0.9)
+    for arguments in (("solve", grid, "--output", tmp_path / "result"), ("verify", grid, tmp_path / "result")):
+        command = [sys.executable, "-m", "tdopf", *arguments, "--forecast", "/dev/stdin", "--processes", "1"]
+        assert b"digest is not" not in subprocess.run(command, input=table, capture_output=True, check=True).stderr
+    assert (
+        json.loads((tmp_path / "result" / "summary.json").read_text())["forecast_digest"]
+        == hashlib.sha256(table).hexdigest()
+    )
 
 
 def test_command_reports_a_missing_row_and_leaves_no_earlier_violations(tmp_path):

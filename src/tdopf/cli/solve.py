@@ -125,7 +125,7 @@ def solve_locally(
 
     from tdopf.api.types import Summary
     from tdopf.cli.iteration_log import IterationLog
-    from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
+    from tdopf.formats.forecast.reader import read_forecast_with_digest
     from tdopf.formats.result.csv_output import write_csv_directory
     from tdopf.formats.result.files import DERIVED_FILES, SUMMARY_FILE, write_result_directory
     from tdopf.formats.result.violations import count_violations, encode_violations
@@ -138,14 +138,14 @@ def solve_locally(
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
     initial_state = _load_initial_state(initial_state_path, grid, forecast_time) if initial_state_path else None
-    forecast = read_forecast(forecast_path, grid) if forecast_path else None
+    forecast, forecast_digest = read_forecast_with_digest(forecast_path, grid)
     try:
         with show_progress("Solving, iteration", is_enabled=not is_verbose) as report_progress:
             files = solve_grid(
                 grid,
                 forecast,
                 model_digest=model_digest,
-                forecast_digest=compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b""),
+                forecast_digest=forecast_digest,
                 forecast_time=forecast_time,
                 initial_state=initial_state,
                 options=get_coupling_options(Coupling(coupling)),

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from tdopf.formats.forecast.initial_state import apply_initial_state
-from tdopf.formats.forecast.reader import compute_forecast_digest, read_forecast
+from tdopf.formats.forecast.reader import read_forecast_with_digest
 from tdopf.formats.grid.model_blobs import compute_grid_digest
 from tdopf.formats.result.decoding import (
     decode_feeder_tables,
@@ -127,11 +127,11 @@ def verify_result_directory(
 ) -> VerificationReport:
     """Check the result in ``result_directory``. The report warns if the inputs are not those of the result."""
     files = read_result_directory(result_directory)
-    report = verify_result(grid, read_forecast(forecast_path, grid) if forecast_path else None, files, process_count)
+    forecast, forecast_digest = read_forecast_with_digest(forecast_path, grid)
+    report = verify_result(grid, forecast, files, process_count)
     summary, warnings = decode_summary(files), []
     if summary.get("model_digest") != compute_grid_digest(grid):
         warnings.append("the result's model_digest is not this grid's: it was solved for another model version")
-    forecast_digest = compute_forecast_digest(forecast_path.read_bytes() if forecast_path else b"")
     if summary.get("forecast_digest") != forecast_digest and (forecast_path or summary.get("forecast_digest")):
         warnings.append(f"the result's forecast_digest is not that of {forecast_path or 'a case without a forecast'}")
     return replace(report, warnings=tuple(warnings))

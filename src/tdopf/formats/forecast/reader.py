@@ -83,10 +83,20 @@ _FEEDER_SECTIONS = {
 
 def read_forecast(path: Path, grid: Grid) -> Forecast:
     """Read the forecast at ``path`` for a grid that is in memory."""
-    forecast = parse_forecast(read_file(path), index_grid(grid), str(path))
+    forecast, _ = read_forecast_with_digest(path, grid)
+    assert forecast is not None
+    return forecast
+
+
+def read_forecast_with_digest(path: Path | None, grid: Grid) -> tuple[Forecast | None, str]:
+    """Like ``read_forecast``, with the ``forecast_digest`` of the same bytes: a pipe can be read only once."""
+    if path is None:
+        return None, compute_forecast_digest(b"")
+    data = read_file(path)
+    forecast = parse_forecast(data, index_grid(grid), str(path))
     named = [(grid.feeders[index], overrides) for index, overrides in list_unchecked_overrides(forecast).items()]
     raise_row_problems(str(path), [text for pair in named for text in check_limit_rows(*pair, grid.header.settings)])
-    return forecast
+    return forecast, compute_forecast_digest(data)
 
 
 def compute_forecast_digest(data: bytes) -> str:
