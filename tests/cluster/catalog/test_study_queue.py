@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
+from msgspec import json
 from msgspec.structs import replace
 
 from tdopf.cluster.backup.create import create_backup
@@ -146,6 +147,14 @@ async def test_summary_of_archived_studies_does_not_read_etcd_for_each(grid):
     with patch.object(grid.etcd, "get", wraps=grid.etcd.get) as get:
         assert await grid.catalog.batches.list_studies(grid.id, batch) == expected
     assert len(expected) == 30 and get.call_count < 10
+
+
+@run_with_grid
+async def test_summary_keeps_the_label_that_an_earlier_release_drops_from_a_record(grid):
+    batch, (case,) = await submit_batch(grid, study_count=1)
+    ended = await grid.catalog.studies.end_study(grid.id, case.case_id, fail_case)
+    await grid.etcd.put(keys.format_case_key(grid.name, case.case_id), json.encode(replace(ended, label=None)))
+    assert await grid.catalog.batches.list_studies(grid.id, batch) == [ended]
 
 
 async def archive_studies(grid):

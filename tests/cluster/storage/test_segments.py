@@ -12,9 +12,11 @@ from tdopf.cluster.storage.blob_files import get_blob_path
 from tdopf.cluster.storage.digest import BlobRef, CorruptBlobError, compute_blob_ref, compute_hash_list
 from tdopf.cluster.storage.disk import BlobStore, BlobWrite
 from tdopf.cluster.storage.group_commit import GroupCommitter
-from tdopf.cluster.storage.marks import MarkStore
+from tdopf.cluster.storage.marks import MarkExchange, MarkStore
+from tdopf.cluster.storage.node import StorageNode
 from tdopf.cluster.storage.repair import Repairer
 from tdopf.cluster.storage.segment_format import BLOCK_BYTES, compute_record_size, encode_header, scan_records
+from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 from testbed.cluster import wait_until_async
 from testbed.stored_blobs import StoredCopy, flip_bit
 from tests.support.simulated_disk import SimulatedDisk
@@ -180,6 +182,17 @@ async def test_scrub_finds_damage_that_the_page_cache_hides(tmp_path, monkeypatc
         await wait_until_async(lambda: repairer.suspect_blobs == {ref}, timeout=20)
     finally:
         task.cancel()
+
+
+@pytest.mark.anyio
+async def test_consecutive_forecasts_do_not_stop_a_replica_that_is_catching_up(tmp_path, monkeypatch):
+    monkeypatch.setattr("tdopf.cluster.storage.repair._MAX_CATCH_UP_PAUSE_SECONDS", 0.01, raising=False)
+    store = BlobStore(tmp_path)
+    committer, marks = GroupCommitter(store), MarkStore(tmp_path / "marks")
+    repairer = Repairer(store, committer, marks, None, list)
+    node = StorageNode(store, committer, MarkExchange(marks, None, None, None), repairer)
+    node.get_handlers(lambda: 1)[PAUSE_BACKGROUND_WORK](600.0)
+    await asyncio.wait_for(repairer.gate.wait_until_open(), 20)
 
 
 def test_without_any_free_space_compaction_deletes_only_unused_segments(tmp_path, monkeypatch):

@@ -14,7 +14,7 @@ from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_p
 from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError, QueueFullError
 from tdopf.cluster.catalog.grid_store import GridStore
-from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridId
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridId, StudyLabel
 from tdopf.cluster.catalog.study_keys import (
     StudyName,
     format_batch_key,
@@ -131,12 +131,15 @@ class BatchStore:
     async def list_studies(self, grid: GridId, batch: BatchRecord) -> list[CaseRecord]:
         """Return the submitted studies, in the order of their indices."""
         await self.count_statuses(grid, batch)
-        statuses = await self._etcd.get_prefix(format_status_prefix(grid.name, batch.batch_id))
+        statuses = {
+            keys.format_case_key(grid.name, item.key.rpartition("/")[2]): item
+            for item in await read_checked_prefix(self._etcd, format_status_prefix(grid.name, batch.batch_id))
+        }
         prefix = keys.format_case_key(grid.name, format_batch_study_prefix(batch.batch_id))
         cases = {
             item.key: json.decode(item.value, type=CaseRecord) for item in await read_checked_prefix(self._etcd, prefix)
         }
-        case_keys = sorted(keys.format_case_key(grid.name, item.key.rpartition("/")[2]) for item in statuses.items)
+        case_keys = sorted(statuses)
         archived_key = next((key for key in case_keys if key not in cases), None)
         if archived_key and (first := await self._store.archive.read_case(grid.name, archived_key)):
             start = keys.format_list_key(first)  # A batch's studies share their time, so their list keys are adjacent.
@@ -144,7 +147,7 @@ class BatchStore:
             archived = await self._store.archive.read_cases(grid.name, start, end, batch.study_count)
             cases = {keys.format_case_key(grid.name, case.case_id): case for case in archived.values()} | cases
         await self._store.check_exists(grid)
-        return [cases[key] for key in case_keys if key in cases]
+        return [_restore_label(cases[key], statuses[key].value) for key in case_keys if key in cases]
 
     async def _close_batch(self, grid: GridId, batch_id: str, *, is_expired: bool) -> BatchRecord:
         key = format_batch_key(grid.name, batch_id)
@@ -183,6 +186,13 @@ class BatchStore:
                 deletions += [Delete(key), Delete(statuses, get_prefix_end(statuses))]
             excess -= 1
         return deletions
+
+
+def _restore_label(case: CaseRecord, status_value: bytes) -> CaseRecord:
+    """Directory version 3 writes an empty ``status_value``."""
+    if case.label is not None or not status_value:
+        return case
+    return replace(case, label=json.decode(status_value, type=StudyLabel).label)
 
 
 def _check_repetition(grid: GridId, existing: BatchRecord, batch: BatchRecord) -> None:

@@ -34,7 +34,7 @@ STUDY_CLAIMS = STUDY_QUEUE + "claims/"  # {grid}/{case}: the study coordinator's
 STUDY_ADMISSIONS = ROOT + "study-admissions/"  # {grid}/single: rewritten whenever a single study is queued
 STUDY_PROGRESS = ROOT + "study-progress/"  # {grid}/{case or last}: Progress
 BATCHES = ROOT + "batches/"  # {grid}/{batch}: BatchRecord
-BATCH_STATUSES = ROOT + "batch-statuses/"  # {grid}/{batch}/{status}/{case}: exists while the study has that status
+BATCH_STATUSES = ROOT + "batch-statuses/"  # {grid}/{batch}/{status}/{case}: StudyLabel, while it has that status
 
 STUDY_ID_PREFIX = "study-"
 

@@ -99,6 +99,12 @@ class BatchRecord(Struct, frozen=True, omit_defaults=True):
         return self.is_cancelled or self.is_expired
 
 
+class StudyLabel(Struct, frozen=True):
+    """A copy of ``CaseRecord.label``, which a collection of directory version 2 drops when it rewrites the record."""
+
+    label: str
+
+
 class Publication(Struct, frozen=True):
     """The newest published forecast of a grid."""
 

@@ -24,7 +24,7 @@ from tdopf.cluster.catalog.errors import (
     QueueFullError,
 )
 from tdopf.cluster.catalog.grid_store import GridStore, decode_grid
-from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridId
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridId, StudyLabel
 from tdopf.cluster.catalog.study_claims import Claim
 from tdopf.cluster.catalog.study_keys import StudyName, format_batch_key, format_queue_prefix, format_status_prefix
 from tdopf.cluster.etcd.client import EtcdClient
@@ -203,7 +203,8 @@ def _list_writes(previous: CaseRecord | None, case: CaseRecord) -> list[Operatio
     elif case.status.is_final:
         writes.append(Delete(study.entry_key))
     if study.batch_id and (previous is None or previous.status is not case.status):
-        writes.append(Put(format_status_prefix(case.grid, study.batch_id, case.status) + case.case_id, b""))
+        status_key = format_status_prefix(case.grid, study.batch_id, case.status) + case.case_id
+        writes.append(create_record_put(status_key, StudyLabel(case.label or "")))
         if previous:
             writes.append(Delete(format_status_prefix(case.grid, study.batch_id, previous.status) + case.case_id))
     return writes

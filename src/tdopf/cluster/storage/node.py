@@ -47,7 +47,7 @@ class StorageNode:
             messages.READ_BLOB: self._read_blob,
             messages.LOCATE_BLOBS: lambda refs: messages.LocateReply(self._list_held_indices(refs), count_groups()),
             messages.REPAIR_BLOB: self._repairer.request_repair,
-            PAUSE_BACKGROUND_WORK: self._repairer.gate.pause_work,
+            PAUSE_BACKGROUND_WORK: self._repairer.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
             messages.CHECK_WRITABLE: self._check_writable,
             messages.GET_BUCKET_CHECKSUMS: lambda _: [each.checksum for each in self._store.log.index.get_summaries()],

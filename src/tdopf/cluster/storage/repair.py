@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections import Counter
@@ -39,6 +40,8 @@ _CONCURRENT_LARGE_COPIES = 4
 _IN_TRANSIT_SECONDS = 0.5
 # A replica that filled before its peers lacks their last blobs. The remainder of the reserve is left to etcd.
 _CATCH_UP_RESERVE_FRACTION = 0.5
+# A replica that is catching up pauses for at most this long, and then copies for as long.
+_MAX_CATCH_UP_PAUSE_SECONDS = 30.0
 
 
 class Repairer:
@@ -60,6 +63,7 @@ class Repairer:
         # The state of each bucket in which the peers' additional blobs were all garbage, so it is not listed again.
         self._complete_buckets: dict[int, object] = {}
         self.gate = BackgroundGate()
+        self._pause_start_time = -math.inf
         self.suspect_blobs: set[BlobRef] = set()  # Reported as missing or corrupt, and not yet repaired.
         self.repaired_count = 0
         self.has_copied_blobs = False  # Every blob that the peers held at this process's start is stored here.
@@ -69,6 +73,15 @@ class Repairer:
         if ref not in self.suspect_blobs:
             self.suspect_blobs.add(ref)
             self._is_requested.set()
+
+    def pause_work(self, seconds: float) -> None:
+        """Close ``gate``, but let no series of forecasts keep the group a copy short."""
+        if seconds and not self.has_copied_blobs:
+            now = time.monotonic()
+            if now - self._pause_start_time > 2 * _MAX_CATCH_UP_PAUSE_SECONDS:
+                self._pause_start_time = now
+            seconds = min(seconds, max(0.0, self._pause_start_time + _MAX_CATCH_UP_PAUSE_SECONDS - now))
+        self.gate.pause_work(seconds)
 
     async def run_anti_entropy(self, interval_seconds: float) -> None:
         while True:

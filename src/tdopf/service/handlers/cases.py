@@ -20,6 +20,7 @@ from tdopf.api.types import (
     detect_table_media_type,
 )
 from tdopf.cluster.catalog.errors import ConflictError, ExpiredError, NotFoundError
+from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
 from tdopf.cluster.catalog.records import GridId, GridRecord
 from tdopf.cluster.catalog.study_queue import check_repetition
@@ -27,6 +28,7 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
 from tdopf.cluster.transport.background_gate import EXPECT_FORECAST
+from tdopf.model.case_status import CaseStatus
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_case_id, format_time, parse_revision, parse_time
 from tdopf.service.access import Access
@@ -98,9 +100,13 @@ async def withdraw_case(gateway: Gateway, grid: GridName, time: CaseName) -> Cas
     """Withdraw a forecast, study or replay that is not published.
 
     A pending case ends as `withdrawn`; any other keeps its status. A withdrawn forecast neither blocks earlier times
-    nor makes `latest` stale, and its time can be submitted again.
+    nor makes `latest` stale, and its time can be submitted again. A time without a revision gives 409 if its first case
+    has ended and a later revision is pending or published.
     """
-    return describe_case(await gateway.catalog.withdraw_case(*await _resolve_case(gateway, grid, time)))
+    grid_id, case_id = await _resolve_case(gateway, grid, time)
+    if time != LATEST and not time.startswith(STUDY_ID_PREFIX) and parse_revision(time)[1] is None:
+        await _check_no_later_revision(gateway, grid_id, case_id)
+    return describe_case(await gateway.catalog.withdraw_case(grid_id, case_id))
 
 
 @ROUTES.add("GET", "/v1/grids/{grid}/forecasts/{time}", Access.READ)
@@ -243,6 +249,18 @@ async def _resolve_case(gateway: Gateway, grid_name: str, case_name: str) -> tup
     if case_name == LATEST:
         return grid, (await gateway.catalog.get_latest(grid)).case.case_id
     return grid, parse_case_id(case_name)
+
+
+async def _check_no_later_revision(gateway: Gateway, grid: GridId, case_id: str) -> None:
+    """A submission turns a bare time into the next revision, so its user may mean that one."""
+    first = await gateway.catalog.get_case(grid, case_id)
+    current = await gateway.catalog.get_current_revision(grid, first.forecast_time)
+    is_in_effect = current.status is CaseStatus.PUBLISHED or not current.status.is_final
+    if first.status.is_final and current.revision and is_in_effect:
+        raise ConflictError(
+            f"case {case_id} of grid {grid.name!r} is already {first.status}, but its revision {current.case_id} is "
+            f"{current.status}; name the revision to withdraw"
+        )
 
 
 def _pause_background_work(gateway: Gateway) -> None:
