@@ -20,10 +20,6 @@ def create_record_put(key: str, record: Struct) -> Put:
     return Put(key, _append_checksums(key, json.encode(record)[:-1]))
 
 
-def encode_record(record: Struct) -> bytes:
-    return _append_checksum(json.encode(record)[:-1])
-
-
 def has_valid_checksum(item: KeyValue) -> bool:
     """Return False also for a value without a checksum."""
     body, prefix, _ = item.value.rpartition(_KEYED_FIELD_PREFIX)

@@ -125,7 +125,9 @@ async def list_forecasts(
     gateway: Gateway, grid: GridName, before: PageStart | None = None, limit: PageSize = 100
 ) -> list[Case]:
     """List a grid's forecasts, newest first."""
-    cases = await gateway.catalog.list_cases(grid, before=before and parse_case_id(before), limit=limit)
+    cases = await gateway.catalog.list_cases(
+        grid, before=before and await gateway.resolve_case_id(grid, before), limit=limit
+    )
     return list(map(describe_case, cases))
 
 
@@ -239,7 +241,9 @@ async def list_studies(
     gateway: Gateway, grid: GridName, before: PageStart | None = None, limit: PageSize = 100
 ) -> list[Case]:
     """List a grid's studies and replays, newest first."""
-    cases = await gateway.catalog.list_cases(grid, studies=True, before=before and parse_case_id(before), limit=limit)
+    cases = await gateway.catalog.list_cases(
+        grid, studies=True, before=before and await gateway.resolve_case_id(grid, before), limit=limit
+    )
     return list(map(describe_case, cases))
 
 
