@@ -15,6 +15,8 @@ A handler read the present state, so its compare-and-swap could not tell that th
 - After a stall of the event loop, the requests in the sockets count as having arrived when the stall began.
 - A write is refused if etcd first answers over 5 s after its arrival, or if its connection has closed by then. The latter
   covers a partition that delivers a request together with its close.
+- An independent test of the clients held a deletion in TCP between the gateway and etcd, past its 503 and a later publication.
+  The conditions are part of the transaction, so they stop that too. The client now also cancels a write after a 503.
 
 | Option | Why not |
 |---|---|

@@ -41,7 +41,7 @@ class SimulatedGateways:
             raise TRANSPORT_ERRORS[state](state)
         if is_probe:
             return httpx.Response(503 if state in ("isolated", "read-only") else 200)
-        return httpx.Response(429 if state == "refusing" else 200, text=str(index))
+        return httpx.Response({"refusing": 429, "failing": 503}.get(state, 200), text=str(index))
 
     def send_request(self, **options):
         return int(self.pool.send_request("PUT", "/v1/table", httpx.Response.read, body=b"table", **options))
@@ -111,7 +111,14 @@ def test_request_fails_after_three_passes(simulate_gateways):
 
 @pytest.mark.parametrize(
     ("state", "is_cancelled"),
-    [("silent", True), ("timed out", True), ("ready", False), ("refusing", False), ("stopped", False)],
+    [
+        ("silent", True),
+        ("timed out", True),
+        ("failing", True),
+        ("ready", False),
+        ("refusing", False),
+        ("stopped", False),
+    ],
 )
 def test_only_a_write_with_an_unanswered_attempt_is_cancelled(simulate_gateways, state, is_cancelled):
     simulated = simulate_gateways(state, "ready")

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import asynccontextmanager
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
 
@@ -14,6 +15,7 @@ from tdopf.cluster.catalog.evidence import format_token_counter, read_current_ma
 from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, read_current_tokens, read_revocations
 from tdopf.cluster.config.directory import generate_tokens
 from tdopf.cluster.etcd.messages import Delete, EtcdUnavailableError, get_prefix_end
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.transport.method import RpcError
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.service.access import Access, AccessControl
@@ -133,6 +135,21 @@ async def test_gateway_whose_clock_stopped_during_a_revocation_returns_nothing(c
             assert (await _Dispatcher(gateway).serve_request(route, request)).status == 200
             await first.access.rotate_token("read", generate_tokens().read, overlap_seconds=0)
             assert (await _Dispatcher(gateway).serve_request(route, request)).status == 401
+
+
+async def test_overlap_is_timed_only_by_a_confirmed_clock(cluster):
+    async with run_access_control(cluster, "first") as gateway:
+        await gateway.access.rotate_token("read", new := generate_tokens().read, overlap_seconds=600)
+        authorize_request = partial(gateway.access.authorize_request, required=Access.READ, needs_new_evidence=True)
+        assert await authorize_request(f"Bearer {cluster.tokens.read}") == Access.READ
+        with patch.object(CLUSTER_CLOCK, "confirm_time", side_effect=EtcdUnavailableError):
+            assert await authorize_request(f"Bearer {new}") == Access.READ
+            for request in (
+                authorize_request(f"Bearer {cluster.tokens.read}"),
+                gateway.access.rotate_token("read", new, 60),
+            ):
+                with pytest.raises(EtcdUnavailableError):
+                    await request
 
 
 async def test_outdated_token_file_revives_no_token(cluster):

@@ -17,7 +17,6 @@ T = TypeVar("T")
 _PROBE_INTERVAL_SECONDS = 0.4  # While a response is pending.
 # The delay before each pass over all the gateways.
 _RETRY_DELAYS_SECONDS = (0.0, 0.25, 1.0)
-_GATEWAY_REFUSALS = (429, 503)  # After a proxy's 502 or 504, the gateway may still hold the request.
 
 
 class Failover(Generic[T]):
@@ -73,7 +72,8 @@ class Failover(Generic[T]):
             error = self._running[url].exception()
             if isinstance(error, UnavailableError):
                 self._status_code = error.status_code
-                self._has_abandoned_attempt |= error.status_code not in _GATEWAY_REFUSALS
+                # After a 503, etcd may still receive the write; after a proxy's 502 or 504, the gateway may.
+                self._has_abandoned_attempt |= error.status_code != 429
             elif isinstance(error, httpx.TransportError):
                 self._has_abandoned_attempt |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             else:

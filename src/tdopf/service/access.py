@@ -84,6 +84,7 @@ class AccessControl:
         self._refreshed_at = -math.inf  # The monotonic time of the newest answer from etcd.
         self._confirmations: ReadBatcher[None, bool] = ReadBatcher(self._confirm_rotations, _MAX_BATCH_DELAY_SECONDS)
         self._refreshes: ReadBatcher[None, None] = ReadBatcher(self._read_rotations)
+        self._time_confirmations = ReadBatcher(_confirm_time)
         # As of the newest read of etcd: its revision, and each scope's record with the revision of that.
         self.etcd_revision = 0
         self._etcd_rotations: Rotations = {}
@@ -124,6 +125,8 @@ class AccessControl:
                 if not any(compute_token_digest(token) in each.known_digests for each in self._rotations.values()):
                     message = "this gateway cannot check a token that it does not know until it reaches etcd"
                     raise HttpError(503, message) from error
+        if (needs_new_evidence or not self._find_level(token)) and self._has_overlap(token):
+            await self._time_confirmations.read(None)
         if not (level := self._find_level(token)):
             raise HttpError(401, "the token is not valid for this cluster")
         if level < required:
@@ -138,11 +141,11 @@ class AccessControl:
 
     async def rotate_token(self, scope: str, token: str, overlap_seconds: float) -> None:
         """Return once no gateway can accept an earlier token beyond ``overlap_seconds``."""
+        now = await CLUSTER_CLOCK.confirm_time() if overlap_seconds else 0.0
         while True:
             await self.refresh_rotations()
             if self._find_level(token) not in (Access.PUBLIC, Access[scope.upper()]):
                 raise HttpError(409, f"the new {scope} token is already the token of another scope")
-            now = _get_confirmed_time() if overlap_seconds else CLUSTER_CLOCK.get_time()
             rotation = rotate_token(self._rotations[scope], token, overlap_seconds, now)
             try:
                 if await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0)):
@@ -240,6 +243,11 @@ class AccessControl:
             self._stored = self._stored | {scope: rotation}
         self._rotations = resolve_rotations(self._file_tokens, self._stored)
 
+    def _has_overlap(self, token: str) -> bool:
+        return any(
+            each.expiry_times and compute_token_digest(token) in each.expiry_times for each in self._rotations.values()
+        )
+
     def _find_level(self, token: str) -> Access:
         presented = token.encode(errors="surrogateescape")
         for level in (Access.ADMIN, Access.SUBMIT, Access.READ):
@@ -247,12 +255,10 @@ class AccessControl:
             if presented and hmac.compare_digest(presented, rotation.token.encode()):
                 return level
             expiry_time = rotation.expiry_times and rotation.expiry_times.get(compute_token_digest(token))
-            if expiry_time and _get_confirmed_time() < expiry_time:
+            if expiry_time and CLUSTER_CLOCK.get_time() < expiry_time:
                 return level
         return Access.PUBLIC
 
 
-def _get_confirmed_time() -> float:
-    if CLUSTER_CLOCK.state and not CLUSTER_CLOCK.state.is_confirmed:
-        raise HttpError(503, "this gateway cannot time an overlap of tokens until a majority of the clocks agrees")
-    return CLUSTER_CLOCK.get_time()
+async def _confirm_time(_: list[None]) -> list[float]:
+    return [await CLUSTER_CLOCK.confirm_time()]

@@ -117,12 +117,11 @@ class WriteFence:
 
     async def confirm_arrival(self) -> None:
         """Raise 503 if the request has waited in a paused or isolated gateway, or in the network."""
-        await self.access.refresh_rotations()
+        await asyncio.gather(self.access.refresh_rotations(), reauthorize_request(needs_new_evidence=True))
         if (seconds := time.monotonic() - self.arrival.time) > DEFAULT_TIMEOUT:
             raise HttpError(503, f"this gateway was paused or cut off for {seconds:.0f} s with this write; repeat it")
         if seconds < _CONCURRENCY_SECONDS:
             self._revision = self.access.etcd_revision
-        await reauthorize_request()
         self._check_connection()
 
     async def run_transaction(
