@@ -4,7 +4,7 @@ import uuid
 
 import pytest
 
-from tdopf.cluster.etcd.membership import replace_with_learner
+from tdopf.cluster.etcd.membership import find_voter_id, get_peer_url, list_members
 from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, encode_key_range
 from tdopf.cluster.etcd.recovery import START_MEMBER, GateRequest, StartMode
 from tdopf.cluster.transport.method import RemoteError
@@ -28,6 +28,15 @@ async def assert_keys_survive(cluster, etcd, prefix, count=50):
     response, _ = await etcd.endpoints.post("cluster/member/list", {}, hedge_delay=1, timeout=60)
     assert len(response["members"]) == len(cluster.get_node_names("etcd"))
     assert not any(member.get("isLearner") for member in response["members"])
+
+
+async def interrupt_learner_rejoin(cluster, etcd, name):
+    """Leave the stopped member as directory version 3 does if it is interrupted in a rejoin."""
+    member = cluster.config.get_node(name)
+    (cluster.directory.get_node_directory(name) / "rejoining").touch()
+    removal = {"ID": str(find_voter_id(await list_members(etcd), member))}
+    for operation, body in (("remove", removal), ("add", {"peerURLs": [get_peer_url(member)], "isLearner": True})):
+        await etcd.endpoints.post(f"cluster/member/{operation}", body, hedge_delay=60, timeout=60)
 
 
 def damage_disk(cluster, name, fault, old_copy):
@@ -70,11 +79,11 @@ async def test_damaged_and_lagging_members_form_no_quorum_without_the_only_intac
 @pytest.mark.parametrize("fault", ["old", "empty"])
 async def test_disk_damaged_during_the_rejoin_of_another_member(cluster, context, fault):
     old_copy = cluster.copy_disk("etcd-1")
-    cluster.kill_node("etcd-1")  # The copy now holds a removed identity.
-    cluster.wait_until_ready()
+    cluster.stop_node("etcd-1")
+    await interrupt_learner_rejoin(cluster, context.etcd, "etcd-1")
+    cluster.start_node("etcd-1")  # The copy now holds a removed identity.
     cluster.stop_node("etcd-0")
-    (cluster.directory.get_node_directory("etcd-0") / "rejoining").touch()
-    await replace_with_learner(context.etcd, cluster.config.get_node("etcd-0"))
+    await interrupt_learner_rejoin(cluster, context.etcd, "etcd-0")
     prefix = await write_keys(context.etcd)
     cluster.stop_node("etcd-1")
     damage_disk(cluster, "etcd-1", fault, old_copy)

@@ -4,6 +4,7 @@ It is kept in memory only: an old copy of a directory would bring back any recor
 """
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -14,7 +15,10 @@ LogFingerprint = list[tuple[int, int, int]]
 
 def read_log_fingerprint(data_directory: Path) -> LogFingerprint:
     """Return a value that changes when a log file is written or replaced. No copy can preserve ``st_ctime_ns``."""
-    statuses = [path.stat() for path in list_segments(data_directory)]
+    statuses = []
+    for path in list_segments(data_directory):
+        with suppress(OSError):  # etcd has just deleted the file, or reading it will report the error.
+            statuses.append(path.stat())
     return [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
 
 
@@ -29,6 +33,10 @@ class DiskEvidence:
     @property
     def exists(self) -> bool:
         return self._segment is not None
+
+    @property
+    def applied_index(self) -> int:
+        return self._applied_index
 
     def establish(self) -> None:
         """Record that the running member has answered a linearizable read, and so has caught up."""

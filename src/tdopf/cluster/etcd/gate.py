@@ -4,39 +4,32 @@ An old copy of a data directory looks valid, and a member that votes from one ca
 A stopped member therefore starts in one of three ways:
 
 1. If this supervisor has evidence that the directory is current, on that directory.
-2. If the other members have a quorum, as a learner with an empty directory.
+2. If the other members have a quorum, after they have committed an entry without it (see ``rejoin``).
 3. As a recovery tells it to, after comparing the logs of enough members (see ``recovery``).
 """
 
 import asyncio
 import logging
 import time
-from contextlib import AsyncExitStack
 
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.member import EtcdMember
-from tdopf.cluster.etcd.membership import (
-    fetch_peer_urls,
-    get_peer_url,
-    lock_membership,
-    promote_learner,
-    replace_with_learner,
-)
+from tdopf.cluster.etcd.membership import fetch_peer_urls, get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.etcd.recovery import GateRequest, MemberProbe, Survey, recover_cluster, survey_members
+from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, Survey, recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
+from tdopf.cluster.etcd.rejoin import is_far_behind, prepare_rejoin
 from tdopf.cluster.etcd.repair_plan import Repair
+from tdopf.cluster.etcd.wal import list_segments, read_committed_digest
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.transport.method import RefusedError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.filesystem.durability import create_directory, remove_durably
+from tdopf.filesystem.durability import create_directory
 
 logger = logging.getLogger(__name__)
 
-_POLL_SECONDS = 0.05
 _RETRY_SECONDS = 0.25
-_CATCH_UP_TIMEOUT_SECONDS = 3600.0
 
 
 class EtcdGate:
@@ -75,9 +68,14 @@ class EtcdGate:
         is_running = self._is_permitted or is_resuming or self._state.pid is not None
         is_serving = is_running and await member.is_serving(member.config.address)
         is_starting = member.is_starting or (is_running and self._state.pid is None)
-        return MemberProbe(
-            MemberActivity(is_running, is_serving, is_starting), member.describe_disk(), self._is_waiting
-        )
+        activity = MemberActivity(is_running, is_serving, is_starting)
+        return MemberProbe(activity, member.describe_disk(), self._is_waiting, get_peer_urls(self._context.config))
+
+    async def read_entry_digest(self, request: EntryRequest) -> str:
+        digest = await asyncio.to_thread(read_committed_digest, self._member.data_directory, request.log_index)
+        if digest is None:
+            raise RefusedError(f"the log of {request.member_name} has no committed entry {request.log_index}")
+        return digest
 
     async def stop_member(self, request: GateRequest) -> MemberDisk:
         async with self._lock:
@@ -120,10 +118,15 @@ class EtcdGate:
             await backoff.wait()
 
     async def _run_unprompted(self) -> int:
-        if await self._member.has_current_disk():
-            # A process that ends by itself may have damaged files, which a rejoin replaces.
-            needs_rejoin = self._has_failed or self._member.requested_repair is Repair.REJOIN
-            if not (needs_rejoin and await self._member.is_any_peer_serving()):
+        member = self._member
+        if await member.has_current_disk():
+            needs_rejoin = (
+                self._has_failed
+                or member.keeps_exiting
+                or member.requested_repair is Repair.REJOIN
+                or await is_far_behind(member)
+            )
+            if not (needs_rejoin and await member.is_any_peer_serving()):
                 return await self._run_voter(StartMode.RESUME)
         else:
             await self._wait_for_quorum()
@@ -165,36 +168,18 @@ class EtcdGate:
             self._recovery = asyncio.create_task(recover_members())
 
     async def _run_voter(self, mode: StartMode) -> int:
-        member, members = self._member, self._context.config.get_nodes(Role.ETCD)
-        peer_urls = {other.name: get_peer_url(other) for other in members}
-        if mode is StartMode.EMPTY:
-            peer_urls = await fetch_peer_urls(member.peers, member.config, members)
-        binary = await (member.find_binary_for_join() if mode is StartMode.EMPTY else member.find_binary())
+        member, config = self._member, self._context.config
+        if mode is StartMode.EMPTY or (mode is StartMode.RESUME and not list_segments(member.data_directory)):
+            peer_urls = await fetch_peer_urls(member.peers, member.config, config.get_nodes(Role.ETCD))
+            binary = await member.find_binary_for_join()
+        else:
+            peer_urls, binary = get_peer_urls(config), await member.find_binary()
         if mode is not StartMode.RESUME:
-            member.replace_directory(is_rejoining=False)
-        log_path = self._context.directory.get_log_path(member.config.name)
-        log_offset = log_path.stat().st_size if log_path.exists() else 0
-        async with member.run_process(binary, peer_urls, bootstrap=mode is StartMode.BOOTSTRAP) as process:
-            exit_status = await process.wait()
-        # A copy from before a rejoin holds an identity that the cluster has removed; only etcd's log says so.
-        if b"permanently removed" in log_path.read_bytes()[log_offset:]:
-            member.replace_directory(is_rejoining=mode is StartMode.EMPTY)
-        return exit_status
+            member.replace_directory(follows_barrier=False)
+        return await member.run_until_exit(binary, peer_urls, bootstrap=mode is StartMode.BOOTSTRAP)
 
     async def _rejoin_cluster(self) -> int:
-        member, name = self._member, self._member.config.name
-        binary = await member.find_binary_for_join()
-        async with AsyncExitStack() as process_scope:
-            async with lock_membership(member.peers, name), asyncio.timeout(_CATCH_UP_TIMEOUT_SECONDS):
-                self._recovery_id = None
-                member.replace_directory(is_rejoining=True)
-                remove_durably(member.bootstrap_marker)
-                learner_id, peer_urls = await replace_with_learner(member.peers, member.config)
-                process = await process_scope.enter_async_context(member.run_process(binary, peer_urls))
-                while not await promote_learner(member.peers, learner_id):
-                    if process.returncode is not None:
-                        return process.returncode
-                    await asyncio.sleep(_POLL_SECONDS)
-                remove_durably(member.rejoin_marker)
-            logger.info("etcd member rejoined", extra={"node": name})
-            return await process.wait()
+        self._recovery_id = None
+        binary, peer_urls = await prepare_rejoin(self._member, self._context.config, self._context.rpc)
+        logger.info("etcd member rejoined", extra={"node": self._member.config.name})
+        return await self._member.run_until_exit(binary, peer_urls)

@@ -14,6 +14,7 @@ from tdopf.cluster.etcd.binary import EtcdBinary
 from tdopf.cluster.etcd.member_client import MemberClient
 from tdopf.cluster.etcd.messages import EtcdError, Get
 from tdopf.cluster.etcd.process import build_common_options, run_etcd
+from tdopf.cluster.etcd.wal import list_segments, parse_file_index
 
 _POLL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 600.0
@@ -33,7 +34,7 @@ async def run_isolated_etcd(
     with tempfile.TemporaryDirectory(dir=get_scratch_directory(directory), ignore_cleanup_errors=True) as name:
         options = build_common_options(directory, binary)
         if source_directory:
-            await asyncio.to_thread(_copy_member_files, source_directory / "member", Path(name, "data", "member"))
+            await asyncio.to_thread(_copy_member_files, source_directory, Path(name, "data"))
             # The copy has the member's identity. With no peer certificate, the other members refuse its connections.
             options = {option: value for option, value in options.items() if not option.startswith("peer-")}
             options["force-new-cluster"] = "true"
@@ -60,9 +61,15 @@ async def run_isolated_etcd(
 
 
 def _copy_member_files(source: Path, destination: Path) -> None:
+    """Copy what etcd reads of the data directory ``source``. Its older log files might not fit on a full disk."""
     # The database comes first: the log must not be behind it.
-    for name in ("snap", "wal"):
-        shutil.copytree(source / name, destination / name, ignore=shutil.ignore_patterns("*.tmp"))
+    snapshot_directory = destination / "member" / "snap"
+    shutil.copytree(source / "member" / "snap", snapshot_directory, ignore=shutil.ignore_patterns("*.tmp"))
+    # etcd starts from the second newest snapshot if the log does not record the newest yet.
+    indices = sorted([0, *map(parse_file_index, snapshot_directory.glob("*.snap"))])
+    (destination / "member" / "wal").mkdir()
+    for path in list_segments(source, from_index=indices[-2:][0]):
+        shutil.copyfile(path, destination / "member" / "wal" / path.name)
 
 
 async def _is_answering(client: MemberClient, address: Address) -> bool:

@@ -1,18 +1,24 @@
-"""Membership changes by which a member joins a serving etcd cluster under a new identity."""
+"""The writes that precede a member's start in a serving etcd cluster, and the only change of its membership."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+import logging
+from contextlib import suppress
 from functools import partial
+from urllib.parse import urlsplit
 
-from tdopf.cluster.config.schema import Address, NodeConfig
+from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Json, Put
-from tdopf.cluster.transport.tasks import AttemptsFailedError, cancel_tasks, run_hedged
+from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, Get, Json, Put
+from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 
+logger = logging.getLogger(__name__)
+
+# The name of the member whose identity is being replaced. It has no lease, so a paused holder keeps it.
 _LOCK_KEY = "etcd/membership-lock"
-_LOCK_TTL_SECONDS = 5
+# The highest configuration revision under which a member has served or joined, zero-padded so that etcd can compare it.
+_REVISION_KEY = "etcd/config-revision"
 _HEDGE_SECONDS = 0.5
+_SERVING_TIMEOUT_SECONDS = 2.0
 _REPLAY_POLL_SECONDS = 1.0
 _REPLAY_TIMEOUT_SECONDS = 60.0
 
@@ -22,54 +28,107 @@ def get_peer_url(member: NodeConfig, hostname: str | None = None) -> str:
     return f"https://{Address(hostname or member.hostname, member.peer_port)}"
 
 
-@asynccontextmanager
-async def lock_membership(etcd: EtcdClient, member_name: str) -> AsyncIterator[None]:
-    """Let one member rejoin at a time, so that concurrent removals do not shrink the quorum.
+def get_peer_urls(config: ClusterConfig) -> dict[str, str]:
+    return {member.name: get_peer_url(member) for member in config.get_nodes(Role.ETCD)}
 
-    Taking the lock is a write. Once it succeeds, a majority that excludes the stopped member holds every earlier write.
+
+async def write_barrier(etcd: EtcdClient) -> None:
+    """Commit an entry. If a member is stopped meanwhile, a majority without it then holds every earlier entry.
+
+    A deletion needs no space, so etcd accepts it beyond its quota too. The second one makes the members' logs record
+    the first as committed.
     """
-    lease = await etcd.grant_lease(_LOCK_TTL_SECONDS)
-    renewal = asyncio.create_task(etcd.hold_lease(lease, _LOCK_TTL_SECONDS))
-    try:
-        # The lock may still be held by an earlier process of the same member.
-        acquire = Put(_LOCK_KEY, member_name.encode(), lease)
-        for comparison in (Compare.create_revision(_LOCK_KEY, 0), Compare.value(_LOCK_KEY, acquire.value)):
-            if (await etcd.transact([comparison], [acquire])).succeeded:
-                break
-        else:
-            raise EtcdError("another etcd member is rejoining")
-        yield
-    finally:
-        await cancel_tasks([renewal])
-        with suppress(EtcdError):
-            await etcd.revoke_lease(lease, timeout=0.5)
+    for _ in range(2):
+        await etcd.transact([], [Delete("etcd/absent")])
 
 
-async def replace_with_learner(etcd: EtcdClient, member: NodeConfig) -> tuple[str, dict[str, str]]:
-    """Remove the old identity of ``member`` and add a learner. Return its id, and every member's peer URL by name."""
-    peer_url = get_peer_url(member)
-    for existing in (await _post(etcd, "list", {}))["members"]:
-        # etcd allows one learner; any other was abandoned by an earlier holder of the lock.
-        if existing.get("name") == member.name or peer_url in existing["peerURLs"] or existing.get("isLearner"):
-            await _post(etcd, "remove", {"ID": existing["ID"]})
-    response = await _post(etcd, "add", {"peerURLs": [peer_url], "isLearner": True})
-    learner_id = response["member"]["ID"]
-    others = [other for other in response["members"] if other["ID"] != learner_id]
-    peer_urls = {other.get("name", other["ID"]): other["peerURLs"][0] for other in others}
-    return learner_id, peer_urls | {member.name: peer_url}
+async def list_members(etcd: EtcdClient) -> list[Json]:
+    return list((await _post(etcd, "list", {"linearizable": True}))["members"])
 
 
-async def promote_learner(etcd: EtcdClient, learner_id: str) -> bool:
-    """Make the learner a voter; return False if it has not caught up with the leader yet."""
-    try:
-        await _post(etcd, "promote", {"ID": learner_id})
-    except EtcdError as error:
-        if "in sync with leader" in str(error):
-            return False
-        # This error means that an earlier attempt has promoted it.
-        if "can only promote a learner member" not in str(error):
-            raise
-    return True
+def find_voter_id(members: list[Json], member: NodeConfig) -> int | None:
+    """Return the identity that has a vote at the address of ``member``."""
+    voters = (each for each in members if get_peer_url(member) in each["peerURLs"] and not each.get("isLearner"))
+    return next((int(voter["ID"]) for voter in voters), None)
+
+
+def name_peer_urls(members: list[Json], voter: NodeConfig) -> dict[str, str]:
+    """Return the ``initial-cluster`` of ``voter``. Only its own name matters, and another's may be missing or equal."""
+    urls = [member["peerURLs"][0] for member in members]
+    return {voter.name if url == get_peer_url(voter) else f"peer/{index}": url for index, url in enumerate(urls)}
+
+
+async def confirm_membership(etcd: EtcdClient, config: ClusterConfig, member: NodeConfig) -> None:
+    """Record that ``member`` serves under ``config``, and release the lock if it holds it."""
+    await _record_revision(etcd, config)
+    await etcd.transact([Compare.value(_LOCK_KEY, member.name.encode())], [Delete(_LOCK_KEY)])
+
+
+async def replace_identity(etcd: EtcdClient, config: ClusterConfig, member: NodeConfig) -> list[Json]:
+    """Give ``member`` a vote at its address, in place of its predecessor at another. Return the new member list.
+
+    A voter is removed only while all configured ones exist, so a quorum is never less than their majority.
+    """
+    is_current = await _record_revision(etcd, config)
+    if not (await etcd.transact([is_current], [Get(_REVISION_KEY)])).succeeded:
+        raise EtcdError(f"another member has a newer configuration than this host's revision {config.revision}")
+    obsolete_ids: list[str] = []
+    if await _find_predecessor_id(etcd, config, member):
+        await _acquire_lock(etcd, member, is_current)
+        # Only a count of the voters that is taken under the lock still holds at the removal.
+        obsolete_ids += filter(None, [await _find_predecessor_id(etcd, config, member)])
+    # Directory version 3 rejoins as a learner, and may have been interrupted.
+    other_urls = set(get_peer_urls(config).values()) - {get_peer_url(member)}
+    members = await list_members(etcd)
+    obsolete_ids += [each["ID"] for each in members if each.get("isLearner") and each["peerURLs"][0] not in other_urls]
+    for member_id in obsolete_ids:
+        await _post(etcd, "remove", {"ID": member_id})
+    members = (await _post(etcd, "add", {"peerURLs": [get_peer_url(member)]}))["members"]
+    logger.info("etcd member has a new identity", extra={"node": member.name, "removed_ids": obsolete_ids})
+    return members
+
+
+async def _find_predecessor_id(etcd: EtcdClient, config: ClusterConfig, member: NodeConfig) -> str | None:
+    """Return the voter to remove before ``member`` is added, or None if a vote is vacant. Raise if it must wait."""
+    voters = [each for each in await list_members(etcd) if not each.get("isLearner")]
+    peer_urls = get_peer_urls(config)
+    moved = [voter for voter in voters if voter["peerURLs"][0] not in peer_urls.values()]
+    # A member has no name until its first start.
+    predecessors = [voter for name in (member.name, "") for voter in moved if voter.get("name", "") == name]
+    if len(voters) < len(peer_urls):
+        if any(voter.get("name") for voter in predecessors):
+            raise EtcdError(
+                f"only {len(voters)} of {len(peer_urls)} members have a vote: start or move the others first"
+            )
+        return None
+    if not predecessors:
+        raise EtcdError(f"none of the {len(voters)} voters is a predecessor of {member.name}")
+    for url in map(urlsplit, predecessors[0].get("clientURLs", ())):
+        if (
+            url.hostname
+            and url.port
+            and await etcd.is_member_serving(Address(url.hostname, url.port), timeout=_SERVING_TIMEOUT_SECONDS)
+        ):
+            raise EtcdError(f"{member.name} still serves at {url.netloc}")
+    return str(predecessors[0]["ID"])
+
+
+async def _acquire_lock(etcd: EtcdClient, member: NodeConfig, is_current: Compare) -> None:
+    acquire = Put(_LOCK_KEY, member.name.encode())
+    # The lock may still be held by an earlier attempt for the same member.
+    for is_free in (Compare.create_revision(_LOCK_KEY, 0), Compare.value(_LOCK_KEY, acquire.value)):
+        if (result := await etcd.transact([is_current, is_free], [acquire], [Get(_LOCK_KEY)])).succeeded:
+            return
+    holder = next((item.value.decode() for item in result.reads[0]), "another member")
+    raise EtcdError(f"{holder} has not finished joining: start or move it first")
+
+
+async def _record_revision(etcd: EtcdClient, config: ClusterConfig) -> Compare:
+    """Raise the recorded revision to that of ``config``, and return the condition that it is no higher."""
+    put = Put(_REVISION_KEY, b"%020d" % config.revision)
+    for is_lower in (Compare.create_revision(put.key, 0), Compare.value(put.key, put.value, "LESS")):
+        await etcd.transact([is_lower], [put])
+    return Compare.value(put.key, put.value)
 
 
 async def fetch_peer_urls(etcd: EtcdClient, voter: NodeConfig, members: list[NodeConfig]) -> dict[str, str]:
@@ -82,10 +141,11 @@ async def fetch_peer_urls(etcd: EtcdClient, voter: NodeConfig, members: list[Nod
             await asyncio.sleep(_REPLAY_POLL_SECONDS)
             with suppress(AttemptsFailedError):
                 previous, peers = peers, await run_hedged(attempts, _HEDGE_SECONDS, (EtcdError,))
-    voter_url = get_peer_url(voter)
-    if not any(voter_url in peer["peerURLs"] and not peer.get("isLearner") for peer in peers):
-        raise EtcdError(f"the surviving etcd members know no voter at {voter_url}")
-    return {voter.name if voter_url in peer["peerURLs"] else str(peer["id"]): peer["peerURLs"][0] for peer in peers}
+    listed = [peer | {"ID": peer["id"]} for peer in peers]
+    if find_voter_id(listed, voter) is None:
+        known_urls = ", ".join(peer["peerURLs"][0] for peer in peers if not peer.get("isLearner"))
+        raise EtcdError(f"the surviving etcd members know no voter at {get_peer_url(voter)}, only at {known_urls}")
+    return name_peer_urls(listed, voter)
 
 
 async def _post(etcd: EtcdClient, operation: str, body: Json) -> Json:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import socket
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -20,18 +21,33 @@ from tdopf.prctl import exit_with_parent, set_timer_slack
 # After each wake-up, the Go runtime's monitor thread polls at intervals of 20 microseconds. See journal/transport.md.
 _TIMER_SLACK_SECONDS = 0.01
 
+QUOTA_BYTES = 8 << 30
+
 Options = dict[str, object]
 
 
 class EtcdSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    heartbeat_interval_ms: int = 100
+    heartbeat_interval_ms: Annotated[int, msgspec.Meta(gt=0)] = 100
     election_timeout_ms: int = 500
     history_retention: str = "10m"
-    snapshot_count: int = 10_000
+    snapshot_count: Annotated[int, msgspec.Meta(gt=0)] = 10_000
     recovery_timeout_seconds: Annotated[float, msgspec.Meta(gt=0)] = 15.0
     # A recovery of all members tolerates more damaged disks, so one that could start without some waits this long.
     absent_member_timeout_seconds: Annotated[float, msgspec.Meta(ge=0)] = 30.0
     corruption_check_interval_seconds: Annotated[float, msgspec.Meta(gt=0)] = 60.0
+
+    def __post_init__(self) -> None:
+        if not 5 * self.heartbeat_interval_ms <= self.election_timeout_ms <= 50_000:
+            raise ValueError(
+                f"election_timeout_ms is {self.election_timeout_ms}; expected at least 5 times "
+                f"heartbeat_interval_ms ({self.heartbeat_interval_ms}), and at most 50000"
+            )
+        # etcd takes a whole number of hours or a Go duration, and never compacts if that is zero.
+        text = self.history_retention
+        if not re.fullmatch(r"[0-9]{1,6}|([0-9]{1,6}(\.[0-9]+)?(ms|s|m|h)){1,4}", text) or not re.search("[1-9]", text):
+            raise ValueError(
+                f"history_retention is {text!r}; expected a positive duration in h, m, s or ms, such as 10m"
+            )
 
 
 def get_data_directory(directory: ClusterDirectory, member_name: str) -> Path:
@@ -56,15 +72,15 @@ def build_common_options(directory: ClusterDirectory, binary: EtcdBinary) -> Opt
         "heartbeat-interval": settings.heartbeat_interval_ms,
         "election-timeout": settings.election_timeout_ms,
         "pre-vote": "true",
-        # This check refuses changes for 5 s after any connection is made. The gate's changes cannot lose the quorum:
-        # it removes only a stopped member and adds only a learner.
+        # This check refuses changes for 5 s after any connection is made. The gate's only change replaces a voter
+        # that does not serve, which leaves the size of a quorum as it is.
         "strict-reconfig-check": "false",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": settings.history_retention,
         "snapshot-count": settings.snapshot_count,
         # Writes are durable through the WAL. A backend commit (default: every 100 ms) blocks reads during its fsyncs.
         "backend-batch-interval": "5s",
-        "quota-backend-bytes": 8 << 30,
+        "quota-backend-bytes": QUOTA_BYTES,
         "max-request-bytes": 8 << 20,
         "max-txn-ops": 4096,
         "logger": "zap",
@@ -90,6 +106,13 @@ async def build_member_options(
         "initial-cluster-state": "new" if bootstrap else "existing",
         "initial-cluster-token": config.cluster_id,
     }
+
+
+async def check_member_ports(directory: ClusterDirectory, member: NodeConfig) -> None:
+    """Raise ``OSError`` unless the stopped ``member`` can listen on its ports."""
+    listen_host = directory.get_config().get_listen_host(member)
+    for port in (member.port, member.peer_port):
+        (await asyncio.get_running_loop().create_server(asyncio.Protocol, listen_host, port)).close()
 
 
 def _configure_child_process(parent_pid: int) -> None:

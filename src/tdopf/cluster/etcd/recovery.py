@@ -8,12 +8,15 @@ import asyncio
 import logging
 import uuid
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from types import NoneType
 
 import msgspec
 
-from tdopf.cluster.config.schema import ClusterConfig, Role
+from tdopf.cluster.config.schema import Address, ClusterConfig, Role
+from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import Get, KeyValue
 from tdopf.cluster.etcd.recovery_plan import (
     Assurance,
@@ -24,11 +27,14 @@ from tdopf.cluster.etcd.recovery_plan import (
     plan_recovery,
 )
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import Method, Reply
+from tdopf.cluster.transport.method import Method, RefusedError, Reply, RpcError
+from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 
 logger = logging.getLogger(__name__)
 
 _PROBE_TIMEOUT_SECONDS = 3.0
+_ENTRY_HEDGE_SECONDS = 1.0
+_ENTRY_TIMEOUT_SECONDS = 30.0
 _COMMAND_TIMEOUT_SECONDS = 120.0
 
 
@@ -43,10 +49,16 @@ class ReplicaRequest(msgspec.Struct, frozen=True):
     ranges: list[Get]
 
 
+class EntryRequest(msgspec.Struct, frozen=True):
+    member_name: str
+    log_index: int
+
+
 class MemberProbe(msgspec.Struct, frozen=True):
     activity: MemberActivity
     disk: MemberDisk  # Its position and term are placeholders, unless a recovery has read this log.
     is_waiting: bool  # Stopped, and willing to coordinate a recovery.
+    peer_urls: dict[str, str] | None = None  # Of every member, by its supervisor's configuration.
 
 
 PROBE_MEMBER = Method("gate.probe_member", GateRequest, MemberProbe)
@@ -54,6 +66,7 @@ STOP_MEMBER = Method("gate.stop_member", GateRequest, MemberDisk)
 CONFIRM_STOP = Method("gate.confirm_stop", GateRequest, NoneType)
 START_MEMBER = Method("gate.start_member", GateRequest, NoneType)
 READ_REPLICA = Method("gate.read_replica", ReplicaRequest, list[list[KeyValue]])
+READ_ENTRY_DIGEST = Method("gate.read_entry_digest", EntryRequest, str)
 
 
 @dataclass(frozen=True)
@@ -72,10 +85,15 @@ class Survey:
         return next((name for name, probe in self.probes.items() if probe.is_waiting), None)
 
 
-async def survey_members(config: ClusterConfig, rpc: RpcClient) -> Survey:
-    names = [member.name for member in config.get_nodes(Role.ETCD)]
+async def survey_members(config: ClusterConfig, rpc: RpcClient, names: Collection[str] | None = None) -> Survey:
+    """Probe the members ``names``; by default, all."""
+    names = [member.name for member in config.get_nodes(Role.ETCD)] if names is None else names
     calls = [_call_gate(config, rpc, PROBE_MEMBER, GateRequest(name), _PROBE_TIMEOUT_SECONDS) for name in names]
     replies = dict(zip(names, await asyncio.gather(*calls, return_exceptions=True), strict=True))
+    for name, reply in replies.items():
+        # A member that has moved would otherwise stand in for its successor, whose log it lacks.
+        if isinstance(reply, MemberProbe) and reply.peer_urls not in (None, get_peer_urls(config)):
+            replies[name] = RefusedError("its host's configuration has the etcd members at other addresses")
     probes = {name: reply for name, reply in replies.items() if isinstance(reply, MemberProbe)}
     return Survey(probes, {name: str(reply) for name, reply in replies.items() if name not in probes})
 
@@ -99,8 +117,30 @@ async def recover_cluster(
     await call_gates(START_MEMBER, [GateRequest(name, recovery_id, mode) for name, mode in plan.items()])
 
 
+async def fetch_entry_digest(
+    config: ClusterConfig, rpc: RpcClient, names: Collection[str], log_index: int
+) -> str | None:
+    """Return the digest of the committed entry at ``log_index``, or None if none of the members ``names`` has it."""
+    attempts = [
+        partial(
+            rpc.call,
+            _get_supervisor(config, name),
+            READ_ENTRY_DIGEST,
+            EntryRequest(name, log_index),
+            timeout=_ENTRY_TIMEOUT_SECONDS,
+        )
+        for name in names
+    ]
+    with suppress(AttemptsFailedError):
+        return await run_hedged(attempts, _ENTRY_HEDGE_SECONDS, (RpcError,))
+    return None
+
+
 def _call_gate(
     config: ClusterConfig, rpc: RpcClient, method: Method[GateRequest, Reply], request: GateRequest, timeout: float
 ) -> asyncio.Future[Reply]:
-    address = config.get_host(config.get_node(request.member_name).host).address
-    return rpc.call(address, method, request, timeout=timeout)
+    return rpc.call(_get_supervisor(config, request.member_name), method, request, timeout=timeout)
+
+
+def _get_supervisor(config: ClusterConfig, member_name: str) -> Address:
+    return config.get_host(config.get_node(member_name).host).address

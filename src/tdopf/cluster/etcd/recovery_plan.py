@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from enum import IntEnum, StrEnum
 
 import msgspec
+from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import compute_majority
 from tdopf.cluster.etcd.wal import LogPosition
@@ -25,12 +26,24 @@ class Assurance(IntEnum):
     LOSS_IS_ACCEPTED = 2
 
 
+# Of a member whose supervisor emptied its directory after a barrier write, and that has stored no entry since.
+EMPTY_LOG_POSITION = LogPosition(0, 0)
+
+
 class MemberDisk(msgspec.Struct, frozen=True):
-    log_position: LogPosition | None  # None if the directory is empty or belongs to an unfinished rejoin.
+    log_position: LogPosition | None  # None if the log is lost or unreadable, or belongs to a learner.
     may_bootstrap: bool = False
-    is_rejoining: bool = False  # It discarded its log only after a majority of the others held every write.
+    # Directory version 3 made it a learner, after a majority of the others held every write, and did not finish.
+    is_rejoining: bool = False
     vote_term: int = 0
     is_copy: bool = False  # The directory is known to be a copy, so it may be an old one.
+    commit_index: int = 0
+    has_failed: bool = False  # The log is unreadable, or etcd has lately exited on it several times in succession.
+    is_witness: bool = False  # Its database is no unverified copy of another member's.
+
+    @property
+    def has_entries(self) -> bool:
+        return self.log_position not in (None, EMPTY_LOG_POSITION)
 
 
 class MemberActivity(msgspec.Struct, frozen=True):
@@ -68,8 +81,9 @@ def plan_recovery(
     majority = compute_majority(member_count)
     if len(disks) < majority:
         raise RecoveryBlockedError(f"only {len(disks)} of {member_count} etcd members are reachable", None)
+    disks = _exclude_failed_logs(disks, majority, assurance)
     logs = {name: disk.log_position for name, disk in disks.items() if disk.log_position is not None}
-    if len(logs) < majority:
+    if len(logs) < majority or not any(disk.has_entries for disk in disks.values()):
         return _plan_without_majority_of_logs(disks, absent_count, assurance)
     ranking = sorted(logs, key=lambda name: (logs[name], disks[name].vote_term), reverse=True)
     started = ranking[: max(majority, sum(position == logs[ranking[0]] for position in logs.values()))]
@@ -86,6 +100,22 @@ def plan_recovery(
     return dict.fromkeys(started, StartMode.RESUME)
 
 
+def _exclude_failed_logs(
+    disks: Mapping[str, MemberDisk], majority: int, assurance: Assurance
+) -> Mapping[str, MemberDisk]:
+    """Count a log on which etcd fails as a lost one. If a majority fails, the cause is not their logs."""
+    failed = {name: disk for name, disk in disks.items() if disk.has_failed}
+    other_logs = [disk.log_position for disk in disks.values() if disk.log_position and not disk.has_failed]
+    if len(failed) >= majority or max(other_logs, default=EMPTY_LOG_POSITION) == EMPTY_LOG_POSITION:
+        return disks
+    for name, disk in failed.items():
+        is_needed = disk.log_position and max(other_logs) < LogPosition(disk.log_position.term, disk.commit_index)
+        if is_needed and max(other_logs).log_index < disk.commit_index and assurance < Assurance.LOSS_IS_ACCEPTED:
+            reason = f"etcd fails on the log of {name}, the only reachable one with committed entry {disk.commit_index}"
+            raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
+    return {name: replace(disk, log_position=None) if name in failed else disk for name, disk in disks.items()}
+
+
 def _plan_without_majority_of_logs(
     disks: Mapping[str, MemberDisk], absent_count: int, assurance: Assurance
 ) -> dict[str, StartMode]:
@@ -97,8 +127,10 @@ def _plan_without_majority_of_logs(
     rejoining = [name for name, disk in disks.items() if disk.is_rejoining]
     lost = [name for name in disks if name not in survivors and name not in rejoining]
     reason = f"only {len(survivors)} of {member_count} etcd members have a log, so writes may have been lost"
-    if not survivors:
-        raise RecoveryBlockedError(reason, None)
+    if not any(disk.has_entries for disk in disks.values()):
+        if absent_count or assurance < Assurance.LOSS_IS_ACCEPTED:
+            raise RecoveryBlockedError(reason, None if absent_count else Assurance.LOSS_IS_ACCEPTED)
+        return dict.fromkeys(disks, StartMode.BOOTSTRAP)
     if (absent_count or len(lost) >= majority) and assurance < Assurance.LOSS_IS_ACCEPTED:
         raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
     # An unfinished rejoin may have ended a member's vote. If the choice yields no quorum, the next recovery differs.

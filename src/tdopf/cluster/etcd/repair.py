@@ -1,19 +1,15 @@
-"""Compares a running etcd member with its peers, to find that it is behind, disconnected or corrupt."""
+"""Compares a running etcd member with its peers, to find that it is behind, hung or disconnected."""
 
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import suppress
 
 from tdopf.cluster.config.schema import NodeConfig
 from tdopf.cluster.etcd.member_client import MemberClient, MemberStatus
-from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.repair_plan import (
     LagSample,
     Repair,
-    StoreHash,
     has_caught_up,
-    is_store_corrupt,
     plan_lag_repair,
     should_have_leader,
 )
@@ -24,6 +20,10 @@ _LAG_INTERVAL_SECONDS = 5.0
 # A member reports no index until it has caught up for the first time, which may take the transfer of a snapshot.
 _START_ALLOWANCE_SECONDS = 10.0
 _MAX_MISSED_ELECTIONS = 6
+_HANG_POLL_SECONDS = 5.0
+# While there are writes, the lag shows a hang sooner.
+_HANG_TIMEOUT_SECONDS = 15.0
+_LEADERLESS_HANG_TIMEOUT_SECONDS = 60.0
 
 
 class RepairMonitor:
@@ -59,6 +59,22 @@ class RepairMonitor:
                     self._repair_count = 0
             earlier = later
 
+    async def wait_for_hang(self) -> Repair:
+        """Return once the member, which has served, stops answering. An idle cluster would show no lag."""
+        answer_time = asyncio.get_running_loop().time()
+        while True:
+            await asyncio.sleep(_HANG_POLL_SECONDS)
+            if await self._client.read_statuses([self._config]):
+                answer_time = asyncio.get_running_loop().time()
+                continue
+            # Without a leader, the member's slowness may be the whole machine's, which a restart would add to.
+            statuses = await self._client.read_statuses([self._config, *self._get_peers()])
+            has_leader = any(status.is_leader for status in statuses.values())
+            timeout_seconds = _HANG_TIMEOUT_SECONDS if has_leader else _LEADERLESS_HANG_TIMEOUT_SECONDS
+            if self._config not in statuses and asyncio.get_running_loop().time() - answer_time > timeout_seconds:
+                logger.warning("etcd member does not answer", extra={"node": self._config.name})
+                return Repair.RESTART
+
     async def wait_for_stalled_election(self, election_timeout_seconds: float) -> Repair:
         """Return once the member has had no leader for several elections, although this host reaches a majority.
 
@@ -71,18 +87,6 @@ class RepairMonitor:
             missed_count = missed_count + 1 if is_missed else 0
         logger.warning("etcd member has no leader although a majority is reachable", extra={"node": self._config.name})
         return Repair.RESTART
-
-    async def wait_for_corruption(self, interval_seconds: float) -> Repair:
-        """Return once a majority contradicts the member's database.
-
-        etcd's periodic check compares the same checksums, but its alarm makes every member refuse requests.
-        """
-        while True:
-            with suppress(EtcdError):
-                if await self._is_store_corrupt():
-                    logger.error("etcd member's database differs from a majority's", extra={"node": self._config.name})
-                    return Repair.REJOIN
-            await asyncio.sleep(interval_seconds)
 
     async def _reaches_majority(self, timeout_seconds: float) -> bool:
         calls = [
@@ -98,11 +102,3 @@ class RepairMonitor:
             self.record_status(replies[0])
         indices = [reply.applied_index for reply in replies if isinstance(reply, MemberStatus) and reply.is_leader]
         return LagSample(self._applied_index, max(indices)) if indices else None
-
-    async def _is_store_corrupt(self) -> bool:
-        peers = self._get_peers()
-        revision = (await self._client.read_status(self._config.address)).revision
-        own_hash = await self._client.read_store_hash(self._config.address, revision)
-        calls = [self._client.read_store_hash(peer.address, revision) for peer in peers]
-        replies = await asyncio.gather(*calls, return_exceptions=True)
-        return is_store_corrupt(own_hash, (reply for reply in replies if isinstance(reply, StoreHash)), len(peers) + 1)

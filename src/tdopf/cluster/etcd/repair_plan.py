@@ -1,7 +1,7 @@
 """Whether a running etcd member needs a repair, as pure functions. See journal/etcd-repair.md."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -31,6 +31,15 @@ class StoreHash(NamedTuple):
     checksum: int
 
 
+class StoreSample(NamedTuple):
+    """One member's database at the revision of a comparison. The last two fields are read only if hashes differ."""
+
+    store_hash: StoreHash
+    is_witness: bool = False  # It is no unverified copy of another member's database.
+    content_digest: bytes = b""  # Of the keys and values at that revision, without the earlier ones.
+    damaged_keys: frozenset[str] = frozenset()  # Of the records whose own checksum is wrong.
+
+
 def has_caught_up(earlier: LagSample, later: LagSample) -> bool:
     return later.member_index >= earlier.leader_index
 
@@ -51,3 +60,34 @@ def is_store_corrupt(own_hash: StoreHash, peer_hashes: Iterable[StoreHash], memb
     counts = Counter(peer.checksum for peer in peer_hashes if peer.compact_revision == own_hash.compact_revision)
     del counts[own_hash.checksum]
     return max(counts.values(), default=0) >= compute_majority(member_count)
+
+
+def find_corrupt_members(samples: Mapping[str, StoreSample], member_count: int) -> set[str]:
+    """Return the members whose records fail more checksums than another's, or that a majority of witnesses outvotes."""
+    damaged = {
+        name
+        for name, sample in samples.items()
+        if any(other.damaged_keys < sample.damaged_keys for other in samples.values())
+    }
+    witness_hashes = [
+        sample.store_hash for name, sample in samples.items() if sample.is_witness and name not in damaged
+    ]
+    return damaged | {
+        name for name, sample in samples.items() if is_store_corrupt(sample.store_hash, witness_hashes, member_count)
+    }
+
+
+def find_sources(samples: Mapping[str, StoreSample], member_count: int) -> set[str]:
+    """Return the members whose database another may copy. There is none while a difference is unexplained."""
+    sources = samples.keys() - find_corrupt_members(samples, member_count)
+    is_agreed = len({samples[name].content_digest for name in sources}) == 1
+    return sources if is_agreed and len(samples) >= compute_majority(member_count) else set()
+
+
+def is_store_verified(member_name: str, samples: Mapping[str, StoreSample], member_count: int) -> bool:
+    """Return whether all members, or a majority of witnesses, have the hash that ``member_name`` has."""
+    if member_name not in samples:
+        return False
+    agreeing = [sample for sample in samples.values() if sample.store_hash == samples[member_name].store_hash]
+    witness_count = sum(sample.is_witness for sample in agreeing)
+    return len(agreeing) == member_count or witness_count >= compute_majority(member_count)

@@ -47,7 +47,7 @@ class ReplicaReader:
         """Return the address of the member or of its copy, whichever serves first."""
         member = self._member
         if not member.has_served and (self._copy_task is None or self._copy_task.done()):
-            if not member.describe_disk().log_position:
+            if not member.describe_disk().has_entries:
                 raise EtcdError(f"{member.config.name} has no log")
             self._copy_task = asyncio.create_task(self._serve_copy())
         while not member.has_served:

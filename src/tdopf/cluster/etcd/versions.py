@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from tdopf.cluster.etcd.directories import get_database_path
 from tdopf.filesystem.durability import write_durably
 
 # By minor version, the first patch with the fixes of stale linearizable reads, on which the order of `latest` depends.
@@ -57,7 +58,7 @@ def has_version_record(data_directory: Path) -> bool:
 
 def read_data_version(data_directory: Path) -> EtcdVersion | None:
     """Return the version of the data in ``data_directory``, or None if it holds none."""
-    record_path, database_path = data_directory / _VERSION_FILE_NAME, data_directory / "member" / "snap" / "db"
+    record_path, database_path = data_directory / _VERSION_FILE_NAME, get_database_path(data_directory)
     with suppress(FileNotFoundError, ValueError):  # A corrupt record must not keep the member from rejoining.
         return EtcdVersion.parse(record_path.read_text())
     if not database_path.exists() or not database_path.stat().st_size:

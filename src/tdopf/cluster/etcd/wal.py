@@ -1,5 +1,6 @@
-"""Reading the last Raft entry and vote from a stopped etcd member's write-ahead log."""
+"""Reading Raft's entries, vote and commit index from an etcd member's write-ahead log."""
 
+import hashlib
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,7 +9,7 @@ from typing import NamedTuple
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
-_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 5
 _VARINT, _LENGTH_DELIMITED = 0, 2
 _SECTOR_BYTES = 512
 _CRC32C_POLYNOMIAL, _CRC_MASK = 0x82F63B78, 0xFFFFFFFF
@@ -24,35 +25,69 @@ class LogPosition(NamedTuple):
 class LogState(NamedTuple):
     position: LogPosition | None  # Of the last entry or snapshot; None if the member has no log.
     vote_term: int  # The member votes for no new candidate in this term or an earlier one.
+    commit_index: int = 0  # The entries up to this index are committed. Later ones may be too.
+    member_id: int = 0
+    last_entry_digest: str | None = None  # None if the log is empty or ends in a snapshot.
 
 
-def list_segments(data_directory: Path) -> list[Path]:
-    """Return the files of the log, oldest first."""
-    return sorted(data_directory.glob("member/wal/*.wal"))
+def parse_file_index(path: Path) -> int:
+    """Return the index in the name of a snapshot, or of a log file, which the log's next entry had at its creation."""
+    return int(path.stem.partition("-")[2], 16)
+
+
+def list_segments(data_directory: Path, from_index: int | None = None) -> list[Path]:
+    """Return the files of the log, oldest first, without those that precede the entry at ``from_index``."""
+    paths = sorted(data_directory.glob("member/wal/*.wal"))
+    if from_index is None:
+        return paths
+    return paths[
+        max((number for number, path in enumerate(paths) if parse_file_index(path) <= from_index), default=0) :
+    ]
 
 
 def read_log_state(data_directory: Path) -> LogState:
-    positions, vote_term = [], 0
+    positions, vote_term, commit_index, member_id = [], 0, 0, 0
+    last_entry = None
     for path in reversed(list_segments(data_directory)):
         # A later record overwrites entries from its index on, so the last entry in file order ends the log.
-        last_entry = None
-        for record_type, fields in _iterate_records(memoryview(path.read_bytes())):
+        for record_type, fields, data in _iterate_records(memoryview(path.read_bytes())):
             if record_type == _ENTRY_RECORD:
-                last_entry = fields
+                last_entry = LogPosition(term=fields[2], log_index=fields[3]), data
             elif record_type == _STATE_RECORD:
                 term, vote = fields[1], fields[2]
-                vote_term = max(vote_term, term if vote else term - 1)
+                vote_term, commit_index = max(vote_term, term if vote else term - 1), max(commit_index, fields[3])
+            elif record_type == _METADATA_RECORD:
+                member_id = fields[1]
             elif fields[1] > 0:
                 positions.append(LogPosition(term=fields[2], log_index=fields[1]))
         if last_entry is not None:
-            positions.append(LogPosition(term=last_entry[2], log_index=last_entry[3]))
+            positions.append(last_entry[0])
             break
     position = max(positions, default=None)
-    return LogState(position, max(vote_term, position.term if position else 0))
+    digest = _digest_entry(last_entry[0].term, last_entry[1]) if last_entry and last_entry[0] == position else None
+    return LogState(position, max(vote_term, position.term if position else 0), commit_index, member_id, digest)
 
 
-def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int]]]:
-    """Yield the integer fields of Raft's records, up to the preallocated zeros or a record torn by a power loss."""
+def read_committed_digest(data_directory: Path, log_index: int) -> str | None:
+    """Return the digest of the entry at ``log_index``, or None unless the log has it and records it as committed."""
+    digest = None
+    for path in list_segments(data_directory, from_index=log_index):
+        for record_type, fields, data in _iterate_records(memoryview(path.read_bytes())):
+            if record_type == _ENTRY_RECORD and fields[3] <= log_index:
+                digest = _digest_entry(fields[2], data) if fields[3] == log_index else None
+            elif record_type == _STATE_RECORD and fields[3] >= log_index:
+                return digest
+            elif record_type == _SNAPSHOT_RECORD and fields[1] >= log_index:
+                return None  # The leader's snapshot has superseded the entry.
+    return None
+
+
+def _digest_entry(term: int, data: memoryview) -> str:
+    return f"{term}:{hashlib.sha256(data).hexdigest()}"
+
+
+def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int], memoryview]]:
+    """Yield each record's type, integers and data, up to the preallocated zeros or a record torn by a power loss."""
     offset = previous_crc = 0
     try:
         while header := _FRAME_HEADER.unpack_from(segment, offset)[0]:
@@ -63,8 +98,9 @@ def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int]]
             if payload and _has_zero_sector(segment, start, offset) and update_crc(previous_crc, payload) != record[2]:
                 return
             previous_crc = record[2]
-            if record[1] in (_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD):
-                yield record[1], defaultdict(int, _parse_message(payload)[0])
+            if record[1] in (_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD):
+                fields, data = _parse_message(payload)
+                yield record[1], defaultdict(int, fields), data
     except (struct.error, LookupError, ValueError):
         return
 

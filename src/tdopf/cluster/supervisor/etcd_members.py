@@ -1,12 +1,16 @@
 """The etcd members of one host, and the RPC methods that reach their gates."""
 
+import asyncio
+import logging
 import shutil
 from collections.abc import Collection
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import NamedTuple
 
+from tdopf.cluster.catalog.checksums import is_damaged
 from tdopf.cluster.config.schema import NodeConfig
 from tdopf.cluster.etcd import recovery
+from tdopf.cluster.etcd.directories import delete_replaced_directories, is_witness
 from tdopf.cluster.etcd.evidence import DiskEvidence
 from tdopf.cluster.etcd.gate import EtcdGate
 from tdopf.cluster.etcd.isolated import get_scratch_directory
@@ -15,8 +19,14 @@ from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.replica_reads import ReplicaReader
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState
+from tdopf.cluster.storage.settings import StorageSettings
 from tdopf.cluster.transport.method import RefusedError
 from tdopf.cluster.transport.server import Handlers
+
+logger = logging.getLogger(__name__)
+
+_SPACE_CHECK_INTERVAL_SECONDS = 2.0
+_MARGIN_BYTES = 64 << 20  # A storage node refuses a write that would reach its reserve, so it stays above that.
 
 
 class _EnabledMember(NamedTuple):
@@ -38,6 +48,7 @@ class EtcdMembers:
             recovery.STOP_MEMBER: lambda request: self._get_member(request).gate.stop_member(request),
             recovery.CONFIRM_STOP: lambda request: self._get_member(request).gate.confirm_stop(request),
             recovery.START_MEMBER: lambda request: self._get_member(request).gate.start_member(request),
+            recovery.READ_ENTRY_DIGEST: lambda request: self._get_member(request).gate.read_entry_digest(request),
             recovery.READ_REPLICA: lambda request: self._get_member(request).reader.read_ranges(request.ranges),
         }
 
@@ -46,22 +57,37 @@ class EtcdMembers:
         directory = self._context.directory
         evidence = self._evidence.setdefault(config, DiskEvidence(get_data_directory(directory, config.name)))
         async with (
-            aclosing(EtcdMember(self._context, config, state, evidence)) as member,
+            aclosing(EtcdMember(self._context, config, state, evidence, is_damaged)) as member,
             aclosing(ReplicaReader(directory, member)) as reader,
         ):
             await member.find_binary()  # Without one, the member must count as absent in a recovery.
             gate = EtcdGate(self._context, member, state)
             self._enabled[config.name] = _EnabledMember(gate, reader)
+            cleanup = asyncio.create_task(self._free_space_periodically(member))
             try:
                 await gate.run()
             finally:
+                cleanup.cancel()
                 del self._enabled[config.name]
 
     def drop_evidence_except(self, assigned: Collection[NodeConfig]) -> None:
         for config in self._evidence.keys() - assigned:
             self._evidence.pop(config).clear()
 
-    def _get_member(self, request: recovery.GateRequest | recovery.ReplicaRequest) -> _EnabledMember:
+    async def _free_space_periodically(self, member: EtcdMember) -> None:
+        """Delete the member's replaced directories before they take the reserve that garbage collection needs."""
+        while True:
+            with suppress(OSError):
+                reserve_bytes = self._context.config.get_settings("storage", StorageSettings).min_free_bytes
+                if shutil.disk_usage(member.data_directory.parent).free < reserve_bytes + _MARGIN_BYTES:
+                    is_verified = member.has_served and is_witness(member.data_directory)
+                    for path in delete_replaced_directories(member.data_directory, kept_count=0 if is_verified else 1):
+                        logger.warning("deleted a replaced etcd directory from a full disk", extra={"path": str(path)})
+            await asyncio.sleep(_SPACE_CHECK_INTERVAL_SECONDS)
+
+    def _get_member(
+        self, request: recovery.GateRequest | recovery.EntryRequest | recovery.ReplicaRequest
+    ) -> _EnabledMember:
         if request.member_name not in self._enabled:
             raise RefusedError(f"etcd member {request.member_name} is not enabled on host {self._host_name}")
         return self._enabled[request.member_name]

@@ -1,0 +1,132 @@
+"""Compares the members' databases, to find a corrupt one and those that may be copied."""
+
+import asyncio
+import hashlib
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.schema import NodeConfig, Role, compute_majority
+from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.directories import get_database_path, is_witness, mark_as_witness
+from tdopf.cluster.etcd.member_client import MemberClient
+from tdopf.cluster.etcd.messages import EtcdError, Get, Json, KeyValue
+from tdopf.cluster.etcd.process import get_data_directory
+from tdopf.cluster.etcd.recovery import survey_members
+from tdopf.cluster.etcd.repair_plan import Repair, StoreSample, find_corrupt_members, find_sources, is_store_verified
+from tdopf.cluster.transport.client import RpcClient
+
+logger = logging.getLogger(__name__)
+
+_READ_TIMEOUT_SECONDS = 2.0
+_MIN_INTERVAL_SECONDS = 0.5
+
+
+class StoreComparer:
+    """``is_damaged`` returns whether a record's own checksum is wrong."""
+
+    def __init__(
+        self,
+        directory: ClusterDirectory,
+        rpc: RpcClient,
+        etcd: EtcdClient,
+        client: MemberClient,
+        is_damaged: Callable[[KeyValue], bool],
+    ) -> None:
+        self._directory = directory
+        self._rpc = rpc
+        self._etcd = etcd
+        self._client = client
+        self._is_damaged = is_damaged
+
+    async def find_sources(self, peers: list[NodeConfig]) -> set[str]:
+        """Return the names of the ``peers`` whose database a stopped member may copy. Raise if there is none."""
+        samples = await self._sample_stores(peers)
+        if sources := find_sources(samples, len(peers) + 1):
+            return sources
+        if len(samples) < compute_majority(len(peers) + 1):
+            raise EtcdError(f"only {len(samples)} members' databases could be compared before copying one")
+        raise EtcdError(
+            f"the databases of {', '.join(samples)} differ, and no checksum or majority shows which is intact"
+        )
+
+    async def wait_for_corruption(self, member: NodeConfig, interval_seconds: float) -> Repair:
+        """Return once the database of the serving ``member`` is shown to be corrupt, and the others have a quorum.
+
+        etcd's periodic check compares the same hashes, but its alarm makes every member refuse requests. A new
+        database file is compared at once, and a comparison that settles nothing is repeated sooner.
+        """
+        data_directory = get_data_directory(self._directory, member.name)
+        known_inode, next_time, delay_seconds = None, 0.0, _MIN_INTERVAL_SECONDS
+        while True:
+            with suppress(EtcdError, OSError):
+                inode = get_database_path(data_directory).stat().st_ino
+                if inode != known_inode or time.monotonic() >= next_time:
+                    delay_seconds = min(
+                        2 * delay_seconds if inode == known_inode else _MIN_INTERVAL_SECONDS, interval_seconds
+                    )
+                    known_inode, next_time = inode, time.monotonic() + delay_seconds
+                    members = self._directory.get_config().get_nodes(Role.ETCD)
+                    samples = await self._sample_stores(members)
+                    if self._needs_replacement(member.name, samples, len(members)):
+                        return Repair.REJOIN
+                    if not is_witness(data_directory) and is_store_verified(member.name, samples, len(members)):
+                        mark_as_witness(data_directory, inode)
+                    if is_witness(data_directory) and len({sample.store_hash for sample in samples.values()}) == 1:
+                        delay_seconds, next_time = _MIN_INTERVAL_SECONDS, time.monotonic() + interval_seconds
+            await asyncio.sleep(min(_MIN_INTERVAL_SECONDS, interval_seconds))
+
+    def _needs_replacement(self, member_name: str, samples: dict[str, StoreSample], member_count: int) -> bool:
+        corrupt_names = find_corrupt_members(samples, member_count)
+        details = {"node": member_name, "compared": sorted(samples), "corrupt": sorted(corrupt_names)}
+        # Corrupt members are replaced one at a time, because each needs a quorum of the others.
+        if member_name == min(corrupt_names, default=None) and len(samples) > compute_majority(member_count):
+            logger.error("etcd member's database differs from a majority's, or fails a checksum", extra=details)
+            return True
+        if len({sample.content_digest for sample in samples.values()}) > 1:
+            logger.error("the etcd members' databases differ", extra=details)
+        return False
+
+    async def _sample_stores(self, members: list[NodeConfig]) -> dict[str, StoreSample]:
+        """Return a sample of each of ``members`` that serves, all at one revision."""
+        revision = (await self._etcd.get_range(Get("etcd/absent"))).revision
+        samples: dict[str, StoreSample] = {}
+
+        async def read_hash(member: NodeConfig) -> None:
+            # After a linearizable read, the member has applied the revision.
+            if await self._etcd.is_member_serving(member.address, timeout=_READ_TIMEOUT_SECONDS):
+                with suppress(EtcdError):
+                    samples[member.name] = StoreSample(await self._client.read_store_hash(member.address, revision))
+
+        await asyncio.gather(*map(read_hash, members))
+        if len({sample.store_hash for sample in samples.values()}) > 1:
+            # Until its next put, etcd reads the newest keys from a cache, and would hide their damage in its file.
+            with suppress(EtcdError):
+                await self._etcd.put("etcd/compared", b"")
+            for member in members:
+                if member.name in samples:
+                    samples[member.name] = await self._scan_store(member, revision, samples[member.name])
+        # The flags are read last: a database that was a witness earlier may have been replaced before its hash.
+        probes = (await survey_members(self._directory.get_config(), self._rpc, sorted(samples))).probes
+        return {
+            name: samples[name]._replace(is_witness=name in probes and probes[name].disk.is_witness)
+            for name in sorted(samples)
+        }
+
+    async def _scan_store(self, member: NodeConfig, revision: int, sample: StoreSample) -> StoreSample:
+        digest, damaged_keys = hashlib.sha256(), set()
+        async for item in self._client.iterate_items(member.address, revision):
+            digest.update(msgspec.json.encode(item, order="sorted"))
+            if self._is_item_damaged(item):
+                damaged_keys.add(item.get("key", ""))
+        return sample._replace(content_digest=digest.digest(), damaged_keys=frozenset(damaged_keys))
+
+    def _is_item_damaged(self, item: Json) -> bool:
+        try:
+            return self._is_damaged(KeyValue.from_json(item))
+        except (KeyError, UnicodeDecodeError):  # Every key was written as a non-empty string.
+            return True

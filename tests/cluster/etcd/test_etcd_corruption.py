@@ -1,0 +1,158 @@
+"""A corrupt database is not copied, and a copy outvotes no intact member."""
+
+import os
+import re
+import shlex
+
+import msgspec
+import pytest
+
+from tdopf.cluster.catalog.checksums import create_record_put
+from tdopf.cluster.etcd.messages import Put, decode_items, encode_key_range
+from tdopf.cluster.etcd.recovery import survey_members
+from tdopf.cluster.etcd.repair_plan import StoreHash, StoreSample, find_corrupt_members, find_sources, is_store_verified
+from tdopf.cluster.transport.tasks import map_concurrently
+from testbed.cluster import find_etcd_leader, start_cluster, wait_until
+from testbed.service import run_tdopf
+from tests.cluster.etcd.test_etcd_availability import read_replica
+from tests.cluster.etcd.test_etcd_rejoin import list_kept_directories
+
+
+class Record(msgspec.Struct):
+    text: str
+
+
+def start_compared_cluster(tmp_path, interval_seconds):
+    settings = {"etcd": {"snapshot_count": 100, "corruption_check_interval_seconds": interval_seconds}}
+    return start_cluster(tmp_path, roles=["etcd"], settings=settings)
+
+
+def get_database_path(cluster, name):
+    return cluster.directory.get_node_directory(name) / "data" / "member" / "snap" / "db"
+
+
+def write_record(cluster, put):
+    cluster.run(lambda context: context.etcd.transact([], [put], timeout=60))
+
+
+def exceed_log_retention(cluster):
+    """etcd keeps 5,000 entries behind a snapshot; a member that is further behind receives the leader's database."""
+    cluster.run(lambda context: map_concurrently(lambda _: context.etcd.put("other", b"", timeout=60), range(5300), 32))
+
+
+def corrupt_value(cluster, name):
+    """Change the value in every page of the running member's database, because a free page may hold it too."""
+    path, address = get_database_path(cluster, name), cluster.config.get_node(name).address
+    body = encode_key_range("key", None) | {"serializable": True}
+
+    def overwrite_value():
+        with path.open("r+b", buffering=0) as database:
+            for match in re.finditer(b"saved value", database.read()):
+                os.pwrite(database.fileno(), b"wrong", match.start())
+        # etcd answers from a buffer until the first write after the commit of its database.
+        write_record(cluster, Put("other", b""))
+        response = cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "kv/range", body))
+        return any(b"wrong value" in item.value for item in decode_items(response))
+
+    wait_until(overwrite_value)
+
+
+def list_members_by_role(cluster):
+    """Return the leader, then the two followers."""
+    leader = cluster.run(find_etcd_leader)
+    return leader, *(name for name in cluster.get_node_names("etcd") if name != leader)
+
+
+@pytest.mark.parametrize("disk", ["empty", "far behind"])
+def test_starting_member_copies_the_intact_follower_instead_of_a_corrupt_leader(tmp_path, disk):
+    with start_compared_cluster(tmp_path, 3600) as cluster:
+        write_record(cluster, put := create_record_put("key", Record("saved value")))
+        leader, intact, restarted = list_members_by_role(cluster)
+        cluster.stop_node(restarted)
+        if disk == "empty":
+            cluster.erase_disk(restarted)
+        exceed_log_retention(cluster)
+        corrupt_value(cluster, leader)
+        cluster.start_node(restarted)
+        assert [read_replica(cluster, name) for name in (intact, restarted)] == [put.value] * 2
+
+
+def test_no_database_is_copied_while_nothing_shows_which_of_two_is_intact(tmp_path):
+    with start_compared_cluster(tmp_path, 3600) as cluster:
+        write_record(cluster, Put("key", b"saved value"))
+        cluster.stop_node("etcd-0")
+        cluster.erase_disk("etcd-0")
+        corrupt_value(cluster, "etcd-1")
+        cluster.start_node("etcd-0", wait=False)
+        wait_until(lambda: "databases of etcd-1, etcd-2 differ" in cluster.get_process_state("etcd-0").problem)
+
+        # The procedure of docs/recovery.md.
+        cluster.stop_node("etcd-1")
+        cluster.erase_disk("etcd-1")
+        cluster.start_node("etcd-1", wait=False)
+        run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:])
+        assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [b"saved value"] * 3
+
+
+def test_two_members_with_the_same_wrong_record_are_repaired_from_the_third(tmp_path):
+    """This is the state after etcd has sent a corrupt leader's database to a running member."""
+    with start_compared_cluster(tmp_path, 0.5) as cluster:
+        write_record(cluster, put := create_record_put("key", Record("saved value")))
+        supervisor = cluster.list_processes()[0]
+        supervisor.suspend()
+        try:
+            for name in ("etcd-0", "etcd-1"):
+                corrupt_value(cluster, name)
+        finally:
+            supervisor.resume()
+        wait_until(lambda: len(list_kept_directories(cluster)) >= 2)
+        cluster.wait_until_ready()
+        assert list_kept_directories(cluster) == ["etcd-0/replaced/1", "etcd-1/replaced/1"]
+        assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [put.value] * 3
+
+
+def test_database_that_etcd_has_replaced_is_no_witness_until_it_is_verified(tmp_path):
+    with start_compared_cluster(tmp_path, 0.5) as cluster:
+
+        def list_witnesses():
+            survey = cluster.run(lambda context: survey_members(context.config, context.rpc))
+            return [name for name, probe in survey.probes.items() if probe.disk.is_witness]
+
+        wait_until(lambda: len(list_witnesses()) == 3)
+        cluster.stop_node("etcd-2")
+        # Like a snapshot, this renames another file to the database.
+        address = cluster.config.get_node("etcd-0").address
+        cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "maintenance/defragment", {}))
+        assert list_witnesses() == ["etcd-1"]
+        cluster.start_node("etcd-2")
+        wait_until(lambda: len(list_witnesses()) == 3)
+
+
+def create_samples(text):
+    """Each word is a member: a digit for its content, then `w` for a witness and `d` for a wrong record checksum."""
+    return {
+        name: StoreSample(StoreHash(0, int(word[0])), "w" in word, word[:1].encode(), frozenset("k" * ("d" in word)))
+        for name, word in zip("abcde", text.split(), strict=False)
+    }
+
+
+@pytest.mark.parametrize(
+    ("text", "member_count", "corrupt", "sources", "is_first_verified"),
+    [
+        pytest.param("1 1 1", 3, "", "abc", True, id="all agree"),
+        pytest.param("1 1w", 3, "", "ab", False, id="one witness"),
+        pytest.param("1 1w 1w", 5, "", "abc", False, id="minority of witnesses"),
+        pytest.param("1 1w 1w 1w", 5, "", "abcd", True, id="majority of witnesses"),
+        pytest.param("2w 1w 1w", 3, "a", "bc", False, id="outvoted"),
+        pytest.param("2 2w 1w", 3, "", "", False, id="copy casts no vote"),
+        pytest.param("2wd 2wd 1", 3, "ab", "c", True, id="checksum beats a majority"),
+        pytest.param("2wd 1w", 3, "a", "b", False, id="checksum without a majority"),
+        pytest.param("2w 1w", 3, "", "", False, id="unexplained"),
+        pytest.param("1w", 3, "", "", False, id="nothing to compare"),
+    ],
+)
+def test_verdicts_of_a_comparison(text, member_count, corrupt, sources, is_first_verified):
+    samples = create_samples(text)
+    assert find_corrupt_members(samples, member_count) == set(corrupt)
+    assert find_sources(samples, member_count) == set(sources)
+    assert is_store_verified("a", samples, member_count) == is_first_verified

@@ -1,0 +1,177 @@
+"""A member that starts while the others serve keeps its vote, and its directory unless that is unusable."""
+
+import shlex
+import socket
+
+import pytest
+
+from tdopf.cluster.etcd.directories import mark_as_original
+from testbed.cluster import start_cluster, wait_until
+from testbed.deployment import start_deployment
+from testbed.service import run_tdopf
+from tests.cluster.etcd.test_etcd_availability import get_value, install_wrapper, put_value, read_replica
+from tests.cluster.etcd.test_etcd_repair import wait_until_marked
+
+
+def list_voter_ids(cluster):
+    response, _ = cluster.run(
+        lambda context: context.etcd.endpoints.post("cluster/member/list", {}, hedge_delay=1, timeout=60)
+    )
+    return sorted(member["ID"] for member in response["members"] if not member.get("isLearner"))
+
+
+def list_kept_directories(cluster):
+    paths = [path for name in ("replaced", "diverged") for path in cluster.path.glob(f"**/nodes/*/{name}/*")]
+    return sorted(str(path.relative_to(path.parents[2])) for path in paths)
+
+
+def test_restarted_hosts_keep_their_directories_and_identities(tmp_path):
+    with start_deployment(tmp_path, "abc", roles=["etcd"]) as cluster:
+        voter_ids = list_voter_ids(cluster)
+        for name in "abca":
+            put_value(cluster, b"before")
+            cluster.get_host(name).kill_all()
+            put_value(cluster, name.encode())
+            cluster.start_host(name)
+            cluster.wait_until_ready()
+        assert (list_voter_ids(cluster), list_kept_directories(cluster)) == (voter_ids, [])
+        assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [b"a"] * 3
+
+
+def test_member_with_an_empty_disk_completes_a_quorum_if_another_is_lost_during_its_start(tmp_path, monkeypatch):
+    hook_path, started_path = install_wrapper(tmp_path, monkeypatch), tmp_path / "started"
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        cluster.stop_node("etcd-0")
+        cluster.erase_disk("etcd-0")
+        put_value(cluster, b"saved")
+        wait_loop = f": > {started_path}; while [ -e {started_path} ]; do /bin/sleep 0.05; done"
+        hook_path.write_text(f'[ "$1" != --name=etcd-0 ] || {{ {wait_loop}; }}\n')
+        cluster.start_node("etcd-0", wait=False)
+        wait_until(started_path.exists)
+        cluster.stop_node("etcd-2")
+        hook_path.write_text("")
+        # Its supervisor then has no evidence, and its directory has no log.
+        cluster.stop_node("etcd-0")
+        cluster.start_node("etcd-0", wait=False)
+        assert "--accept-data-loss" not in wait_until(lambda: cluster.get_status().resume_command)
+        run_tdopf("cluster", "resume", "--data-dir", cluster.path)
+        assert get_value(cluster) == b"saved"
+
+
+def test_interrupted_starts_of_two_members_leave_a_quorum_of_three_of_five(tmp_path, monkeypatch):
+    hook_path = install_wrapper(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, roles=["etcd"], replica_count=5) as cluster:
+        voter_ids = list_voter_ids(cluster)
+        hook_path.write_text(f'case "$1" in --name=etcd-*) : > {tmp_path}/"$1"; exec /bin/sleep 600;; esac\n')
+        for name in ("etcd-0", "etcd-1"):
+            cluster.stop_node(name)
+            cluster.erase_disk(name)
+            cluster.start_node(name, wait=False)
+            wait_until((tmp_path / f"--name={name}").exists)
+            cluster.stop_node(name)
+        assert list_voter_ids(cluster) == voter_ids
+
+
+def test_text_in_the_log_file_and_a_used_port_replace_no_directory(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        put_value(cluster, b"saved")
+        wait_until_marked(cluster)
+        names = cluster.get_node_names("etcd")
+        for name in names:
+            with cluster.directory.get_log_path(name).open("a") as log_file:
+                log_file.write('{"msg":"apply request took too long","key":"grids/permanently removed"}\n')
+        cluster.kill_node(*names)
+        assert get_value(cluster) == b"saved"
+
+        cluster.wait_until_ready()
+        cluster.stop_node("etcd-0")
+        with socket.create_server(cluster.config.get_node("etcd-0").address):
+            cluster.start_node("etcd-0", wait=False)
+            wait_until(lambda: cluster.get_process_state("etcd-0").failure_count >= 3)
+        cluster.stop_node("etcd-0")
+        cluster.start_node("etcd-0")
+        assert list_kept_directories(cluster) == []
+
+
+def test_unrecognized_old_disk_catches_up_under_a_leader_that_knew_its_newer_log(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        for name in cluster.get_node_names("etcd")[:2]:  # At least one of the two is a follower.
+            old_copy = cluster.copy_disk(name)
+            put_value(cluster, name.encode())
+            wait_until(lambda name=name: read_replica(cluster, name) == name.encode())
+            cluster.stop_node(name)
+            cluster.restore_disk(name, old_copy)
+            mark_as_original(cluster.directory.get_node_directory(name) / "data")  # As in a disk image.
+            cluster.start_node(name, wait=False)
+            wait_until(lambda: cluster.get_status().ready)
+            assert read_replica(cluster, name) == name.encode()
+
+
+def test_log_with_writes_that_two_disk_images_lost_is_never_resumed_or_deleted(tmp_path):
+    settings = {"etcd": {"absent_member_timeout_seconds": 0}}
+    with start_cluster(tmp_path, roles=["etcd"], replica_count=5, settings=settings) as cluster:
+        wait_until_marked(cluster)
+        images = {name: cluster.copy_disk(name) for name in ("etcd-0", "etcd-1")}
+        for name in ("etcd-3", "etcd-4"):
+            cluster.stop_node(name)
+        for _ in range(3):
+            put_value(cluster, b"lost")
+        cluster.stop()
+        node_directory = cluster.directory.get_node_directory("etcd-2")
+        late_disk = node_directory.rename(tmp_path / "late")
+        for name, image in images.items():
+            cluster.restore_disk(name, image)
+            mark_as_original(cluster.directory.get_node_directory(name) / "data")
+        cluster.start()
+        cluster.stop_node("etcd-2")
+        for _ in range(10):
+            put_value(cluster, b"later")
+        cluster.restore_disk("etcd-2", late_disk)
+        cluster.start_node("etcd-2")
+        assert read_replica(cluster, "etcd-2") == b"later"
+
+        for _ in range(3):
+            cluster.stop_node("etcd-2")
+            (node_directory / "data" / "origin").touch()
+            cluster.start_node("etcd-2")
+            wait_until_marked(cluster)
+        assert any(b"lost" in path.read_bytes() for path in node_directory.glob("*/[0-9]/member/wal/*.wal"))
+
+
+@pytest.mark.parametrize(("member_count", "empty_count"), [(5, 2), (7, 6)])
+def test_several_members_with_empty_disks_start_together(tmp_path, member_count, empty_count):
+    with start_cluster(tmp_path, roles=["etcd"], replica_count=member_count) as cluster:
+        put_value(cluster, b"saved")
+        names = cluster.get_node_names("etcd")
+        wait_until(lambda: read_replica(cluster, names[-1]) == b"saved")
+        for name in names[:empty_count]:
+            cluster.stop_node(name)
+            cluster.erase_disk(name)
+        for name in names[:empty_count]:
+            cluster.start_node(name, wait=False)
+        if empty_count > member_count // 2:
+            run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:])
+        cluster.wait_until_ready()
+        assert [read_replica(cluster, name) for name in names] == [b"saved"] * member_count
+
+
+def test_recovery_leaves_out_a_member_on_whose_files_etcd_exits(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        cluster.stop_node("etcd-2")  # It lags, so a recovery prefers the other two.
+        put_value(cluster, b"saved")
+        cluster.stop()
+        database_path = cluster.directory.get_node_directory("etcd-0") / "data" / "member" / "snap" / "db"
+        database_path.write_bytes(b"corrupt" * 10_000)
+        cluster.start(timeout=120)
+        assert get_value(cluster) == b"saved"
+
+
+def test_recovery_leaves_out_a_member_whose_log_is_unreadable(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        put_value(cluster, b"saved")
+        cluster.stop()
+        (segment_path,) = cluster.directory.get_node_directory("etcd-0").glob("data/member/wal/*.wal")
+        segment_path.unlink()
+        segment_path.mkdir()  # Reading it raises an OSError, as reading a bad sector does.
+        cluster.start(timeout=60)
+        assert get_value(cluster) == b"saved"
