@@ -139,9 +139,15 @@ def start_node(node_name: str, data_directory: Path, as_json: bool) -> None:
 
 @command.command("resume")
 @click.option("--accept-data-loss", is_flag=True, help="Resume even if only a minority of etcd members has a log.")
+@click.option(
+    "--keep-tokens",
+    "keeps_tokens",
+    is_flag=True,
+    help="If no member has a log: keep the saved tokens, none of which was rotated after the last backup.",
+)
 @data_directory_option
 @json_option
-def resume_cluster(accept_data_loss: bool, data_directory: Path, as_json: bool) -> None:
+def resume_cluster(accept_data_loss: bool, keeps_tokens: bool, data_directory: Path, as_json: bool) -> None:
     """Restart etcd without the hosts that are down, when status says so.
 
     You confirm that no reachable host's directory was restored from an old copy. If one was, start the missing hosts
@@ -151,7 +157,11 @@ def resume_cluster(accept_data_loss: bool, data_directory: Path, as_json: bool) 
     from tdopf.cluster.supervisor import operations
 
     assurance = Assurance.LOSS_IS_ACCEPTED if accept_data_loss else Assurance.DISKS_ARE_CURRENT
-    _run_operation(data_directory, lambda context: operations.resume_cluster(context, assurance), as_json)
+    _run_operation(
+        data_directory,
+        lambda context: operations.resume_cluster(context, assurance, keeps_tokens=keeps_tokens),
+        as_json,
+    )
 
 
 def _run_operation(

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import shlex
+import shutil
 
 import pytest
 
@@ -9,9 +11,11 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.config.schema import Role
 from tdopf.cluster.supervisor.operations import add_storage_group
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
 from testbed.deployment import start_deployment
+from testbed.service import open_http, run_tdopf
 from tests.cluster.backup.test_damaged_backup import back_up, delete_and_restore
 from tests.cluster.catalog.test_catalog import GridDriver
 
@@ -90,3 +94,27 @@ def test_restoration_is_refused_until_every_host_is_known_to_be_upgraded(tmp_pat
         cluster.start_host("d")
         wait_until(lambda: cluster.get_host("d").read_log("supervisor").count("supervisor started") == 2)
         cluster.run(restore)
+
+
+@pytest.mark.parametrize("options", [[], ["--keep-tokens"]])
+def test_hosts_that_are_rebuilt_from_saved_files_replace_their_tokens_by_default(tmp_path, options):
+    def read_status_code(token):
+        with open_http(cluster, token) as session:
+            return session.get("/v1/grids").status_code
+
+    with start_deployment(tmp_path, "abc", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster:
+        run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
+        for name in "abc":
+            cluster.get_host(name).kill_all()
+        for name in "abc":
+            for path in cluster.get_host(name).path.iterdir():
+                if path.name not in SAVED_NAMES:
+                    shutil.rmtree(path) if path.is_dir() else path.unlink()
+            cluster.start_host(name)
+
+        run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:], *options)
+        cluster.wait_until_ready()
+        run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        wait_until(lambda: read_status_code(cluster.get_status().token) == 200)
+        saved_tokens = (cluster.tokens.read, cluster.tokens.submit, cluster.tokens.admin)
+        assert list(map(read_status_code, saved_tokens)) == [200 if options else 401] * 3

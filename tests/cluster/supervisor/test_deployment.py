@@ -1,12 +1,19 @@
 import os
 import socket
+from unittest import mock
 
 import pytest
 
+from tdopf.cluster.config import layout
+from tdopf.cluster.config.directory import ClusterDirectory
+from tdopf.cluster.config.provisioning import provision_host
 from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.supervisor import operations
+from tdopf.cluster.supervisor.config_changes import update_config
+from tdopf.cluster.supervisor.daemon import spawn_supervisor
+from tdopf.cluster.supervisor.messages import ADOPT_CONFIG
 from tdopf.cluster.supervisor.status import ClusterError
-from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
+from testbed.cluster import INFRASTRUCTURE_ROLES, RunningCluster, wait_until
 from testbed.deployment import create_loopback_host, start_deployment
 
 pytestmark = pytest.mark.anyio
@@ -68,3 +75,28 @@ def test_node_that_cannot_start_on_another_host_is_reported_with_that_host(clust
         pytest.raises(ClusterError, match=r"storage-2 fails to start.*see the logs on host c"),
     ):
         cluster.start_node("storage-2")
+
+
+async def test_returning_host_does_not_run_the_etcd_member_of_a_successor_with_its_name(cluster, context):
+    former_processes = cluster.get_host("a").list_processes()
+    for process in former_processes:
+        process.suspend()
+    former_address, former_path = context.config.get_host("a").address, cluster.get_host("a").path
+    authority = ClusterDirectory(cluster.path)
+    await replace_host(cluster, context, replica_index=0)
+    await operations.remove_host(context, "a")
+    await update_config(context, lambda config: layout.add_host(config, create_loopback_host("a"), 0))
+    with mock.patch.object(authority, "path", cluster.path / "successor"):
+        successor = RunningCluster(provision_host(authority, context.config, "a", cluster.tokens))
+    spawn_supervisor(successor.directory, stop_with_caller=True)
+    try:
+        await operations.move_node(context, "etcd-0", "a")
+        cluster.wait_until_ready()
+        pid = cluster.get_pid("etcd-0")
+        for process in former_processes:
+            process.resume()
+        await context.rpc.call(former_address, ADOPT_CONFIG, context.config, timeout=60)
+        wait_until(lambda: "is not valid for" in RunningCluster(former_path).read_log("supervisor"))
+        assert cluster.get_pid("etcd-0") == pid
+    finally:
+        successor.destroy()

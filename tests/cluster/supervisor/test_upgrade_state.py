@@ -1,3 +1,7 @@
+import pytest
+
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
 
@@ -22,3 +26,22 @@ def test_upgrade_is_confirmed_only_once_every_host_has_answered(tmp_path):
         cluster.get_host("a").directory.common_format_version_path.unlink()
         cluster.start_host("a")
         wait_until(cluster.get_host("a").directory.are_hosts_upgraded)
+
+
+def test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded(tmp_path, monkeypatch):
+    with start_deployment(tmp_path, "abcd", workers_per_host=0, roles=[Role.STORAGE]) as cluster:
+        for name in "abcd":
+            cluster.get_host(name).stop()
+            cluster.get_host(name).directory.common_format_version_path.unlink()
+        for name in "abc":
+            cluster.start_host(name)
+        cluster.wait_until_ready()
+        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/1"])
+        ref = cluster.run(lambda context: context.blobs.put(b"data"))
+        assert cluster.run(lambda context: context.blobs.get(ref)) == b"data"
+
+        cluster.start_host("d")
+        wait_until(lambda: all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc"))
+        with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
+            cluster.run(lambda context: context.blobs.get(ref))
+        assert cluster.get_status().ready

@@ -69,6 +69,14 @@ def issue_certificate(
     _write_key_pair(target.certificate_path, certificate, target.key_path, key)
 
 
+def check_hostname(directory: ClusterDirectory, hostname: str) -> None:
+    """Raise ``InputError`` unless the host's certificate was issued for ``hostname``."""
+    certificate = x509.load_pem_x509_certificate(directory.certificate_path.read_bytes())
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    if _build_alternative_name(hostname) not in list(names):
+        raise InputError(f"{directory.certificate_path} is not valid for {hostname}: this directory is another host's")
+
+
 def _build_name(subject: str) -> x509.Name:
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, subject)])
 

@@ -17,7 +17,7 @@ from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import RpcError
+from tdopf.cluster.transport.method import Method, RpcError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import map_concurrently
 
@@ -111,7 +111,9 @@ class NodeContext(ClusterContext):
         """Answer ``handlers`` and ``GET_STATUS`` on this node's port until cancelled."""
         handlers = {**handlers, GET_STATUS: lambda _: NodeStatus(os.getpid(), get_details())}
         tls_context = self.directory.create_tls_context(server_side=True)
-        await RpcServer(Address(self.listen_host, self.node.port), tls_context, handlers).serve()
+        await RpcServer(
+            Address(self.listen_host, self.node.port), tls_context, handlers, self._admits_legacy_call
+        ).serve()
 
     def create_https_context(self) -> ssl.SSLContext | None:
         """Return a gateway's TLS context, with the operator's certificate if one is installed; None on loopback."""
@@ -123,3 +125,7 @@ class NodeContext(ClusterContext):
         else:
             context.load_cert_chain(self.directory.certificate_path, self.directory.key_path)
         return context
+
+    def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
+        """An earlier release's ``cluster backup`` would silently omit what only the upgraded hosts store."""
+        return method is GET_STATUS or not self.directory.are_hosts_upgraded()

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from tdopf.cluster.config.certificates import check_hostname
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, ClockKeeper
@@ -140,6 +141,8 @@ class Supervisor:
         while True:
             try:
                 if node.role is Role.ETCD:
+                    # A removed host would evict the member of a later host with its name.
+                    check_hostname(self._directory, node.hostname)
                     await self._etcd_members.run_member(node, state)
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))

@@ -1,13 +1,16 @@
 """Administrative changes to a running cluster."""
 
 import asyncio
+import logging
 import time
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import require_authority
 from tdopf.cluster.config.directory import Tokens
@@ -22,7 +25,9 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
-from tdopf.cluster.transport.method import Method
+from tdopf.cluster.transport.method import Method, UnavailableError
+
+logger = logging.getLogger(__name__)
 
 _COMMAND_TIMEOUT_SECONDS = 30.0
 _DRAIN_TIMEOUT_SECONDS = 60.0
@@ -37,18 +42,28 @@ async def start_node(context: ClusterContext, node_name: str) -> None:
     await _call_node_supervisor(context, START_NODE, node_name)
 
 
-async def resume_cluster(context: ClusterContext, assurance: Assurance) -> None:
-    """Start etcd from the reachable members, on the operator's ``assurance``. A serving cluster is left alone."""
+async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps_tokens: bool = False) -> None:
+    """Start etcd from the reachable members, on the operator's ``assurance``. A serving cluster is left alone.
+
+    If every log is lost, so is the record of the revoked tokens. All tokens are then replaced, unless ``keeps_tokens``.
+    """
     await pull_config(context)
     survey = await survey_members(context.config, context.rpc)
+    replaces_tokens = False
     if survey.needs_recovery(is_election_overdue=True):
+        has_history = any(probe.disk.has_entries or probe.disk.may_bootstrap for probe in survey.probes.values())
         try:
             survey.check_feasibility(assurance)
+            if replaces_tokens := not (has_history or keeps_tokens):
+                await _call_gateway_supervisors(context, STOP_NODE)
             await recover_cluster(context.config, context.rpc, survey.probes, assurance)
         except RecoveryBlockedError as error:
             advice = "pass --accept-data-loss to resume anyway" if error.required_assurance else "start more hosts"
             raise ClusterError(f"cannot resume: {error}; {advice}") from error
     await wait_until_ready(context, [context.config.get_node(name) for name in survey.probes])
+    if replaces_tokens:
+        await _replace_saved_tokens(context)
+        await _call_gateway_supervisors(context, START_NODE)
 
 
 async def apply_edited_config(context: ClusterContext) -> list[str]:
@@ -138,6 +153,28 @@ async def _call_node_supervisor(context: ClusterContext, method: Method[str, Non
     await pull_config(context)
     host = context.config.get_host(context.config.get_node(node_name).host)
     await context.rpc.call(host.address, method, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
+
+
+async def _call_gateway_supervisors(context: ClusterContext, method: Method[str, None]) -> None:
+    """Call ``method`` for each gateway whose host is reachable."""
+
+    async def call_supervisor(gateway: NodeConfig) -> None:
+        with suppress(UnavailableError):
+            address = context.config.get_host(gateway.host).address
+            await context.rpc.call(address, method, gateway.name, timeout=_COMMAND_TIMEOUT_SECONDS)
+
+    await asyncio.gather(*map(call_supervisor, context.config.get_nodes(Role.GATEWAY)))
+
+
+async def _replace_saved_tokens(context: ClusterContext) -> None:
+    addresses = [host.address for host in context.config.hosts]
+    replies = await context.rpc.gather_replies(addresses, GET_FILE_TOKENS, None, _COMMAND_TIMEOUT_SECONDS)
+    tokens = {token for file_tokens in (context.tokens, *replies.values()) for token in astuple(file_tokens)}
+    await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0))
+    logger.warning(
+        "every token was replaced, because the saved ones may have been revoked; "
+        "`tdopf cluster status --json` prints the new ones"
+    )
 
 
 async def _fetch_file_tokens(context: ClusterContext) -> Tokens:

@@ -5,6 +5,7 @@ import time
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.etcd.recovery import survey_members
+from tdopf.cluster.etcd.recovery_plan import MemberDisk
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import GET_BUCKET_CHECKSUMS, LIST_BUCKET, REPAIR_BLOB, REQUEST_TIMEOUT_SECONDS
@@ -30,6 +31,10 @@ async def wait_until_movable(context: ClusterContext, current: ClusterConfig, up
                         "shows the nodes ready; if their disks are lost, use `cluster move-node --accept-data-loss`"
                     )
                 await asyncio.sleep(_POLL_SECONDS)
+
+
+def _has_log(disk: MemberDisk) -> bool:
+    return disk.has_entries and not disk.has_failed
 
 
 class _ReplicaMove:
@@ -77,7 +82,7 @@ class _ReplicaMove:
         probes = (await survey_members(self._config, self._context.rpc)).probes
         serving_names = {name for name, probe in probes.items() if probe.activity.is_serving}
         # Without a quorum, the move declares the member's disk lost, and the recovery compares the remaining logs.
-        return set(probes), serving_names or {name for name, probe in probes.items() if probe.disk.log_position}
+        return set(probes), serving_names or {name for name, probe in probes.items() if _has_log(probe.disk)}
 
     async def _replicate_blobs(self, peers: list[NodeConfig]) -> int:
         """Ask ``peers`` to copy the node's blobs that no majority of them holds; return the count of those blobs.

@@ -56,6 +56,7 @@ class Connection:
         self._handle_close = handle_close
         self._socket: ssl.SSLSocket | None = None
         self.is_closed = False
+        self.protocol_name: str | None = None  # Set by the handshake.
         self.last_receive_time = self._loop.time()
         # Frames of which no byte has been written, by call id. Invariant: _queued_bytes is their bodies' size.
         self._queued_frames: OrderedDict[int, tuple[bytes, bytes, bytes | memoryview]] = OrderedDict()
@@ -82,7 +83,8 @@ class Connection:
         except OSError as error:
             self.close(f"TLS handshake failed: {error!r}")
             return
-        if tls_socket.selected_alpn_protocol() is None:
+        self.protocol_name = tls_socket.selected_alpn_protocol()
+        if self.protocol_name is None:
             tls_socket.close()
             self.close(f"the peer runs another tdopf version, which speaks none of {', '.join(PROTOCOL_NAMES)}")
             return

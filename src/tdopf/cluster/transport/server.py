@@ -13,7 +13,7 @@ from tdopf.cluster.config.schema import Address
 from tdopf.cluster.transport.connection import Connection, FrameKind, FrameLimitError
 from tdopf.cluster.transport.method import Method, RefusedError, RemoteError, RpcError
 from tdopf.cluster.transport.tasks import BackgroundTasks
-from tdopf.cluster.transport.versions import PROTOCOL_NAMES
+from tdopf.cluster.transport.versions import LEGACY_PROTOCOL_NAME, PROTOCOL_NAMES
 from tdopf.formats.codec import decode_value, encode_value
 
 logger = logging.getLogger(__name__)
@@ -26,9 +26,19 @@ _ACCEPT_RETRY_SECONDS = 0.1
 
 
 class RpcServer:
-    """Binds ``address`` on construction, and answers authenticated peers while ``serve`` runs."""
+    """Binds ``address`` on construction, and answers authenticated peers while ``serve`` runs.
 
-    def __init__(self, address: Address, tls_context: ssl.SSLContext, handlers: Handlers) -> None:
+    A peer that speaks only ``LEGACY_PROTOCOL_NAME`` may call the methods for which ``admits_legacy_call`` is true.
+    """
+
+    def __init__(
+        self,
+        address: Address,
+        tls_context: ssl.SSLContext,
+        handlers: Handlers,
+        admits_legacy_call: Callable[[Method[Any, Any]], bool] = lambda _: True,
+    ) -> None:
+        self._admits_legacy_call = admits_legacy_call
         tls_context.set_alpn_protocols(PROTOCOL_NAMES)
         self._tls_context = tls_context
         self._handlers = {method.name.encode(): (method, handler) for method, handler in handlers.items()}
@@ -73,6 +83,8 @@ class RpcServer:
             if method_name not in self._handlers:
                 raise NotImplementedError(f"unknown method {method_name.decode()!r}")
             method, handler = self._handlers[method_name]
+            if connection.protocol_name == LEGACY_PROTOCOL_NAME and not self._admits_legacy_call(method):
+                raise RefusedError("every host runs a later tdopf release than the caller: upgrade the caller's tdopf")
             result = handler(decode_value(body, method.request_type))
             if isinstance(result, CoroutineType | asyncio.Future):
                 finish_request = partial(_finish_request, connection, call_id, method_name)
