@@ -11,6 +11,8 @@ Its snapshot lacked the batches, which its release did not know.
 backup fails at its first read from storage. Dropping version 1 from the handshake was rejected: `cluster status` would show a healthy
 cluster as down at the end of each upgrade.
 
+For later upgrades, `backup` itself now refuses hosts of a newer directory version.
+
 **Cost.** The administrator's machine must be upgraded before the next backup.
 
 **Test.** `test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded` in

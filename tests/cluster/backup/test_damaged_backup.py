@@ -1,5 +1,7 @@
 """What a damaged file of a backup, or a grid that etcd has lost, costs."""
 
+import time
+
 import pytest
 
 from tdopf.cluster.backup import restore
@@ -7,8 +9,9 @@ from tdopf.cluster.backup.create import create_backup
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.catalog.errors import ConflictError, MetadataBehindError
 from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from testbed.service import run_tdopf
 from tests.cluster.catalog.test_catalog import GridDriver, list_all_cases, use_small_archive_pages
 
@@ -124,3 +127,19 @@ async def test_interrupted_restoration_queues_no_study(grid, tmp_path, monkeypat
     assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 0}
     await delete_and_restore(grid, tmp_path)
     assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 1}
+
+
+async def test_backup_on_a_machine_with_a_fast_clock_ends_no_case(grid, tmp_path, monkeypatch):
+    pending = await grid.submit_case(3)
+    read_time = time.time
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: read_time() + 2 * pending.deadline_seconds)
+        await back_up(grid, tmp_path)
+    assert await grid.reload_case(pending) == pending
+
+
+async def test_backup_of_a_later_release_is_refused(grid, tmp_path, monkeypatch):
+    monkeypatch.setattr("tdopf.cluster.backup.create.DIRECTORY_FORMAT_VERSION", DIRECTORY_FORMAT_VERSION - 1)
+    with pytest.raises(ConflictError, match=f"directory format version {DIRECTORY_FORMAT_VERSION}"):
+        await back_up(grid, tmp_path)
+    assert BackupDirectory(tmp_path).list_snapshot_numbers() == []

@@ -10,9 +10,11 @@ from msgspec.structs import replace
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
-from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.errors import ConflictError, MetadataBehindError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
+from tdopf.cluster.catalog.grid_store import GridStore, decode_tombstone
+from tdopf.cluster.catalog.marks import Mark, check_against_mark
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.catalog.tokens import read_revocations
@@ -130,7 +132,7 @@ async def _copy_catalog(
     lost: set[BlobRef] = set()
     while True:
         created_at = format_time(datetime.now(UTC).replace(microsecond=0))
-        errors = (await Catalog(context.etcd, context.blobs).list_grids()).errors
+        errors = await _find_grid_errors(context)
         grids = await read_grid_snapshots(context.etcd, errors)
         copier.absent_refs.clear()
         refs = await list_blobs(grids, copier.read_essential_blob)
@@ -142,11 +144,32 @@ async def _copy_catalog(
             return Snapshot(version, created_at, grids, frozenset(lost), errors, revocations), refs - lost
 
 
+async def _find_grid_errors(context: ClusterContext) -> dict[str, str]:
+    """Return why each unreadable grid is so. ``list_grids`` would also end cases, by this machine's clock."""
+    store, errors = GridStore(context.etcd, context.blobs), {}
+    marks, records = await store.refresh_marks(), await store.read_grids_by_name()
+    for name in sorted(records.keys() | marks.keys()):
+        if name in records and records[name] is None:
+            errors[name] = f"the record of grid {name!r} in etcd is damaged"
+            continue
+        tombstone = 0 if name in records else decode_tombstone(await context.etcd.get(keys.TOMBSTONES + name))
+        try:
+            check_against_mark(name, records.get(name), tombstone, marks.get(name, Mark()))
+        except MetadataBehindError as error:
+            errors[name] = str(error)
+    return errors
+
+
 async def _fetch_format_version(context: ClusterContext) -> int:
     """Return the oldest host's version, whose release can restore the snapshot: no newer format is written yet."""
-    addresses = [] if context.directory.are_hosts_upgraded() else [host.address for host in context.config.hosts]
+    addresses = [host.address for host in context.config.hosts]
     versions = await context.rpc.gather_replies(addresses, GET_FORMAT_VERSION, None, QUERY_TIMEOUT_SECONDS)
-    return min(versions.values(), default=DIRECTORY_FORMAT_VERSION)
+    if (version := min(versions.values(), default=DIRECTORY_FORMAT_VERSION)) > DIRECTORY_FORMAT_VERSION:
+        raise ConflictError(
+            f"nothing was backed up, because the hosts have directory format version {version}, of which this tdopf "
+            f"release would omit data; expected at most {DIRECTORY_FORMAT_VERSION}: upgrade tdopf on this machine"
+        )
+    return version
 
 
 async def _list_essential_blobs(grids: tuple[GridSnapshot, ...], copier: _BlobCopier) -> set[BlobRef]:
