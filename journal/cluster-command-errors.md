@@ -11,4 +11,3 @@
 | `up --port` with a port in use left the cluster down; `--replicas` was ignored on an existing directory | Both are refused before anything stops | `test_refused_option_leaves_a_running_cluster_alone` |
 | A lost host could not be removed if every other host had a gateway | Its gateway's port was taken there; it now gets the next one | `test_gateway_moves_to_a_host_that_has_one` |
 | An added host accepted a replaced token | It got the administrator's `tokens.json`; it now gets the running hosts' | `test_added_host_gets_the_tokens_of_the_running_hosts` |
-| Upgrading every coordinator host first stops publication, if only other hosts have workers | A coordinator uses only workers of its build. The procedure now ends with a coordinator host | None |
