@@ -5,8 +5,17 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, StartMode, needs_recovery, plan_recovery
-from tdopf.cluster.etcd.wal import LogPosition, read_log_state, update_crc
+from tdopf.cluster.etcd.recovery_plan import (
+    EMPTY_LOG_POSITION,
+    Assurance,
+    MemberActivity,
+    MemberDisk,
+    RecoveryBlockedError,
+    StartMode,
+    needs_recovery,
+    plan_recovery,
+)
+from tdopf.cluster.etcd.wal import LogPosition, read_committed_digest, read_log_state, update_crc
 from tdopf.cluster.transport.method import RefusedError
 
 positions = st.builds(LogPosition, st.integers(1, 3), st.integers(1, 3))
@@ -28,6 +37,27 @@ def test_empty_disks_bootstrap_only_if_no_member_has_ever_served():
     assert plan_recovery(dict.fromkeys("abc", new_disk)) == dict.fromkeys("abc", StartMode.BOOTSTRAP)
     with pytest.raises(RefusedError, match="only 0 of 3"):
         plan_recovery({"a": new_disk, "b": new_disk, "c": MemberDisk(None)})
+
+
+def test_cluster_without_any_log_is_founded_again_only_with_all_members_and_accepted_loss():
+    disks = {"a": MemberDisk(None), "b": MemberDisk(EMPTY_LOG_POSITION), "c": MemberDisk(EMPTY_LOG_POSITION)}
+    assert plan_recovery(disks, 0, Assurance.LOSS_IS_ACCEPTED) == dict.fromkeys("abc", StartMode.BOOTSTRAP)
+    for absent_count, assurance, required in [
+        (0, Assurance.DISKS_ARE_CURRENT, Assurance.LOSS_IS_ACCEPTED),
+        (2, Assurance.LOSS_IS_ACCEPTED, None),
+    ]:
+        with pytest.raises(RecoveryBlockedError) as blocked:
+            plan_recovery(disks, absent_count, assurance)
+        assert blocked.value.required_assurance is required
+
+
+def test_log_on_which_etcd_fails_is_left_out_unless_it_alone_has_a_committed_entry():
+    failed = MemberDisk(LogPosition(2, 10), commit_index=9, has_failed=True)
+    current, lagging = MemberDisk(LogPosition(2, 9)), MemberDisk(LogPosition(2, 5))
+    assert plan_recovery({"a": failed, "b": current, "c": lagging}) == dict.fromkeys("bc", StartMode.RESUME)
+    assert plan_recovery({"a": failed, "b": failed, "c": lagging}) == dict.fromkeys("ab", StartMode.RESUME)
+    with pytest.raises(RecoveryBlockedError, match="log of a, the only reachable one with committed entry 9"):
+        plan_recovery({"a": failed, "b": lagging, "c": lagging})
 
 
 def test_single_log_is_trusted_only_if_a_minority_of_disks_was_lost():
@@ -112,3 +142,26 @@ def test_vote_term(tmp_path, term, vote, expected):
     segment = encode_entry(2, 9) + encode_record(3, [0x08, term, 0x10, vote, 0x18, 9])
     (tmp_path / "member" / "wal" / "0-0.wal").write_bytes(segment)
     assert read_log_state(tmp_path).vote_term == expected
+
+
+def encode_commit(index):
+    return encode_record(3, [0x08, 3, 0x10, 0, 0x18, index])
+
+
+@pytest.mark.parametrize(
+    ("records", "is_confirmed"),
+    [
+        pytest.param([encode_entry(2, 9), encode_entry(2, 10), encode_commit(10)], True, id="committed"),
+        pytest.param([encode_entry(2, 9), encode_commit(8)], False, id="uncommitted"),
+        pytest.param([encode_entry(2, 9), encode_entry(3, 9), encode_commit(9)], False, id="overwritten"),
+        pytest.param([encode_entry(2, 9), encode_snapshot(3, 90), encode_commit(90)], False, id="superseded"),
+        pytest.param([encode_entry(2, 9), encode_commit(9), encode_snapshot(2, 9)], True, id="local snapshot"),
+        pytest.param([encode_large_entry(2, 9, b"x", b"x"), encode_commit(9)], False, id="reused term"),
+    ],
+)
+def test_only_an_equal_committed_entry_confirms_the_end_of_a_log(tmp_path, records, is_confirmed):
+    for name, segment in (("own", encode_entry(2, 9)), ("peer", b"".join(records))):
+        (tmp_path / name / "member" / "wal").mkdir(parents=True)
+        (tmp_path / name / "member" / "wal" / "0-0.wal").write_bytes(segment)
+    own_digest = read_log_state(tmp_path / "own").last_entry_digest
+    assert own_digest and (read_committed_digest(tmp_path / "peer", 9) == own_digest) == is_confirmed

@@ -21,6 +21,7 @@ class Disk:
     log: list = field(default_factory=lambda: [(1, "bootstrap")])  # Pairs of a term and a unique value.
     term: int = 1
     has_voted: bool = False
+    is_emptied: bool = False  # By its supervisor, after a barrier write.
 
     @property
     def position(self):
@@ -102,7 +103,7 @@ class Simulation:
             victim.has_evidence &= not is_total and self.random.random() < 0.5
 
     def copy_disk(self, member):
-        if member.disk.log:
+        if member.disk.log or member.disk.is_emptied:
             member.backup = copy.deepcopy(member.disk)
 
     def damage_disk(self, member):
@@ -116,8 +117,11 @@ class Simulation:
         if member.has_evidence:
             member.is_running = True
         elif not member.is_running and (leader := next(filter(self.write, self.members.values()), None)):
-            member.disk = Disk(list(leader.disk.log), leader.disk.term)
-            member.is_running, member.has_evidence, member.is_damaged = True, True, False
+            log = member.disk.log
+            if not log or log != leader.disk.log[: len(log)] or self.random.random() < 0.2:
+                member.disk = Disk([], 0, is_emptied=True)
+            # It votes before it has caught up.
+            member.is_running, member.is_damaged = True, False
 
     def recover(self, _):
         absent_count = self.random.randint(0, self.max_absent_count)
@@ -128,7 +132,9 @@ class Simulation:
             member.is_running = member.is_leader = member.has_evidence = False
             vote_term = max(disk.term - (not disk.has_voted), disk.position.term)
             is_copy = self.recognizes_copies and member.is_damaged
-            disks[name] = MemberDisk(disk.position if disk.log else None, vote_term=vote_term, is_copy=is_copy)
+            disks[name] = MemberDisk(
+                disk.position if disk.log or disk.is_emptied else None, vote_term=vote_term, is_copy=is_copy
+            )
         with suppress(RecoveryBlockedError):
             plan = plan_recovery(disks, absent_count, self.assurance)
             assert set(plan.values()) == {StartMode.RESUME}
@@ -160,6 +166,16 @@ def test_any_minority_of_recognized_copies_loses_no_write_whoever_is_absent(memb
         simulation.run(300)
         partial_recovery_count += simulation.recovery_counts["some"]
     assert partial_recovery_count > 0
+
+
+def test_simulation_finds_the_loss_that_a_rejoin_without_a_barrier_causes():
+    class SimulationWithoutBarrier(Simulation):
+        def restart(self, member):
+            member.is_running = True
+
+    with pytest.raises(WriteLostError):
+        for seed in range(200):
+            SimulationWithoutBarrier(seed, 3, 1, 0).run(300)
 
 
 def test_simulation_finds_the_loss_that_a_false_assurance_causes():

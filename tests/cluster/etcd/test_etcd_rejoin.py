@@ -138,7 +138,7 @@ def test_log_with_writes_that_two_disk_images_lost_is_never_resumed_or_deleted(t
         assert any(b"lost" in path.read_bytes() for path in node_directory.glob("*/[0-9]/member/wal/*.wal"))
 
 
-@pytest.mark.parametrize(("member_count", "empty_count"), [(5, 2), (7, 6)])
+@pytest.mark.parametrize(("member_count", "empty_count"), [(5, 2), (5, 4)])
 def test_several_members_with_empty_disks_start_together(tmp_path, member_count, empty_count):
     with start_cluster(tmp_path, roles=["etcd"], replica_count=member_count) as cluster:
         put_value(cluster, b"saved")

@@ -12,9 +12,8 @@ import asyncio
 import logging
 import time
 
-from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.member import EtcdMember
-from tdopf.cluster.etcd.membership import fetch_peer_urls, get_peer_urls
+from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, Survey, recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
@@ -69,13 +68,19 @@ class EtcdGate:
         is_serving = is_running and await member.is_serving(member.config.address)
         is_starting = member.is_starting or (is_running and self._state.pid is None)
         activity = MemberActivity(is_running, is_serving, is_starting)
-        return MemberProbe(activity, member.describe_disk(), self._is_waiting, get_peer_urls(self._context.config))
+        return MemberProbe(
+            activity, member.describe_disk(), self._is_waiting, get_peer_urls(self._context.config), member.is_joining
+        )
 
     async def read_entry_digest(self, request: EntryRequest) -> str:
         digest = await asyncio.to_thread(read_committed_digest, self._member.data_directory, request.log_index)
         if digest is None:
             raise RefusedError(f"the log of {request.member_name} has no committed entry {request.log_index}")
         return digest
+
+    async def list_voter_urls(self) -> list[str]:
+        members = await fetch_replayed_members(self._member.peers, [self._member.config])
+        return [member["peerURLs"][0] for member in members if not member.get("isLearner")]
 
     async def stop_member(self, request: GateRequest) -> MemberDisk:
         async with self._lock:
@@ -170,7 +175,7 @@ class EtcdGate:
     async def _run_voter(self, mode: StartMode) -> int:
         member, config = self._member, self._context.config
         if mode is StartMode.EMPTY or (mode is StartMode.RESUME and not list_segments(member.data_directory)):
-            peer_urls = await fetch_peer_urls(member.peers, member.config, config.get_nodes(Role.ETCD))
+            peer_urls = await fetch_peer_urls(member.peers, member.config, member.get_peers())
             binary = await member.find_binary_for_join()
         else:
             peer_urls, binary = get_peer_urls(config), await member.find_binary()

@@ -131,9 +131,9 @@ async def _record_revision(etcd: EtcdClient, config: ClusterConfig) -> Compare:
     return Compare.value(put.key, put.value)
 
 
-async def fetch_peer_urls(etcd: EtcdClient, voter: NodeConfig, members: list[NodeConfig]) -> dict[str, str]:
-    """Return the peer URLs by name, as known to a restarted member that has no quorum; ``voter`` must have a vote."""
-    attempts = [partial(etcd.endpoints.list_peers, get_peer_url(member)) for member in members if member != voter]
+async def fetch_replayed_members(etcd: EtcdClient, sources: list[NodeConfig]) -> list[Json]:
+    """Return the members, as known to one of the restarted ``sources``, which need no quorum."""
+    attempts = [partial(etcd.endpoints.list_peers, get_peer_url(source)) for source in sources]
     previous, peers = None, None
     async with asyncio.timeout(_REPLAY_TIMEOUT_SECONDS):
         # The list changes while that member replays its log.
@@ -141,11 +141,15 @@ async def fetch_peer_urls(etcd: EtcdClient, voter: NodeConfig, members: list[Nod
             await asyncio.sleep(_REPLAY_POLL_SECONDS)
             with suppress(AttemptsFailedError):
                 previous, peers = peers, await run_hedged(attempts, _HEDGE_SECONDS, (EtcdError,))
-    listed = [peer | {"ID": peer["id"]} for peer in peers]
-    if find_voter_id(listed, voter) is None:
-        known_urls = ", ".join(peer["peerURLs"][0] for peer in peers if not peer.get("isLearner"))
-        raise EtcdError(f"the surviving etcd members know no voter at {get_peer_url(voter)}, only at {known_urls}")
-    return name_peer_urls(listed, voter)
+    return [peer | {"ID": peer["id"]} for peer in peers]
+
+
+async def fetch_peer_urls(etcd: EtcdClient, voter: NodeConfig, peers: list[NodeConfig]) -> dict[str, str]:
+    """Return the ``initial-cluster`` of ``voter``, which must have a vote in the log of one of its ``peers``."""
+    members = await fetch_replayed_members(etcd, peers)
+    if find_voter_id(members, voter) is None:
+        raise EtcdError(f"the surviving etcd members know no voter at {get_peer_url(voter)}")
+    return name_peer_urls(members, voter)
 
 
 async def _post(etcd: EtcdClient, operation: str, body: Json) -> Json:

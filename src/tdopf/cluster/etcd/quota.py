@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from contextlib import suppress
+from functools import partial
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.endpoints import EtcdEndpoints
@@ -11,32 +12,40 @@ from tdopf.cluster.etcd.process import QUOTA_BYTES
 
 logger = logging.getLogger(__name__)
 
-_INTERVAL_SECONDS = 5.0
+_MIN_INTERVAL_SECONDS = 10.0
+_RETRY_INTERVAL_SECONDS = 600.0
 _TIMEOUT_SECONDS = 600.0
-_MAX_USED_FRACTION = 0.9
+_MAX_SIZE_FRACTION = 0.9
 
 
 async def clear_space_alarms_periodically(endpoints: EtcdEndpoints, address: Address) -> None:
+    interval_seconds = _MIN_INTERVAL_SECONDS
     while True:
-        await asyncio.sleep(_INTERVAL_SECONDS)
+        await asyncio.sleep(interval_seconds)
         with suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(_TIMEOUT_SECONDS):
-                await clear_space_alarms(endpoints, address, QUOTA_BYTES)
+                has_room = await clear_space_alarms(endpoints, address, QUOTA_BYTES)
+            # The member answers no read during a defragmentation.
+            interval_seconds = _MIN_INTERVAL_SECONDS if has_room else _RETRY_INTERVAL_SECONDS
 
 
-async def clear_space_alarms(endpoints: EtcdEndpoints, address: Address, quota_bytes: int) -> None:
-    """Shrink the database at ``address`` and end the alarms, once compactions have freed enough of its pages.
+async def clear_space_alarms(endpoints: EtcdEndpoints, address: Address, quota_bytes: int) -> bool:
+    """If there is an alarm, shrink the database at ``address`` and end the alarm. Return False if it stays too large.
 
-    A member whose database is still too large raises its alarm again.
+    Another member whose database is too large raises the alarm again. etcd's count of the used bytes is of no help,
+    because only writes update it.
     """
-    status = await endpoints.post_to_member(address, "maintenance/status", {})
-    max_bytes = _MAX_USED_FRACTION * quota_bytes
-    if not status.get("errors") or int(status["dbSizeInUse"]) > max_bytes:
-        return
-    response = await endpoints.post_to_member(address, "maintenance/alarm", {"action": "GET"})
+    post_request, max_bytes = partial(endpoints.post_to_member, address), _MAX_SIZE_FRACTION * quota_bytes
+    if not (status := await post_request("maintenance/status", {})).get("errors"):
+        return True
+    response = await post_request("maintenance/alarm", {"action": "GET"})
     alarms = [alarm for alarm in response.get("alarms", ()) if alarm["alarm"] == "NOSPACE"]
     if alarms and int(status["dbSize"]) > max_bytes:
-        await endpoints.post_to_member(address, "maintenance/defragment", {})
+        await post_request("maintenance/defragment", {})
+        if int((await post_request("maintenance/status", {}))["dbSize"]) > max_bytes:
+            logger.error("etcd's database has reached its quota", extra={"member": str(address)})
+            return False
     for alarm in alarms:
-        await endpoints.post_to_member(address, "maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        await post_request("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
         logger.warning("cleared etcd's space alarm", extra={"member": str(address)})
+    return True

@@ -100,6 +100,23 @@ def plan_recovery(
     return dict.fromkeys(started, StartMode.RESUME)
 
 
+def choose_empty_voters(
+    peer_urls: Mapping[str, str], survivors: list[str], voter_urls: list[str]
+) -> dict[str, StartMode]:
+    """Choose the members that complete a quorum of ``voter_urls`` with the ``survivors``.
+
+    ``peer_urls`` has the address of each stopped member. One that has moved since the surviving log has no vote in it.
+    """
+    voters = [name for name, url in peer_urls.items() if url in voter_urls]
+    missing_count = max(0, compute_majority(len(voter_urls)) - sum(name in voters for name in survivors))
+    candidates = [name for name in voters if name not in survivors]
+    if len(candidates) < missing_count:
+        missing_urls = ", ".join(url for url in voter_urls if url not in peer_urls.values())
+        reason = f"the surviving etcd log needs {missing_count - len(candidates)} more of its members at {missing_urls}"
+        raise RecoveryBlockedError(reason, None)
+    return dict.fromkeys(candidates[:missing_count], StartMode.EMPTY)
+
+
 def _exclude_failed_logs(
     disks: Mapping[str, MemberDisk], majority: int, assurance: Assurance
 ) -> Mapping[str, MemberDisk]:
