@@ -9,4 +9,4 @@ page confirms nothing either. Redirects are not followed, because that would sen
 The same test noticed that a rotation whose responses were all lost printed no token, although it might have revoked the only
 known one. The error now names the new token.
 
-Tests: the last two of `tests/api/test_gateways.py`.
+Tests: `test_response_of_a_proxy_is_no_success` and the one after it, in `tests/api/test_gateways.py`.

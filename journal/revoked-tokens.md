@@ -26,7 +26,8 @@
 
 ## Costs
 
-- Each read waits for one more etcd read, which concurrent requests share.
+- Each read waits for one more etcd read, which concurrent requests share. On a busy machine, a read of `latest` took 4.3-5.2 ms
+  instead of 2.5-3.4, and 100 clients got 4,000-4,600 replies a second instead of 4,400-6,100 (two runs of each).
 - A gateway that reaches neither etcd nor a majority of every storage group answers 503 to everything that needs a token, health included.
 - Without a majority of any storage group, a rotation takes effect but answers 503.
 - Gateways of 09ab128 still fail open. A host whose `tokens.json` differs from the others' at its upgrade counts as an edit.

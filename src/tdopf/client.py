@@ -385,7 +385,15 @@ def _get_file_name(table: ForecastTable) -> str | None:
 def _read_table(table: ForecastTable) -> bytes:
     if isinstance(table, str | os.PathLike):
         return Path(table).read_bytes()
-    return table if isinstance(table, bytes) else table.to_parquet(index=False)
+    if isinstance(table, bytes):
+        return table
+    index_columns = [name for name in table.index.names if name is not None and name not in table.columns]
+    try:
+        return (table.reset_index(index_columns) if index_columns else table).to_parquet(index=False)
+    except (ValueError, TypeError) as error:
+        raise InvalidRequestError(
+            f"the data frame is not a valid table; use None for an empty cell: {error}"
+        ) from error
 
 
 def _format_case_id(case_id: CaseId) -> str:

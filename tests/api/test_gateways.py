@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import httpx
 import pytest
 
-from tdopf.api.errors import ServiceError, UnavailableError
+from tdopf.api.errors import InvalidRequestError, ServiceError, UnavailableError
 from tdopf.client import Client
 
 
@@ -71,3 +71,25 @@ def test_unconfirmed_rotation_names_the_token_that_may_be_in_effect(monkeypatch)
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", Mock(side_effect=httpx.ReadTimeout("timed out")))
     with Client("http://127.0.0.1:8000", "secret") as client, pytest.raises(UnavailableError, match="is now admin-"):
         client.rotate_token("admin", overlap_seconds=0)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("all_proxy", "socks://127.0.0.1:1"), ("no_proxy", "fd00::/8"), ("no_proxy", "[::1]")]
+)
+def test_proxy_variable_that_does_not_apply_is_ignored(proxy_requests, monkeypatch, name, value):
+    monkeypatch.setenv(name, value)
+    with run_recording_server() as (port, _), Client(f"http://127.0.0.1:{port}", "secret") as client:
+        assert client.list_grids() == []
+
+
+def test_unusable_proxy_is_bad_input_unless_it_is_bypassed(proxy_requests, monkeypatch):
+    monkeypatch.setenv("https_proxy", "socks://127.0.0.1:1")
+    with pytest.raises(InvalidRequestError, match="https_proxy"):
+        Client("https://gateway.invalid", "secret")
+    monkeypatch.setenv("no_proxy", "fd00::/8,.invalid")
+    Client("https://gateway.invalid", "secret").close()
+
+
+def test_ca_file_without_a_certificate_is_bad_input():
+    with pytest.raises(InvalidRequestError, match="PEM certificate"):
+        Client("https://127.0.0.1:8000", "secret", ca_file=__file__)

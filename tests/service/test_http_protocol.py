@@ -2,14 +2,17 @@
 
 import asyncio
 import gzip
+import io
 import socket
 import zlib
 from contextlib import ExitStack
 from unittest.mock import AsyncMock, MagicMock
 
 import msgspec
+import pandas
 import pytest
 
+from tdopf.api.errors import InvalidRequestError
 from tdopf.cluster.transport.method import RpcError
 from tdopf.service import grid_upload, responses
 from tdopf.service.errors import HttpError
@@ -62,9 +65,21 @@ def test_name_that_no_grid_or_case_can_have_is_refused(http, grid):
         assert reply.status_code == 422 and cause in reply.text
 
 
-def test_progress_accepts_latest(client, grid):
-    case = publish_forecast(client, grid, 0).case
+def test_progress_and_paging_accept_latest(client, grid):
+    first, case = (publish_forecast(client, grid, index).case for index in range(2))
+    assert client.list_cases(grid, before="latest") == [first]
+    for studies, before in ((True, first.case_id), (False, "study-a")):
+        with pytest.raises(InvalidRequestError, match="is not the ID of a"):
+            client.list_cases(grid, studies=studies, before=before)
     assert client.get_progress(grid, "latest").case_id == case.case_id
+
+
+def test_data_frame_keeps_its_named_index_and_mixed_cells_are_bad_input(client, grid):
+    frame = pandas.DataFrame({"feeder": ["*", None], "element": ["load.*", "bus.*"], "scale": [0.9, 0.8]})
+    case = client.submit_study(grid, frame.set_index("feeder"))
+    assert list(pandas.read_parquet(io.BytesIO(client.read_forecast(grid, case.case_id)))) == list(frame)
+    with pytest.raises(InvalidRequestError, match="scale"):
+        client.submit_study(grid, frame.assign(scale=[0.9, ""]))
 
 
 def test_stalled_csv_downloads_block_no_view_and_no_other_token(cluster, client, http, tmp_path):

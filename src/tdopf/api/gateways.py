@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 from os import PathLike
 from typing import Any, BinaryIO, TypeVar
 from urllib.parse import quote
+from urllib.request import getproxies, proxy_bypass
 
 import httpx
 import msgspec
@@ -52,13 +53,19 @@ class GatewayPool:
             raise InvalidRequestError("token must consist of printable ASCII characters")
         # Loading the system's certificates takes 40 ms, which plain HTTP on loopback does not need.
         uses_https = any(url.startswith("https:") for url in self._urls)
-        tls = ssl.create_default_context(cafile=ca_file) if uses_https else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        # A mount of None overrides the environment's proxies, which would receive a plain HTTP request's token.
-        direct_mounts = {f"all://{url.netloc.decode()}": None for url in map(httpx.URL, self._urls) if _is_direct(url)}
+        try:
+            tls = ssl.create_default_context(cafile=ca_file) if uses_https else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        except OSError as error:
+            raise InvalidRequestError(f"ca_file {ca_file} is not a readable PEM certificate: {error}") from error
         # Requests that are pending on a lost gateway must not exhaust the connections.
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+        # httpx itself would parse every proxy variable, and send a plain HTTP request's token to the proxy.
+        mounts = {
+            f"all://{url.netloc.decode()}": _create_proxy_transport(url, tls, limits)
+            for url in map(httpx.URL, self._urls)
+        }
         self._session = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"}, verify=tls, mounts=direct_mounts, limits=limits
+            headers={"Authorization": f"Bearer {token}"}, verify=tls, mounts=mounts, limits=limits, trust_env=False
         )
         self._probes = GatewayProbes(self._session)
         self._uncancelled_ids: deque[str] = deque()
@@ -164,6 +171,18 @@ class GatewayPool:
                 except ServiceError:  # The token is refused, or the gateway's release has no cancellation.
                     pass
                 request_id = None
+
+
+def _create_proxy_transport(url: httpx.URL, tls: ssl.SSLContext, limits: httpx.Limits) -> httpx.HTTPTransport | None:
+    """Return None for a direct connection."""
+    proxies = getproxies()
+    proxy = proxies.get("https") or proxies.get("all")
+    if not proxy or _is_direct(url) or proxy_bypass(url.netloc.decode()) or proxy_bypass(url.host):
+        return None
+    try:
+        return httpx.HTTPTransport(verify=tls, limits=limits, proxy=proxy if "://" in proxy else f"http://{proxy}")
+    except (ImportError, ValueError, httpx.InvalidURL) as error:
+        raise InvalidRequestError(f"the proxy in https_proxy or all_proxy cannot be used for {url}: {error}") from error
 
 
 def _is_direct(url: httpx.URL) -> bool:

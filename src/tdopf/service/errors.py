@@ -22,7 +22,6 @@ logger = logging.getLogger(__name__)
 UNAVAILABLE_ERRORS = (EtcdError, StorageError, MetadataBehindError)
 
 _STATUS_CODES: dict[type[Exception], int] = {
-    ConnectionError: 400,
     web.RequestPayloadError: 400,
     NotFoundError: 404,
     ConflictError: 409,
@@ -31,6 +30,7 @@ _STATUS_CODES: dict[type[Exception], int] = {
     QueueFullError: 429,
     EtcdOverloadedError: 429,
     ChildProcessError: 503,
+    ConnectionError: 503,  # To a helper process. The loss of a client's connection is an ``HttpError``.
     **dict.fromkeys(UNAVAILABLE_ERRORS, 503),
 }
 

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 from blake3 import blake3
+from msgspec.structs import replace
 
 from tdopf.api.types import ErrorReply, GridImport, ImportProgress
-from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.monitoring import get_health
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.upgrade import confirm_upgrade
@@ -57,8 +57,8 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
     if not await confirm_upgrade(gateway.context):
         raise HttpError(409, f"grid {grid!r} cannot be added until every host is upgraded: some may not read its model")
     bundle_digest = await asyncio.to_thread(lambda: blake3().update_mmap(bundle_path).digest())
-    if manifest := await _find_imported_manifest(gateway, grid, bundle_digest):
-        yield await _register_model(gateway, StoredModel(manifest, 0, ()))
+    if model := await _find_imported_model(gateway, grid, bundle_digest):
+        yield await _register_model(gateway, replace(model, imported_feeder_count=0))
         return
     arguments = (gateway.context.directory.path, grid, bundle_path)
     process = await asyncio.create_subprocess_exec(
@@ -81,7 +81,7 @@ async def import_grid(gateway: Gateway, grid: str, bundle_path: Path) -> AsyncGe
         await process.communicate()
     if isinstance(event, ErrorReply):
         raise HttpError(event.status_code, event.error, event.problems)
-    gateway.last_imports[grid] = (bundle_digest, event.manifest)
+    gateway.last_imports[grid] = (bundle_digest, event)
     outcome, feeder_count = await _register_model(gateway, event), len(event.manifest.feeders)
     if feeder_count >= _MIN_AWAITED_FEEDER_COUNT:
         for _ in range(_MAX_LOADING_HEARTBEAT_COUNT):
@@ -103,15 +103,16 @@ async def _wait_until_loaded(gateway: Gateway, grid: str, model_number: int) -> 
             await asyncio.sleep(_LOADING_POLL_SECONDS)
 
 
-async def _find_imported_manifest(gateway: Gateway, grid: str, bundle_digest: bytes) -> ModelManifest | None:
-    """Return the manifest of an identical earlier bundle, if all of its blobs are still on a majority."""
-    last_digest, manifest = gateway.last_imports.get(grid, (None, None))
-    if manifest is None or last_digest != bundle_digest:
+async def _find_imported_model(gateway: Gateway, grid: str, bundle_digest: bytes) -> StoredModel | None:
+    """Return the model of an identical earlier bundle, if all of its blobs are still on a majority."""
+    last_digest, model = gateway.last_imports.get(grid, (None, None))
+    if model is None or last_digest != bundle_digest:
         return None
+    manifest = model.manifest
     refs = [manifest.header, manifest.index, *(entry.blob for entry in manifest.feeders)]
     with suppress(TimeoutError):  # The import process can wait for slow storage nodes, because it has a heartbeat.
         async with asyncio.timeout(_RETAIN_TIMEOUT_SECONDS):
-            return None if await gateway.context.blobs.retain(refs) else manifest
+            return None if await gateway.context.blobs.retain(refs) else model
     return None
 
 
@@ -119,7 +120,9 @@ async def _read_event(process: asyncio.subprocess.Process) -> import_process.Eve
     assert process.stdout
     line = await process.stdout.readline()
     if not line.endswith(b"\n"):
-        raise HttpError(500, f"the import process exited with status {await process.wait()}; see the gateway's log")
+        status = await process.wait()  # After a signal, such as the OOM killer's, another gateway may succeed.
+        message = f"the import process exited with status {status}; see the gateway's log"
+        raise HttpError(503 if status < 0 else 500, message)
     return msgspec.json.decode(line, type=import_process.Event)
 
 

@@ -14,8 +14,11 @@ from pathlib import Path
 import msgspec
 
 from tdopf.api.types import ErrorReply, ImportProgress
-from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checked_reads import read_checked_key
 from tdopf.cluster.catalog.errors import MetadataBehindError, NotFoundError
+from tdopf.cluster.catalog.grid_store import decode_grid
+from tdopf.cluster.catalog.manifest_reader import ManifestReader
 from tdopf.cluster.catalog.manifests import FeederEntry, ModelManifest
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.runtime.context import ClusterContext
@@ -85,9 +88,11 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
 
 async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str, StoredFeeder]:
     """Return the feeders of the grid's current model whose blobs are still on a majority."""
-    catalog = Catalog(context.etcd, context.blobs)
     try:
-        manifest = await catalog.read_model_manifest((await catalog.get_grid(grid)).model)
+        # Not ``Catalog.get_grid``, which commits missed deadlines: this process has no cluster time.
+        if (item := await read_checked_key(context.etcd, keys.GRIDS + grid)) is None:
+            return {}
+        manifest = await ManifestReader(context.blobs).read_model_manifest(decode_grid(item).model)
         if manifest.blob_format_version != MODEL_FORMAT_VERSION:
             return {}
         indexes = decode_value(await context.blobs.get(manifest.index), tuple[FeederIndex, ...])

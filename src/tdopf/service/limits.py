@@ -104,6 +104,8 @@ async def _receive_chunks(request: web.Request) -> AsyncIterator[bytes]:
                 f"the body paused for {_BODY_IDLE_TIMEOUT_SECONDS:g} s, or is that far behind a rate of "
                 f"{_MIN_BODY_BYTES_PER_SECOND} bytes per second",
             ) from error
+        except ConnectionError as error:
+            raise HttpError(400, f"the connection was lost during the body: {error}") from error
         await reauthorize_request()
         if not chunk:
             return

@@ -36,9 +36,12 @@ async def write_body(request: web.Request, response: web.StreamResponse, data: b
             async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
                 await response.prepare(request)
                 await response.write(view[start : start + _CHUNK_BYTES])
-    except (TimeoutError, HttpError) as error:
-        if response.prepared and request.transport:
+    except Exception as error:
+        if response.prepared and request.transport:  # It is too late for an error response.
             request.transport.abort()
-        if isinstance(error, HttpError):
-            raise
-        raise HttpError(408, f"the client read under {_CHUNK_BYTES} bytes in {_WRITE_TIMEOUT_SECONDS:g} s") from error
+        if isinstance(error, TimeoutError):
+            message = f"the client read under {_CHUNK_BYTES} bytes in {_WRITE_TIMEOUT_SECONDS:g} s"
+            raise HttpError(408, message) from error
+        if isinstance(error, ConnectionError):
+            raise HttpError(400, f"the connection was lost during the response: {error}") from error
+        raise

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
 from contextlib import ExitStack, asynccontextmanager
+from functools import partial
 
 import pyarrow as pa
 from async_lru import alru_cache
@@ -15,8 +16,6 @@ from tdopf.formats.result.contingencies import ContingencyReport
 from tdopf.formats.result.files import split_table_by_feeder
 from tdopf.service.limits import Quota
 
-FileKey = tuple[CaseRecord, str]  # The record includes the expiry flags, so an expired file has another key.
-
 _FEEDER_TABLES = ("boundaries", "ders", "devices")
 
 
@@ -24,8 +23,8 @@ class ResultReader:
     def __init__(self, catalog: Catalog, download_bytes: Quota) -> None:
         self._catalog = catalog
         self._download_bytes = download_bytes
-        self._open_files: dict[FileKey, tuple[asyncio.Task[bytes], ExitStack]] = {}
-        self._reference_counts: Counter[FileKey] = Counter()
+        self._open_files: dict[Hashable, tuple[asyncio.Task[bytes], ExitStack]] = {}
+        self._reference_counts: Counter[Hashable] = Counter()
         self.read_small_file = alru_cache(maxsize=12)(catalog.read_result_file)  # Of a few megabytes.
         # For the tables from which every feeder's controller selects its own rows.
         self.read_feeder_tables = alru_cache(maxsize=8)(self._split_feeder_tables)
@@ -43,13 +42,21 @@ class ResultReader:
 
     @asynccontextmanager
     async def open_file(self, case: CaseRecord, file_name: str) -> AsyncIterator[bytes]:
-        """Yield a file's bytes. Concurrent downloads of one file share one read, one copy and one reservation."""
-        key = (case, file_name)
+        """``case`` includes the expiry flags, so an expired file shares no download."""
         stored = (await self._catalog.read_result_manifest(case)).files.get(file_name)
+        read_file = partial(self._catalog.read_result_file, case, file_name)
+        async with self.share_download((case, file_name), stored.size if stored else 0, read_file) as data:
+            yield data
+
+    @asynccontextmanager
+    async def share_download(
+        self, key: Hashable, size: int, read_bytes: Callable[[], Coroutine[None, None, bytes]]
+    ) -> AsyncIterator[bytes]:
+        """Yield a file's bytes. Concurrent downloads of one ``key`` share one read, one copy and one reservation."""
         if key not in self._open_files:
             reservation = ExitStack()
-            reservation.enter_context(self._download_bytes.reserve(stored.size if stored else 0))
-            self._open_files[key] = (asyncio.create_task(self._catalog.read_result_file(*key)), reservation)
+            reservation.enter_context(self._download_bytes.reserve(size))
+            self._open_files[key] = (asyncio.create_task(read_bytes()), reservation)
         read, reservation = self._open_files[key]
         self._reference_counts[key] += 1
         try:

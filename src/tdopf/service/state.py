@@ -5,7 +5,7 @@ import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractAsyncContextManager, contextmanager
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
@@ -14,17 +14,18 @@ from tdopf.api.types import LATEST
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.keys import STUDY_ID_PREFIX
-from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.catalog.priority import PartitionedResource, PriorityControl, partition_resource
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.inputs.parser_pool import ParserPool
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.forecast_time import format_case_id, parse_revision
 from tdopf.service.access import Access, AccessControl
 from tdopf.service.admission import REQUEST_ACCESS, AdmissionControl
 from tdopf.service.derived_files import DerivedFileCache
 from tdopf.service.health import HealthProbe
+from tdopf.service.import_process import StoredModel
 from tdopf.service.inputs import InputCache
 from tdopf.service.limits import GatewaySettings, Quota
 from tdopf.service.long_poll import LongPolls
@@ -74,10 +75,11 @@ class Gateway:
             self.settings.max_concurrent_imports * self.settings.max_bundle_bytes,
         )
         self.imports = Quota("max_concurrent_imports", self.settings.max_concurrent_imports)
-        # By grid: the digest of the last bundle that this gateway imported, and the manifest that it gave.
-        self.last_imports: dict[str, tuple[bytes, ModelManifest]] = {}
+        # By grid: the digest of the last bundle that this gateway imported, and the model that it gave.
+        self.last_imports: dict[str, tuple[bytes, StoredModel]] = {}
         self.long_polls = LongPolls(self.catalog, self.admission.scheduler, self.settings.max_long_polls)
-        self.results = ResultReader(self.catalog, Quota("max_download_bytes", self.settings.max_download_bytes))
+        self.download_bytes = Quota("max_download_bytes", self.settings.max_download_bytes)
+        self.results = ResultReader(self.catalog, self.download_bytes)
         self.derived_files = DerivedFileCache(self.inputs, self.results, self.compute_view)
         self.comparisons = Quota("concurrent comparisons", _MAX_COMPARISONS)
         self._pending_views = Quota("pending voltage profiles, limit lists and exports", _MAX_PENDING_VIEWS)
@@ -102,6 +104,10 @@ class Gateway:
         """
         with self._csv_downloads[REQUEST_ACCESS.get()].reserve():
             yield partial(asyncio.get_running_loop().run_in_executor, self._view_executor)
+
+    def open_blob(self, ref: BlobRef) -> AbstractAsyncContextManager[bytes]:
+        """Return a context with the bytes of a download, which count against ``max_download_bytes``."""
+        return self.results.share_download(ref, ref.size, partial(self.context.blobs.get, ref))
 
     async def find_case(self, grid: str, case_name: str) -> CaseRecord:
         """Return the case that ``case_name`` names: a forecast time in any offset, a study ID, or ``latest``."""

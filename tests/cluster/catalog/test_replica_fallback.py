@@ -49,9 +49,8 @@ def isolate_finder(grid, revision, *, reaches_storage=True):
         yield CaseFinder(grid.context, grid.create_catalog())
 
 
-async def publish_forecast(grid, minute, revision=0):
-    accept = partial(grid.catalog.accept_forecast, revision=revision)
-    case = await grid.publish_case(await grid.submit_case(minute, f"revision {revision}", accept=accept))
+async def publish_forecast(grid, minute):
+    case = await grid.publish_case(await grid.submit_case(minute))
     await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
     return case
 
@@ -70,7 +69,8 @@ async def test_host_that_is_cut_off_from_a_deletion_serves_no_case_of_that_grid(
 async def test_bare_time_never_gives_a_replaced_revision(grid):
     earlier, replaced = await publish_forecast(grid, 0), await publish_forecast(grid, 5)
     outdated_revision, corrected_time = await read_applied_revision(grid), START_TIME + timedelta(minutes=5)
-    correction = await publish_forecast(grid, 5, revision=1)
+    accept_correction = partial(grid.catalog.accept_forecast, revision=1)
+    correction = await grid.publish_case(await grid.submit_case(5, accept=accept_correction))  # No leader marks it.
     with isolate_finder(grid, await read_applied_revision(grid)) as finder:
         assert await finder.find_current_revision(grid.name, corrected_time) == correction
     with isolate_finder(grid, outdated_revision) as finder:

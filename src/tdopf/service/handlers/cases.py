@@ -126,7 +126,7 @@ async def list_forecasts(
 ) -> list[Case]:
     """List a grid's forecasts, newest first."""
     cases = await gateway.catalog.list_cases(
-        grid, before=before and await gateway.resolve_case_id(grid, before), limit=limit
+        grid, before=await _resolve_page_start(gateway, grid, before, studies=False), limit=limit
     )
     return list(map(describe_case, cases))
 
@@ -145,8 +145,8 @@ async def get_forecast_table(
     case = await gateway.find_case(grid, time)
     if case.result_expired:
         raise ExpiredError(f"the table of case {case.case_id} of grid {grid!r} is past its retention period")
-    table = await gateway.context.blobs.get(case.forecast)
-    return await send_file(request, table, detect_table_media_type(table))
+    async with gateway.open_blob(case.forecast) as table:
+        return await send_file(request, table, detect_table_media_type(table))
 
 
 @ROUTES.add(
@@ -171,7 +171,8 @@ async def get_initial_state(
         if not case.is_initial_state_fixed:
             reason = "has not started, so its ramp origins and device positions were never fixed"
         raise NotFoundError(f"case {case.case_id} of grid {grid!r} {reason}")
-    return await send_file(request, await gateway.context.blobs.get(case.initial_state), PARQUET_MEDIA_TYPE)
+    async with gateway.open_blob(case.initial_state) as table:
+        return await send_file(request, table, PARQUET_MEDIA_TYPE)
 
 
 @ROUTES.add("POST", "/v1/grids/{grid}/forecasts/{time}/replays", Access.SUBMIT, status=202, other_statuses=(409, 410))
@@ -242,9 +243,15 @@ async def list_studies(
 ) -> list[Case]:
     """List a grid's studies and replays, newest first."""
     cases = await gateway.catalog.list_cases(
-        grid, studies=True, before=before and await gateway.resolve_case_id(grid, before), limit=limit
+        grid, studies=True, before=await _resolve_page_start(gateway, grid, before, studies=True), limit=limit
     )
     return list(map(describe_case, cases))
+
+
+async def _resolve_page_start(gateway: Gateway, grid: str, before: str | None, *, studies: bool) -> str | None:
+    if before and before.startswith(STUDY_ID_PREFIX) != studies:
+        raise InputError(f"before={before!r} is not the ID of a {'study' if studies else 'forecast'}")
+    return before and await gateway.resolve_case_id(grid, before)
 
 
 async def _resolve_case(gateway: Gateway, grid_name: str, case_name: str) -> tuple[GridId, str]:

@@ -146,7 +146,8 @@ async def get_violations_table(
 ) -> web.StreamResponse:
     """Download every limit that an infeasible or degraded case exceeds."""
     table = await _read_violations(gateway, await gateway.find_case(grid, time))
-    return await send_file(request, table, PARQUET_MEDIA_TYPE)
+    with gateway.download_bytes.reserve(len(table)):
+        return await send_file(request, table, PARQUET_MEDIA_TYPE)
 
 
 async def _read_violations(gateway: Gateway, case: CaseRecord) -> bytes:
@@ -166,10 +167,12 @@ async def _read_violations(gateway: Gateway, case: CaseRecord) -> bytes:
     other_statuses=(410,),
     response_media_types=("text/plain",),
 )
-async def export_matpower(gateway: Gateway, grid: GridName, time: CaseName) -> web.Response:
+async def export_matpower(gateway: Gateway, request: web.Request, grid: GridName, time: CaseName) -> web.StreamResponse:
     """Export a result as a solved MATPOWER case, with the feeders' draws added to the bus loads."""
     sources = await gateway.derived_files.load_sources(await gateway.find_result(grid, time))
-    return web.Response(text=await gateway.compute_view(export.export_matpower, *sources))
+    data = (await gateway.compute_view(export.export_matpower, *sources)).encode()
+    with gateway.download_bytes.reserve(len(data)):
+        return await send_file(request, data, "text/plain; charset=utf-8")
 
 
 @ROUTES.add(

@@ -1,0 +1,50 @@
+"""A gateway's helper processes, its cache of imports, and the memory of its downloads."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+
+from tdopf.client import Client
+from tdopf.service import import_process
+from tdopf.service.errors import describe_error
+from testbed.cluster import wait_until
+from testbed.service import (
+    FEEDER_ROWS,
+    encode_forecast,
+    open_http,
+    publish_forecast,
+    reconfigure_gateway,
+    write_grid,
+)
+
+
+def test_import_whose_process_is_killed_completes_on_another_gateway(cluster, tmp_path):
+    def find_import_process():
+        children = psutil.Process(cluster.get_pid("gateway-0")).children()
+        return next((child for child in children if import_process.__name__ in child.cmdline()), None)
+
+    with Client(cluster.urls, cluster.tokens.admin, timeout=60) as client, ThreadPoolExecutor(1) as executor:
+        upload = executor.submit(client.add_grid, write_grid(tmp_path, "killed"))
+        wait_until(find_import_process).kill()
+        assert upload.result().grid.name == "killed"
+
+
+def test_lost_connection_to_a_helper_process_is_not_bad_input():
+    assert describe_error(BrokenPipeError()).status_code == 503
+
+
+def test_repeated_upload_repeats_its_warnings(client, tmp_path):
+    directory = write_grid(tmp_path, "warned", [row | {"remark": "ignored"} for row in FEEDER_ROWS])
+    first = client.add_grid(directory)
+    client.delete_grid("warned")
+    assert first.warnings and client.add_grid(directory).warnings == first.warnings
+
+
+def test_every_download_counts_against_the_limit(cluster, client, grid):
+    publish_forecast(client, grid, 0, encode_forecast() + b"\n" * 1000)
+    with (
+        reconfigure_gateway(cluster, settings={"gateway": {"max_download_bytes": 100}}),
+        open_http(cluster, gateway_index=1) as http,
+    ):
+        for path in ("forecasts/latest/table", "forecasts/latest/violations.parquet", "results/latest/matpower"):
+            assert http.get(f"/v1/grids/{grid}/{path}").status_code == 429
