@@ -6,6 +6,7 @@ import tarfile
 import msgspec
 import pytest
 
+from tdopf.api.errors import ConflictError
 from tdopf.api.types import Case, GridPolicy
 from tdopf.client import Client
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
@@ -37,9 +38,18 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         assert read_contents(client) == expected
 
         first_case, latest_case = (client.get_case(GRID_NAME, format_interval(index)) for index in (0, 2))
-        result = publish_forecast(client, GRID_NAME, 3, client.read_forecast(GRID_NAME, first_case.case_id))
+        table = client.read_forecast(GRID_NAME, first_case.case_id)
+        if archive_path.name in ("version-1.tar.xz", "version-2.tar.xz"):
+            wait_until(cluster.directory.are_hosts_upgraded)
+            with pytest.raises(ConflictError, match="tdopf grid add"):
+                publish_forecast(client, GRID_NAME, 3, table)
+            with pytest.raises(ConflictError, match="tdopf grid add"):
+                client.submit_study(GRID_NAME, table)
+            result = wait_for_result(client, client.replay_case(GRID_NAME, first_case.case_id))
+        else:
+            result = publish_forecast(client, GRID_NAME, 3, table)
+            assert client.get_latest(GRID_NAME).digest == result.summary.digest
         assert result.summary.objective == pytest.approx(first_case.objective, rel=1e-6)
-        assert client.get_latest(GRID_NAME).digest == result.summary.digest
 
         replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))
         assert replay.summary.objective == pytest.approx(latest_case.objective, rel=1e-6)
@@ -49,7 +59,7 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         assert replay.compare_with(stored).objective_change == replay.summary.objective - stored.summary.objective
 
         assert f"format_version = {DIRECTORY_FORMAT_VERSION}" in cluster.directory.config_path.read_text()
-        is_outdated = archive_path.name in ("version-1.tar.xz", "version-2.tar.xz")
+        is_outdated = archive_path.name in ("version-1.tar.xz", "version-2.tar.xz", "version-3.tar.xz")
         assert count_warnings(client, f"grid {GRID_NAME} ") == is_outdated
         (etcd_version,) = {node.details["version"] for node in client.get_health().nodes if node.role == "etcd"}
         assert count_warnings(client, f"etcd {etcd_version} ") != EtcdVersion.parse(etcd_version).is_supported
@@ -68,8 +78,10 @@ def test_backup_of_version_2_restores_into_a_cluster_with_storage_groups(tmp_pat
         run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
         assert [case["status"] for case in read_contents(client)["cases"]] == ["published"] * 2
         case = client.get_case(GRID_NAME, format_interval(1))
-        result = publish_forecast(client, GRID_NAME, 2, client.read_forecast(GRID_NAME, case.case_id))
+        result = wait_for_result(client, client.replay_case(GRID_NAME, case.case_id))
         assert result.summary.objective == pytest.approx(case.objective, rel=1e-4)
+        client.add_grid(write_grid(tmp_path / "grid", GRID_NAME))
+        publish_forecast(client, GRID_NAME, 2, client.read_forecast(GRID_NAME, case.case_id))
 
 
 @pytest.mark.parametrize("command", ["cluster up", "cluster status", "node"])

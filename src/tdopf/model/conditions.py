@@ -12,6 +12,11 @@ DEFAULT_VOLTAGE_MAX_PU = 1.05
 _POSITION_TOLERANCE = 1e-6
 
 
+def is_whole_position(position: FloatArray | float) -> BoolArray:
+    """``position`` is in steps."""
+    return np.abs(position - np.round(position)) <= _POSITION_TOLERANCE
+
+
 def get_device_names(circuit: Circuit) -> NameArray:
     """Return the element names of the regulators, then of the switched capacitors."""
     indices = [regulator.element_index for regulator in circuit.regulators]

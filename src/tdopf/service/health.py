@@ -114,8 +114,8 @@ def _find_outdated_models(grids: list[GridRecord]) -> Iterator[str]:
     for grid in grids:
         if grid.model.blob_format_version < MODEL_FORMAT_VERSION:
             yield (
-                f"grid {grid.name} was imported by an earlier tdopf version, so its model lacks limits such as "
-                "those of load voltages and delta coils: add it again with `tdopf grid add`"
+                f"grid {grid.name} was imported by an earlier tdopf version, which may have misread its model, "
+                "and its forecasts are refused if that shows: add it again with `tdopf grid add`"
             )
 
 

@@ -10,7 +10,7 @@ from tdopf.model.grid import Feeder, Grid, GridHeader
 
 T = TypeVar("T")
 
-MODEL_FORMAT_VERSION = 3
+MODEL_FORMAT_VERSION = 4
 
 # A blob is its magic bytes, one version byte and a MessagePack value.
 _FEEDER_MAGIC = b"TDOPFFDR"

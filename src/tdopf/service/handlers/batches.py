@@ -27,6 +27,7 @@ from tdopf.model.errors import InputError
 from tdopf.service.access import Access
 from tdopf.service.handlers.cases import TABLE_MEDIA_TYPES, receive_table
 from tdopf.service.handlers.parameters import GridName, Wait
+from tdopf.service.outdated_models import check_model_is_current
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway
@@ -55,6 +56,7 @@ async def create_batch(gateway: Gateway, grid: GridName, batch: BatchId, body: B
     try:
         await gateway.catalog.batches.get_batch(record.id, batch)
     except NotFoundError:
+        await check_model_is_current(gateway, record)
         await _check_disk_space(gateway, record, body)
     created = BatchRecord(batch, body.study_count, record.model, now, body.deadline_seconds, body.stores_nodes)
     await gateway.catalog.batches.create_batch(record.id, created)

@@ -35,6 +35,7 @@ from tdopf.service.access import Access
 from tdopf.service.handlers.parameters import CaseName, Deadline, GridName, PageSize, RequestId, Wait
 from tdopf.service.leader_validation import ingest_priority_table
 from tdopf.service.limits import iterate_body
+from tdopf.service.outdated_models import check_model_is_current
 from tdopf.service.responses import send_file
 from tdopf.service.routing import RouteTable
 from tdopf.service.state import Gateway, parse_case_id
@@ -315,6 +316,7 @@ async def _validate_and_store(
 
     Only a priority forecast is written while it is validated; if invalid, it leaves an unreferenced blob.
     """
+    await check_model_is_current(gateway, grid)
     with gateway.reserve_validation(grid.name):
         if get_work_class() is not WorkClass.PRIORITY:
             warnings = await gateway.inputs.validate_table(grid, table, file_name)
