@@ -225,10 +225,13 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
 
 def _override_generators(generators: Generators, columns: dict[str, FloatArray]) -> Generators:
     p_max_mw = _override_power(generators.p_max_mw, columns, "p_mw")
+    p_min_mw = np.minimum(generators.p_min_mw, p_max_mw)
+    if generators.is_scheduled is not None:
+        p_min_mw = np.where(generators.is_scheduled, p_max_mw, p_min_mw)
     generators = replace(
         generators,
         in_service=override_values(generators.in_service, columns.get("in_service")) > 0,
-        p_min_mw=np.minimum(generators.p_min_mw, p_max_mw),
+        p_min_mw=p_min_mw,
         p_max_mw=p_max_mw,
     )
     if "cost_per_mwh" not in columns:

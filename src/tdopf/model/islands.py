@@ -9,7 +9,7 @@ from scipy.sparse.csgraph import connected_components
 
 from tdopf.model.arrays import IntegerArray
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import TransmissionNetwork, compute_consumer_load
 
 _LISTED_BUS_COUNT = 8
 
@@ -29,7 +29,7 @@ def resolve_islands(
     generator_bus = generators.bus_index[generators.in_service]
     energised = np.isin(island, island[generator_bus])
 
-    has_demand = (buses.load_mw != 0) | (buses.load_mvar != 0) | np.isin(buses.number, feeder_bus_numbers)
+    has_demand = (compute_consumer_load(buses) != 0) | np.isin(buses.number, feeder_bus_numbers)
     problems = []
     for label in np.unique(island[buses.in_service & has_demand & ~energised]):
         numbers = buses.number[island == label]
@@ -91,7 +91,7 @@ def shut_down_unloaded_islands(
 def describe_unserved_load(network: TransmissionNetwork) -> list[str]:
     """Return a warning if any bus that is out of service has load."""
     buses = network.buses
-    rows = ~buses.in_service & ((buses.load_mw != 0) | (buses.load_mvar != 0))
+    rows = ~buses.in_service & (compute_consumer_load(buses) != 0)
     if not rows.any():
         return []
     return [

@@ -26,6 +26,8 @@ class Buses:
     base_kv: FloatArray
     voltage_min_pu: FloatArray
     voltage_max_pu: FloatArray
+    # A star point or a boundary point, which is no equipment; None if there is none. Its load is a scheduled exchange.
+    is_internal: BoolArray | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,6 +59,8 @@ class Generators:
     capability_curve: FloatArray | None = None
     q_per_p: FloatArray | None = None  # Mvar per MW at a fixed power factor; NaN where it is free.
     reactive_cost: CostCurves | None = None
+    is_scheduled: BoolArray | None = None  # Its active power is fixed, so p_min_mw equals p_max_mw.
+    is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
 
     @property
     def active_cost(self) -> CostCurves:
@@ -79,6 +83,7 @@ class Branches:
     # [branch, (from, to)]: a further admittance to ground at each bus, such as a line reactor or a magnetizing
     # admittance. It opens with the branch and is part of its flow. None if no branch has one.
     end_shunt_pu: ComplexArray | None = None
+    is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,6 +119,12 @@ def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:
     """Return the row of each of ``bus_numbers``, which must all exist."""
     order = np.argsort(buses.number)
     return order[np.searchsorted(buses.number, bus_numbers, sorter=order)]
+
+
+def compute_consumer_load(buses: Buses) -> ComplexArray:
+    """Return each bus's load in MVA, without the scheduled exchanges at boundary points."""
+    load_mva = buses.load_mw + 1j * buses.load_mvar
+    return load_mva if buses.is_internal is None else np.where(buses.is_internal, 0, load_mva)
 
 
 def isolate_buses(network: TransmissionNetwork) -> TransmissionNetwork:

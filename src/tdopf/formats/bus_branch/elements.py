@@ -27,6 +27,7 @@ class Bus(Element):
     number: int | None = None  # None if the model has no number for it.
     in_service: bool = True
     is_reference: bool = False
+    is_internal: bool = False
     load_mva: complex = 0j
     shunt_mva: complex = 0j  # G + jB, at 1 pu.
     aliases: list[tuple[str, str]] = field(default_factory=list)  # The identifier and name of each further part.
@@ -44,6 +45,8 @@ class Generator(Element):
     capability_curve: tuple[float, ...] = (0.0,) * 6
     q_per_p: float = math.nan
     requires_cost: bool = True  # Otherwise it has no cost, unless a row of the cost table names it.
+    is_scheduled: bool = False
+    can_close: bool = True  # False for a generator out of service that would be misrepresented in service.
 
 
 @dataclass(slots=True, eq=False)

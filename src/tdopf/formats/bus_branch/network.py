@@ -9,7 +9,7 @@ import numpy as np
 
 from tdopf.formats.bus_branch.bus_numbers import assign_bus_numbers
 from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus, DcLine, Element, Elements, Generator, Interval
-from tdopf.model.arrays import IndexArray
+from tdopf.model.arrays import BoolArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork
@@ -123,6 +123,10 @@ def _collect_field(elements: Sequence[Element], field: str, dtype: type = float)
     return np.array([getattr(element, field) for element in elements], dtype)
 
 
+def _omit_if_all_false(flags: BoolArray) -> BoolArray | None:
+    return flags if flags.any() else None
+
+
 def _find_end_indices(links: Sequence[Branch | DcLine], end: int, bus_index: dict[Bus, int]) -> IndexArray:
     return np.array([bus_index[link.ends[end]] for link in links], np.int32)
 
@@ -142,6 +146,7 @@ def _build_buses(numbers: dict[Bus, int]) -> Buses:
         base_kv=_collect_field(buses, "base_kv"),
         voltage_min_pu=lowest,
         voltage_max_pu=highest,
+        is_internal=_omit_if_all_false(_collect_field(buses, "is_internal", bool)),
     )
 
 
@@ -164,6 +169,8 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int]) -> Gene
         segment_intercept=np.empty(0),
         capability_curve=curve if curve.any() else None,
         q_per_p=None if np.isnan(q_per_p).all() else q_per_p,
+        is_scheduled=_omit_if_all_false(_collect_field(items, "is_scheduled", bool)),
+        is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
     )
     lowest, highest = compute_active_power_range(generators)
     if len(rows := np.flatnonzero(generators.in_service & ~(lowest <= highest))):
@@ -180,7 +187,6 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
             f"{len(shorted)} branch(es) of zero impedance get a reactance of {_SMALLEST_REACTANCE_PU:g} pu; "
             f"the first is {items[shorted[0]].id.strip()}"
         )
-    impedance[~_collect_field(items, "can_close", bool)] = 0  # A forecast cannot close a branch of zero impedance.
     rating, end_shunts = _collect_field(items, "rating_mva"), _collect_field(items, "end_shunts_pu", complex)
     return Branches(
         from_index=_find_end_indices(items, 0, bus_index),
@@ -195,6 +201,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
         angle_min_deg=np.full(len(items), -np.inf),
         angle_max_deg=np.full(len(items), np.inf),
         end_shunt_pu=end_shunts if end_shunts.any() else None,
+        is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
     )
 
 

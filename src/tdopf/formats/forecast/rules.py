@@ -223,6 +223,27 @@ def check_feeder_values(
     return warnings
 
 
+def clear_class_values(
+    values: dict[str, FloatArray], selected_rows: dict[str, IndexArray], rows: ResolvedRows, index: GridIndex
+) -> None:
+    """Empty the ``values`` that ``bus.*`` gives an internal bus, and the power that ``gen.*`` gives a fixed injection.
+
+    The first two arguments are per target of the transmission network.
+    """
+    network = index.header.transmission
+    for flags, first_position, groups in (
+        (network.buses.is_internal, 0, ("power", "voltage_min_pu", "voltage_max_pu")),
+        (network.generators.is_scheduled, len(network.buses.number), ("power",)),
+    ):
+        if flags is None:
+            continue
+        positions = first_position + np.flatnonzero(flags)
+        for name, column in values.items():
+            if (group := VALUE_COLUMNS[name].group) in groups:
+                is_named = rows.target[selected_rows[group][positions]] == index.transmission_start + positions
+                column[positions[~is_named]] = np.nan
+
+
 def check_rating_scales(
     rating_scale: FloatArray, selected_row: IndexArray, rows: ResolvedRows, index: GridIndex, problems: ProblemList
 ) -> None:
@@ -291,6 +312,13 @@ def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwo
     is_valid_generator = (generators.p_min_mw <= generators.p_max_mw) & (generators.q_min_mvar <= generators.q_max_mvar)
     is_valid_bus = (buses.voltage_min_pu <= buses.voltage_max_pu) & (buses.voltage_max_pu > 0)
     template = "{} cannot return to service: its {} in the transmission case are invalid"
+    for class_name, elements in (("gen", generators), ("branch", branches)):
+        if elements.is_locked_out is not None:
+            for row in np.flatnonzero(elements.in_service & elements.is_locked_out):
+                problems.add(
+                    f"{class_name}.{row + 1} cannot return to service: the transmission model does not determine its "
+                    "connection, admittance or limits in service; connect it in the model, and run grid add"
+                )
     problems.add_where(
         branches.in_service & ~own.branches.in_service & ~is_valid_branch,
         lambda k: template.format(f"branch.{k + 1}", "impedance, ratio or limits"),

@@ -54,7 +54,9 @@ def _convert_three_windings(record: Record, context: Context) -> Transformer:
     ends = context.find_ends(record, "I", "J", "K")
     identifier = f"T-{'-'.join(str(bus.number) for bus in ends)}-{record.get_text('CKT')}"
     name = (record.get_text("NAME") or identifier).strip()
-    star_point = Bus(f"{identifier}-Star-Bus", f"{name}-Star-Bus", ends[0].base_kv, INTERNAL_VOLTAGE_LIMITS_PU)
+    star_point = Bus(
+        f"{identifier}-Star-Bus", f"{name}-Star-Bus", ends[0].base_kv, INTERNAL_VOLTAGE_LIMITS_PU, is_internal=True
+    )
     impedances = [_compute_impedance(record, pair, context) for pair in ("2-3", "3-1", "1-2")]
     closed_windings = CLOSED_WINDINGS[record.parse_code("STATUS", CLOSED_WINDINGS)]
     branches = [
