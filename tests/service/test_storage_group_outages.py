@@ -167,3 +167,15 @@ def test_etcd_losing_a_publication_is_detected_by_the_group_that_missed_it(clust
                 client.get_latest(GRID_NAME)
         finally:
             cluster.run(lambda context: context.etcd.put(key, current.value))
+
+
+def test_health_reports_missing_mirrors_until_the_grid_survives_the_other_groups_loss(cluster, client, groups):
+    def is_reported():
+        return any("mirror" in problem and GRID_NAME in problem for problem in client.get_health().problems)
+
+    for number in (0, 1):
+        with disable_nodes(cluster, groups[number]):
+            publish_next(client)
+            wait_until(is_reported)
+        wait_until(lambda: not is_reported())
+        assert cluster.run(is_mirrored)

@@ -9,6 +9,7 @@ from tdopf.api.types import ClusterHealth, GridHealth, NodeHealth
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.transitions import get_current_failure, get_stale_reason, select_next_case
 from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.config.schema import ClusterConfig, Role, compute_majority
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
@@ -16,10 +17,12 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
+from tdopf.model.case_status import CaseStatus
 from tdopf.service.errors import UNAVAILABLE_ERRORS
 from tdopf.service.views import convert_record
 
 _MIN_DAYS_UNTIL_FULL = 14
+_MAX_REASON_LENGTH = 200
 
 
 class HealthProbe:
@@ -78,8 +81,29 @@ class HealthProbe:
         except UNAVAILABLE_ERRORS as error:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
-        problems = [*listed.errors.values(), *_find_grid_problems(grids), *collection.find_problems()]
-        return grids, problems, list(_find_outdated_models(records))
+        now, served = CLUSTER_CLOCK.get_time(), [grid for grid in records if grid.name not in listed.errors]
+        problems = [*listed.errors.values(), *_find_grid_problems(grids), *_find_stopped_grids(served, now)]
+        problems += collection.find_problems()
+        return grids, problems, [*_find_outdated_models(records), *_find_stale_grids(served, now)]
+
+
+def _find_stopped_grids(grids: list[GridRecord], now: float) -> Iterator[str]:
+    for grid in grids:
+        if failure := get_current_failure(grid):
+            outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
+            reason = (failure.reason or "")[:_MAX_REASON_LENGTH]
+            yield f"grid {grid.name} has published nothing since the forecast for {failure.case_id} {outcome}: {reason}"
+        if (case := select_next_case(grid)) and now > case.received_at + case.deadline_seconds / 2:
+            yield f"case {case.case_id} of grid {grid.name} is still {case.status} after half of its deadline"
+        if grid.lost_until and not grid.latest:
+            yield f"grid {grid.name} has lost its latest result, so no ramp or move limit counts from it"
+
+
+def _find_stale_grids(grids: list[GridRecord], now: float) -> Iterator[str]:
+    """These are no problems, because a grid need not receive regular forecasts."""
+    for grid in grids:
+        if grid.latest and not get_current_failure(grid) and (reason := get_stale_reason(grid, grid.latest.case, now)):
+            yield f"the latest result of grid {grid.name} is stale: {reason}"
 
 
 def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:
@@ -147,6 +171,12 @@ def _find_node_problems(nodes: tuple[NodeHealth, ...]) -> Iterator[str]:
             yield f"{node.name} is not serving"
         elif missing_count := node.details.get("missing_count"):
             yield f"{node.name} has {missing_count} blobs to repair"
+        if node.details.get("lacks_storage"):
+            yield f"{node.name} can write to no storage group, so other workers solve its feeders"
+        if error := node.details.get("collection_error"):
+            yield f"{node.name} cannot run a garbage collection: {error}"
+        for grid in node.details.get("unmirrored_grids", ()):
+            yield f"grid {grid} needs blobs that have no mirror yet, so the loss of one storage group can stop it"
 
 
 def _find_grid_problems(grids: dict[str, GridHealth | None]) -> Iterator[str]:

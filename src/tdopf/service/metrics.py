@@ -23,7 +23,7 @@ GRID_GAUGES = {
     "last_failure_timestamp_seconds": "When a forecast last failed or missed its deadline.",
     "has_leader": "1 if a coordinator leads the grid.",
     "feeders": "Feeders in the grid.",
-    "feeders_without_standby": "Feeders that no standby worker holds.",
+    "feeders_without_standby": "Feeders that no standby worker on another machine holds.",
     "replicated_feeders": "Feeders whose standby holds the newest warm start.",
     "demoted_workers": "Workers demoted for replying slowly.",
 }
@@ -98,6 +98,8 @@ def _collect_grid_values(grid: GridRecord, health: ClusterHealth, now: float) ->
     values: dict[str, float | None] = {"pending_cases": len(grid.pending), "has_leader": report is not None}
     if grid.last_failure:
         values["last_failure_timestamp_seconds"] = grid.last_failure.finished_at
+    if grid.lost_until and not grid.latest:
+        values["latest_stale"] = True
     if grid.latest:
         case = grid.latest.case
         values |= {

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tdopf.cluster.catalog.priority import PartitionedResource, WorkClass, get_work_class
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, PartitionedResource, WorkClass, get_work_class
 from tdopf.cluster.catalog.records import GridPolicy
 from tdopf.model.case_status import CaseKind
 from tdopf.service.table_writer import BackgroundTableWriter
@@ -85,3 +85,26 @@ def test_only_a_backlog_of_tables_waits_for_a_priority_forecast(table_count, pen
         return asyncio.get_running_loop().time()
 
     assert run_in_virtual_time(write_tables()) == pytest.approx(expected_seconds, abs=0.25)
+
+
+@pytest.mark.parametrize("forecast_seconds", [1.0, 1000.0], ids=["consecutive forecasts", "overlapping forecasts"])
+def test_case_gets_a_third_of_the_time_under_continuous_priority_forecasts(monkeypatch, forecast_seconds):
+    monkeypatch.setattr(time, "time", lambda: 0.0)
+
+    async def submit_forecasts(catalog):
+        while True:
+            catalog.add_pending_case()
+            await asyncio.sleep(forecast_seconds)
+            catalog.end_pending_case()
+            await asyncio.sleep(0.01)
+
+    async def solve_case():
+        catalog = WatchedCatalog()
+        forecasts = asyncio.create_task(submit_forecasts(catalog))
+        for _ in range(40):
+            await asyncio.sleep(0.05)
+            await catalog.priority.pause_case(create_case("other", CaseKind.FORECAST))
+        forecasts.cancel()
+        return asyncio.get_running_loop().time()
+
+    assert run_in_virtual_time(solve_case()) == pytest.approx(MAX_PAUSE_SECONDS + 3 * 40 * 0.05, abs=0.5)

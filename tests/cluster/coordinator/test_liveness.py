@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.config import layout
@@ -14,7 +15,7 @@ from tdopf.cluster.coordinator.domain_monitor import monitor_domains
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds import attempt
 from tdopf.cluster.protocol.work import WorkRequest
-from tdopf.cluster.runtime.status import NodeStatus
+from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.transport.method import UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.formats.codec import decode_value
@@ -74,7 +75,7 @@ async def test_busy_leader_is_not_silent_while_its_supervisor_answers():
 async def test_leader_resigns_one_heartbeat_timeout_after_it_loses_the_storage_majority(monkeypatch):
     monkeypatch.setattr(campaign, "lead_grid", lambda *_: asyncio.sleep(1000))
     network = Network()
-    leader = campaign.Campaign(SimpleNamespace(membership=network.membership, catalog=mock.AsyncMock()), mock.Mock())
+    leader = campaign.Campaign(SimpleNamespace(membership=network.membership), mock.Mock())
     network.tasks.start(leader._serve_term(Leadership("grid", 1, 0)))
     await asyncio.sleep(2)
     network.disconnect_host("a")
@@ -106,3 +107,18 @@ async def test_worker_that_cannot_load_feeders_is_demoted():
     cluster.workers["worker-0"].worker._blobs = SimpleNamespace(get_many=mock.AsyncMock(side_effect=MemoryError))
     health = await SimulatedLeader(cluster).wait_until_settled()
     assert (health.demoted_workers, health.feeders_without_standby) == (("worker-0",), 0)
+
+
+@pytest.mark.parametrize(("own_count", "other_count", "expected"), [(1, 4, "other"), (2, 4, None), (1, 1, None)])
+@simulate
+async def test_coordinator_that_reaches_few_workers_yields_to_one_that_reaches_them(own_count, other_count, expected):
+    cluster = SimulatedCluster(worker_count=4)
+    other = NodeConfig("other", Role.COORDINATOR, "host", "domain", "other", 1)
+    cluster.config = replace(cluster.config, nodes=(*cluster.config.nodes, other))
+    cluster.start_worker("other")
+    cluster.workers["other"].handlers[GET_STATUS] = lambda _: NodeStatus(0, {"usable_worker_count": other_count})
+    for name in cluster.names[own_count:]:
+        await cluster.kill_worker(name)
+    leader = SimulatedLeader(cluster)
+    await leader.wait_until_settled()
+    assert leader.membership.find_better_coordinator() == expected

@@ -197,3 +197,20 @@ async def test_wait_for_forecasts_returns_after_the_last_round_or_at_its_timeout
     await scheduler.wait_for_forecasts(timeout_at=timeout_seconds)
     assert loop.time() == pytest.approx(expected_seconds, abs=0.01)
     await rounds
+
+
+@simulate
+async def test_batch_is_paused_once_and_not_in_each_round_under_continuous_forecasts():
+    scheduler, loop = Scheduler(), asyncio.get_running_loop()
+
+    async def run_forecast_rounds():
+        while True:
+            await scheduler.map_items(Priority.FORECAST, str, [None])
+            await asyncio.sleep(0.1)
+
+    forecasts = asyncio.create_task(run_forecast_rounds())
+    for _ in range(20):
+        await asyncio.sleep(0.05)
+        await scheduler.map_items(Priority.BATCH, str, [None])
+    forecasts.cancel()
+    assert loop.time() == pytest.approx(MAX_PAUSE_SECONDS + 20 * 0.05, abs=0.1)

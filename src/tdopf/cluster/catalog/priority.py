@@ -22,6 +22,8 @@ T = TypeVar("T")
 # The longest pause of any other work. It covers a solve at full scale that loses its leader, and is below the timeout
 # of a client whose upload pauses.
 MAX_PAUSE_SECONDS = 6.0
+# Each second of other work earns this much pause, so it gets a third of the time under any load.
+PAUSE_PER_RUNNING_SECOND = 2.0
 _UPLOAD_TIMEOUT_SECONDS = 2.0  # Ends the pause for an upload that does not become a case.
 _READ_SECONDS = 0.2  # After a forecast has ended, the time in which its waiting clients read the result.
 # A leader's solves share its GIL, so more of them at once only delay each other, and the lease renewal.
@@ -105,6 +107,9 @@ class PriorityControl:
         self._upload_expected_until = 0.0
         self._is_changed = asyncio.Event()
         self._slots = PartitionedResource(asyncio.Semaphore(_PRIORITY_SLOT_COUNT), asyncio.Semaphore(_OTHER_SLOT_COUNT))
+        self._pause_budget_seconds = MAX_PAUSE_SECONDS  # Shared by this process's cases.
+        self._budget_updated_at = self._loop.time()
+        self._paused_count = 0
         self.has_pending_forecast = False
         catalog.grid_listeners.append(self._read_grids)
 
@@ -143,6 +148,12 @@ class PriorityControl:
             await self.wait_for_forecasts()
             await asyncio.sleep(_READ_SECONDS)
 
+    async def pause_claims(self) -> None:
+        """Like ``pause_batch``, within the budget of ``pause_case``."""
+        if self.is_forecast_active:
+            await self._pause_within_budget(MAX_PAUSE_SECONDS)
+            await asyncio.sleep(_READ_SECONDS)
+
     def must_pause(self, case: CaseRecord) -> bool:
         """Return whether a priority forecast is active, and ``case`` is not one by now. Any thread may call this."""
         return self.is_forecast_active and not (
@@ -150,9 +161,9 @@ class PriorityControl:
         )
 
     async def pause_case(self, case: CaseRecord) -> None:
-        """Wait while ``must_pause``, but not past half of the deadline of ``case``."""
+        """Wait while ``must_pause``, but not past half of the deadline of ``case``, nor beyond the pause budget."""
         if self.must_pause(case):
-            await self.wait_for_forecasts(case.received_at + case.deadline_seconds / 2 - CLUSTER_CLOCK.get_time())
+            await self._pause_within_budget(case.received_at + case.deadline_seconds / 2 - CLUSTER_CLOCK.get_time())
 
     @asynccontextmanager
     async def admit_case(self, grid: GridRecord, case: CaseRecord) -> AsyncIterator[None]:
@@ -160,6 +171,20 @@ class PriorityControl:
         with enter_work_class(classify_case(grid, case)):
             async with self._slots.get_partition():
                 yield
+
+    async def _pause_within_budget(self, timeout_seconds: float) -> None:
+        self._update_budget(paused_change=1)
+        try:
+            await self.wait_for_forecasts(min(timeout_seconds, self._pause_budget_seconds))
+        finally:
+            self._update_budget(paused_change=-1)
+
+    def _update_budget(self, paused_change: int) -> None:
+        previous_time, self._budget_updated_at = self._budget_updated_at, self._loop.time()
+        rate = -1.0 if self._paused_count else PAUSE_PER_RUNNING_SECOND
+        budget_seconds = self._pause_budget_seconds + rate * (self._budget_updated_at - previous_time)
+        self._pause_budget_seconds = min(max(budget_seconds, 0.0), MAX_PAUSE_SECONDS)
+        self._paused_count += paused_change
 
     def _read_grids(self) -> None:
         is_pending = any(map(list_priority_cases, self._catalog.watched_grids.values()))

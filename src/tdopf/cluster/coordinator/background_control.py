@@ -4,15 +4,13 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, PriorityControl
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, PAUSE_PER_RUNNING_SECOND, PriorityControl
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.coordinator.replication.replicator import Replicator
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.background_gate import PAUSE_BACKGROUND_WORK
 
 _MIN_PAUSE_SECONDS = 1.0
-# Each second of background work earns this much pause, so it gets a third of the time under any load.
-_PAUSE_PER_RUNNING_SECOND = 2.0
 _CALL_TIMEOUT_SECONDS = 1.0
 
 
@@ -39,10 +37,10 @@ class BackgroundControl:
         budget_seconds = MAX_PAUSE_SECONDS
         while True:
             resumed_at = self._loop.time()
-            await asyncio.sleep(max(_MIN_PAUSE_SECONDS - budget_seconds, 0.0) / _PAUSE_PER_RUNNING_SECOND)
+            await asyncio.sleep(max(_MIN_PAUSE_SECONDS - budget_seconds, 0.0) / PAUSE_PER_RUNNING_SECOND)
             await self._priority.wait_until_active()
             paused_at = self._loop.time()
-            earned_seconds = _PAUSE_PER_RUNNING_SECOND * (paused_at - resumed_at)
+            earned_seconds = PAUSE_PER_RUNNING_SECOND * (paused_at - resumed_at)
             budget_seconds = min(budget_seconds + earned_seconds, MAX_PAUSE_SECONDS)
             await self._pause_while_needed(budget_seconds)
             budget_seconds -= self._loop.time() - paused_at

@@ -39,6 +39,7 @@ class _Member:
         self.incarnation: str | None = None
         self.build: str | None = None  # None while the node does not answer.
         self.has_missed_heartbeat = False
+        self.usable_worker_count = 0  # Of a coordinator: its own count_usable_workers.
         self.calls: dict[asyncio.Future[Any], None] = {}  # Used as an ordered set.
         self._checked_calls: set[asyncio.Future[Any]] = set()
         self.is_suspected = asyncio.Event()
@@ -169,13 +170,24 @@ class Membership:
             await self._storage_majority_changed.wait()
 
     def find_better_coordinator(self) -> str | None:
-        """Return a live coordinator whose build more workers run than this one, as happens during an upgrade."""
+        """Return a live coordinator that can use more workers than this one.
+
+        More workers run its build, as happens during an upgrade, or it reaches over twice as many. Its report may be
+        seconds old, so a smaller difference may be a loss that it has yet to notice.
+        """
         members = [member for member in self._members.values() if member.build]
         worker_counts = Counter(member.build for member in members if member.node.role is Role.WORKER)
         for member in members:
-            if member.node.role is Role.COORDINATOR and worker_counts[member.build] > worker_counts[BUILD_ID]:
+            if member.node.role is Role.COORDINATOR and (
+                worker_counts[member.build] > worker_counts[BUILD_ID]
+                or (member.usable_worker_count > 2 * len(self.reachable_workers) and self.has_probed_workers())
+            ):
                 return member.node.name
         return None
+
+    def count_usable_workers(self) -> int:
+        """Return the workers with which this coordinator could publish."""
+        return len(self.reachable_workers) if self.has_storage_majority else 0
 
     def get_demoted_workers(self) -> set[str]:
         return {name for name, until in self._demoted_until.items() if until > self._loop.time()}
@@ -235,7 +247,7 @@ class Membership:
             try:
                 call = self._context.rpc.call(member.node.address, GET_STATUS, None, timeout=_HEARTBEAT_TIMEOUT_SECONDS)
                 status = await call
-                member.build = status.build
+                member.build, member.usable_worker_count = status.build, status.details.get("usable_worker_count", 0)
                 if member.build == BUILD_ID:
                     self._mark_reachable(member, status.details.get("incarnation"))
                     self.workers_without_storage.discard(member.node.name)

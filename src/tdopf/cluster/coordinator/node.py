@@ -4,6 +4,7 @@ import asyncio
 import logging
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from tdopf.cluster.catalog.priority import enter_work_class
 from tdopf.cluster.collection.schedule import collect_garbage_if_due
@@ -36,6 +37,15 @@ class _Coordinator:
         self._services = services
         self.led_grids = campaign.led_grids
         self._validating_grids: set[str] = set()
+        self._collection_error: str | None = None  # Set from the second consecutive failure to run a collection.
+
+    def get_details(self) -> dict[str, Any]:
+        return {
+            "led_grids": sorted(self.led_grids),
+            "unmirrored_grids": sorted(self._services.unmirrored_grids),
+            "usable_worker_count": self._services.membership.count_usable_workers(),
+            "collection_error": self._collection_error,
+        }
 
     async def validate_forecast(self, request: ValidationRequest) -> ValidationReply:
         """Parse one table at a time for each led grid, so that invalid tables cannot delay a case."""
@@ -53,14 +63,17 @@ class _Coordinator:
         return ValidationReply(warnings)
 
     async def collect_garbage_periodically(self, context: NodeContext) -> None:
+        has_failed = False
         while True:
             settings = self._services.get_settings()
             interval_seconds = settings.garbage_collection_interval_seconds
             await asyncio.sleep(min(interval_seconds, _COLLECTION_POLL_SECONDS))
             try:
                 await collect_garbage_if_due(context, interval_seconds, settings.garbage_grace_seconds)
+                has_failed, self._collection_error = False, None
             except Exception as error:  # No failure of a collection ends this coordinator's terms.
                 logger.warning("cannot run a garbage collection", extra={"error": repr(error)})
+                has_failed, self._collection_error = True, repr(error) if has_failed else None
 
 
 def preload() -> None:
@@ -82,7 +95,7 @@ async def run_coordinator(context: NodeContext) -> None:
     }
     try:
         await run_until_first_completes(
-            context.serve(handlers, get_details=lambda: {"led_grids": sorted(coordinator.led_grids)}),
+            context.serve(handlers, get_details=coordinator.get_details),
             services.catalog.follow_grids(),
             services.membership.monitor_nodes(),
             services.parsers.monitor_launcher(),

@@ -29,6 +29,10 @@ _BACKGROUND_NICENESS = 10
 _INDEXES_PER_PARSER = 4
 
 
+class ParserExitError(InputError):
+    """Two parser processes exited. The table is the likely cause, but the host may lack memory."""
+
+
 @dataclass(frozen=True, slots=True)
 class ParseJob:
     table: bytes
@@ -85,11 +89,14 @@ class _Partition:
         """Blame the table for the exit of a parser only if a new process exits too."""
         with suppress(ConnectionError):
             return self._run_on_parser(self._take_parser(), job)
-        parser = _Parser(self._launcher)
         with suppress(ConnectionError):
-            return self._run_on_parser(parser, job)
+            return self._run_on_parser(_Parser(self._launcher), job)
+        try:
+            _Parser(self._launcher).connection.close()
+        except ConnectionError as error:
+            raise ChildProcessError("the parser launcher has exited") from error
         limits = f"{compute_memory_limit(len(job.table), job.index) >> 20} MiB or {PARSE_TIMEOUT_SECONDS} s"
-        return ParseReply(problems=(f"{job.source}: is corrupt, or decoding needs more than the limit of {limits}",))
+        raise ParserExitError(f"{job.source}: is corrupt, or decoding needs more than the limit of {limits}")
 
     def _take_parser(self) -> _Parser:
         """Prefer the process that ran last, which has the index and the memory at hand."""

@@ -15,7 +15,7 @@ from enum import IntEnum
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
-from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, WorkClass
+from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, PAUSE_PER_RUNNING_SECOND, WorkClass
 from tdopf.cluster.worker.liveness import RunningItem
 
 Result = TypeVar("Result")
@@ -70,6 +70,7 @@ class Scheduler:
         # The CPU time of the ended runs by priority; and the running one's priority, CPU clock and initial reading.
         self._cpu_usage: tuple[dict[Priority, float], tuple[Priority, int, float] | None] = ({}, None)
         self._batches_paused_until = 0.0
+        self._batches_resumed_until = 0.0  # After a pause of the longest duration, batches run until this time.
         self._pause_timer: asyncio.TimerHandle | None = None  # Set while it is what has scheduled _start_job.
 
     async def wait_for_forecasts(self, timeout_at: float) -> None:
@@ -113,9 +114,12 @@ class Scheduler:
     def _start_job(self) -> None:
         loop, job, self._pause_timer = asyncio.get_running_loop(), self._jobs[0], None
         resume_at = min(self._batches_paused_until, job.created_at + MAX_PAUSE_SECONDS)
-        if job.priority >= Priority.BATCH and resume_at > loop.time() + _REPLY_SECONDS:
-            self._pause_timer = loop.call_at(resume_at, self._start_job)
-            return
+        if job.priority >= Priority.BATCH and loop.time() >= self._batches_resumed_until:
+            if resume_at > loop.time() + _REPLY_SECONDS:
+                self._pause_timer = loop.call_at(resume_at, self._start_job)
+                return
+            if resume_at < self._batches_paused_until:
+                self._batches_resumed_until = loop.time() + MAX_PAUSE_SECONDS / PAUSE_PER_RUNNING_SECOND
         run = loop.run_in_executor(self._executor, self._run_items, job)
         run.add_done_callback(partial(self._finish_run, job))
 

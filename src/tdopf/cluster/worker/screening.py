@@ -26,6 +26,8 @@ class ScreeningHandler:
             await self._gate.wait_until_open()
             try:
                 results += await self._scheduler.map_items(Priority.BACKGROUND, screener.screen_outage, [outage])
+            except (MemoryError, OSError):  # Another worker need not raise these.
+                raise
             except Exception as error:
                 raise ScreeningError(f"outage {outage.name}: {error!r}") from error
         return results
@@ -35,5 +37,7 @@ class ScreeningHandler:
         await self._gate.wait_until_open()
         try:
             return (await self._scheduler.map_items(Priority.BACKGROUND, OutageScreener, [point]))[0]
+        except (MemoryError, OSError):
+            raise
         except Exception as error:
             raise ScreeningError(f"operating point: {error!r}") from error

@@ -20,16 +20,24 @@ from tdopf.cluster.catalog.manifests import ResultManifest, StoredFile
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, Progress
 from tdopf.cluster.coordinator.cases.inputs import CaseInputs, WarmState, must_start_cold
 from tdopf.cluster.coordinator.cases.owner import CaseOwner
+from tdopf.cluster.coordinator.cases.process_faults import (
+    ProcessFaultError,
+    UnconfirmedCaseError,
+    is_resource_error,
+    run_computation,
+)
 from tdopf.cluster.coordinator.cases.progress import ProgressTracker
 from tdopf.cluster.coordinator.cases.result_storage import lay_out_nodes, store_files
 from tdopf.cluster.coordinator.replication.placement import update_costs
 from tdopf.cluster.coordinator.rounds.attempt import Attempt
+from tdopf.cluster.coordinator.rounds.audit import AuditLogError
 from tdopf.cluster.coordinator.rounds.feeder_pool import ClusterFeederPool, FinalizedBatch, collect_results
 from tdopf.cluster.coordinator.rounds.worker_errors import WorkerErrors, WorkersUnavailableError
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.inputs.loader import LoadedModel
-from tdopf.cluster.protocol.work import Finalize
+from tdopf.cluster.inputs.parser_pool import ParserExitError
+from tdopf.cluster.protocol.work import FeederComputationError, Finalize
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError, StorageUnavailableError
@@ -49,7 +57,17 @@ logger = logging.getLogger(__name__)
 
 TRANSIENT_ERRORS = (EtcdError, StorageUnavailableError, FeederStateLostError)
 # These say nothing about the case, which therefore stays pending.
-INTERRUPTIONS = (*TRANSIENT_ERRORS, WorkersUnavailableError, LeadershipLostError, ClaimLostError, MetadataBehindError)
+INTERRUPTIONS = (
+    *TRANSIENT_ERRORS,
+    WorkersUnavailableError,
+    LeadershipLostError,
+    ClaimLostError,
+    MetadataBehindError,
+    AuditLogError,
+    UnconfirmedCaseError,
+)
+# An unexpected exception fails a case that has been started this often before, or has raised one in this process.
+_STARTS_BEFORE_FAILURE = 2
 
 
 class CaseRunner:
@@ -69,6 +87,21 @@ class CaseRunner:
 
     async def finish_case(self) -> None:
         """Publish or fail the case. An exception leaves it pending."""
+        try:
+            await self._publish_or_fail_case()
+        except Exception as error:
+            if is_resource_error(error):
+                raise ProcessFaultError(f"case {self._case.case_id} raised {error!r}") from error
+            raise
+
+    def _confirm_error(self, error: Exception) -> None:
+        """Raise ``UnconfirmedCaseError`` while the cause of ``error`` may be this process."""
+        key = (self._grid.id, self._case.case_id)
+        if self._case.start_count < _STARTS_BEFORE_FAILURE and key not in self._services.cases_with_errors:
+            self._services.cases_with_errors.append(key)
+            raise UnconfirmedCaseError(f"case {self._case.case_id} raised {error!r}") from error
+
+    async def _publish_or_fail_case(self) -> None:
         violations, violation_count, details = None, 0, {"grid": self._grid.name, "case": self._case.case_id}
         try:
             async with self._services.priority.admit_case(self._grid, self._case):
@@ -76,17 +109,24 @@ class CaseRunner:
             return
         except CaseEndedError:
             return
-        except (*INTERRUPTIONS, GridDeletedError):
+        except (*INTERRUPTIONS, GridDeletedError, ProcessFaultError):
             raise
         except InfeasibleError as error:
             reason = str(error)
             with suppress(StorageError):  # The reason is worth recording without its table, which a replay recomputes.
                 table = await asyncio.to_thread(encode_violations, error.violations)
                 violations, violation_count = await self._services.blobs.put(table), count_violations(error.violations)
+        except ParserExitError as error:
+            self._confirm_error(error)
+            reason = str(error)
         except (SolveError, InputError, BlobNotFoundError) as error:
             reason = str(error)
         except Exception as error:
+            if is_resource_error(error):
+                raise
             logger.exception("unexpected error in a case", extra=details)
+            if not isinstance(error, FeederComputationError):  # The workers have confirmed that one.
+                self._confirm_error(error)
             reason = f"internal error: {type(error).__name__}: {error}"
         logger.warning("case failed", extra=details | {"reason": reason})
         with suppress(CaseEndedError):
@@ -114,7 +154,7 @@ class CaseRunner:
             self._mark_solving(),
         )
         identity = CaseIdentity(case.model.model_digest, loaded.digest, format_time(case.forecast_time))
-        prepared = await asyncio.to_thread(create_case, model.header, loaded.forecast, initial_state, identity)
+        prepared = await run_computation(partial(create_case, model.header, loaded.forecast, initial_state, identity))
 
         progress.start_phase("route")
         create_attempt = partial(self._create_attempt, model, prepared.forecast)
@@ -134,7 +174,7 @@ class CaseRunner:
                 bus_voltage_pu = prepared.get_bus_voltages(master)
                 batches, transmission = await asyncio.gather(
                     pool.finalize_feeders(task, bus_voltage_pu),
-                    asyncio.to_thread(prepared.finalize_transmission, master),
+                    run_computation(partial(prepared.finalize_transmission, master)),
                 )
                 progress.start_phase("assemble")
                 stored_batches, (assembled, files, footer), warm_state_ref = await asyncio.gather(
@@ -170,7 +210,7 @@ class CaseRunner:
         """Return the result and the output of ``store_files``. Meanwhile, the workers store the node parts."""
         results, solve_seconds = collect_results(batches), self._progress.phase_seconds["solve"]
         ordered = [results[index] for index in range(len(case.header.feeder_names))]
-        assembled = await asyncio.to_thread(case.assemble_result, master, transmission, ordered, solve_seconds)
+        assembled = await run_computation(partial(case.assemble_result, master, transmission, ordered, solve_seconds))
         self._progress.start_phase("store")
         return assembled, *await store_files(self._services.blobs, assembled, initial_state)
 
@@ -198,11 +238,9 @@ class CaseRunner:
             not must_start_cold(self._case) and pool.attempts[0].cold_feeder_count <= len(case.header.feeder_names) / 2
         )
         warm_start, observe_iteration = warm_state.master if is_warm else None, partial(self._observe_iteration, pool)
-        solving = asyncio.get_running_loop().run_in_executor(
-            None, case.solve_master, pool, warm_start, observe_iteration
-        )
         pool.attempts[0].scatter_setups()
-        return await solving
+        solve_master = partial(case.solve_master, pool, warm_start, observe_iteration)
+        return await run_computation(solve_master, lambda: pool.is_solver_waiting)
 
     def _observe_iteration(self, pool: ClusterFeederPool, report: IterationReport) -> None:
         """Record ``report`` on the solver thread, and pause for priority forecasts while the deadline allows it."""

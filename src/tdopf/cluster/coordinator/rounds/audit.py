@@ -1,6 +1,6 @@
 """The audit log: the tags of the replies that each round used, as JSON lines. docs/guarantees.md has the format."""
 
-import logging
+import os
 from collections import Counter
 from dataclasses import dataclass, field
 from logging.handlers import RotatingFileHandler
@@ -30,9 +30,16 @@ class RoundAudit:
     seconds: float | None = None  # None if the round was abandoned, so that nothing of it reached the master.
 
 
+class AuditLogError(Exception):
+    """The rounds were not logged, so this coordinator must not publish their case."""
+
+
 class AuditLog:
     def __init__(self, directory: Path) -> None:
-        self._handler = RotatingFileHandler(directory / AUDIT_FILE, "a", _MAX_FILE_BYTES, _ROTATED_FILE_COUNT, "utf-8")
+        self._path = directory / AUDIT_FILE
+        self._path.touch()
+        # It only rotates the files, because its writes swallow errors.
+        self._rotator = RotatingFileHandler(self._path, backupCount=_ROTATED_FILE_COUNT, delay=True)
 
     def append_rounds(self, rounds: list[RoundAudit]) -> None:
         lines = [
@@ -51,7 +58,23 @@ class AuditLog:
             for audit in rounds
         ]
         if lines:
-            self._handler.handle(logging.makeLogRecord({"msg": b"\n".join(map(json.encode, lines)).decode()}))
+            try:
+                self._append_lines(b"".join(json.encode(line) + b"\n" for line in lines))
+            except OSError as error:
+                raise AuditLogError(f"cannot append to the audit log {self._path}: {error}") from error
+
+    def _append_lines(self, data: bytes) -> None:
+        """Append all of ``data``, or nothing."""
+        self._path.touch()
+        if (size := self._path.stat().st_size) + len(data) > _MAX_FILE_BYTES:
+            self._rotator.doRollover()
+            size = 0
+        try:
+            with self._path.open("ab") as file:
+                file.write(data)
+        except OSError:
+            os.truncate(self._path, size)
+            raise
 
 
 def _format_tag(tag: RoundTag) -> dict[str, Any]:

@@ -74,6 +74,7 @@ class ClusterFeederPool:
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
         self.restart_count = 0
+        self.is_solver_waiting = False  # Whether the solver thread is in run_on_loop.
         self._state_round = RoundResult([], np.empty((0, 0)))  # The last round that changed the feeders' state.
 
     def exchange(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
@@ -123,7 +124,11 @@ class ClusterFeederPool:
         self.attempts[-1].close()
 
     def run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+        self.is_solver_waiting = True
+        try:
+            return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+        finally:
+            self.is_solver_waiting = False
 
     async def exchange_async(self, command: FeederCommand, rows: FloatArray) -> FloatArray:
         while True:

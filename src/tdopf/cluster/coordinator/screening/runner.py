@@ -9,6 +9,7 @@ from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.grid_store import Leadership
 from tdopf.cluster.catalog.records import CaseRecord, GridId
+from tdopf.cluster.coordinator.cases.process_faults import is_resource_error
 from tdopf.cluster.coordinator.screening.dispatch import dispatch_outages
 from tdopf.cluster.coordinator.services import Services
 from tdopf.cluster.etcd.messages import EtcdError
@@ -34,6 +35,10 @@ _MAX_WORKER_COUNT = 64  # Each one fetches the operating point and analyzes its 
 _TRANSIENT_ERRORS = (EtcdError, StorageError, RpcError, CatalogError)
 
 
+def _is_transient(error: Exception) -> bool:
+    return isinstance(error, _TRANSIENT_ERRORS) or is_resource_error(error)
+
+
 class ScreeningRunner:
     """Nothing is stored before the report, so a new leader simply starts again."""
 
@@ -49,7 +54,9 @@ class ScreeningRunner:
             assert case is not None
             try:
                 await run_until_first_completes(self._screen_case(case), self._wait_for_other_case(case))
-            except _TRANSIENT_ERRORS as error:
+            except Exception as error:
+                if not _is_transient(error):
+                    raise
                 logger.warning("retrying the screening", extra={"grid": case.grid, "error": repr(error)})
                 await asyncio.sleep(_RETRY_SECONDS)
 
@@ -67,7 +74,7 @@ class ScreeningRunner:
             async with self._services.screening_slots:
                 report = await self._compute_report(case)
         except Exception as error:
-            if isinstance(error, _TRANSIENT_ERRORS) and not isinstance(error, BlobNotFoundError):
+            if _is_transient(error) and not isinstance(error, BlobNotFoundError):
                 raise
             logger.exception("screening failed", extra={"grid": case.grid, "case": case.case_id})
             report = ContingencyReport(reason=f"{type(error).__name__}: {error}")

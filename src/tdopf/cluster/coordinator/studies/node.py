@@ -85,7 +85,9 @@ class StudyCoordinator:
         """The revocation also ends a claim whose creation or release had an unknown outcome."""
         lease = await self._etcd.grant_lease(_LEASE_SECONDS)
         try:
-            await run_until_first_completes(self._solve_studies(lease), self._etcd.hold_lease(lease, _LEASE_SECONDS))
+            await run_until_first_completes(
+                self._solve_studies(lease), self._services.hold_lease(lease, _LEASE_SECONDS)
+            )
         finally:
             with suppress(EtcdError):
                 await self._etcd.revoke_lease(lease, timeout=1.0)
@@ -115,7 +117,7 @@ class StudyCoordinator:
             async with asyncio.timeout(_IDLE_SECONDS):
                 while True:
                     await self._wait_until(lambda: bool(select_candidates(self._queue.values(), lease, grids)))
-                    await self._services.priority.pause_batch()
+                    await self._services.priority.pause_claims()
                     # The window grows with each conflict, so that many idle processes soon choose different studies.
                     if candidates := select_candidates(self._queue.values(), lease, grids)[:window]:
                         if claim := await claim_study(self._etcd, random.choice(candidates), self._owner_name, lease):
