@@ -6,8 +6,8 @@
 
 **Fix.** These are problems now: a newest forecast that failed or missed its deadline, one that is pending after half of its deadline, a lost
 latest result, missing mirrors, a worker without storage, a collection that cannot start twice in a row, and a configured etcd member without
-a vote. Any other stale result is a warning, because a grid need not receive regular forecasts.
+a vote. An infeasible forecast and any other stale result are warnings: the verdict is a right answer, and a grid need not receive regular forecasts.
 
-**Cost.** `tdopf health` exits with 1 after an infeasible forecast, until the next publication or its withdrawal.
+**Cost.** `tdopf health` exits with 1 after a missed deadline, until the next publication or its withdrawal.
 
 **Test.** `tests/service/test_health.py`.

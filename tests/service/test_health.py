@@ -17,11 +17,11 @@ def find_entries(entries, *texts):
     return [entry for entry in entries if all(text in entry for text in texts)]
 
 
-def test_failed_forecast_is_a_problem_until_the_next_publication(client, grid):
+def test_infeasible_forecast_has_a_warning_until_the_next_publication(client, grid):
     assert run_forecast(client, grid, 0, INFEASIBLE_FORECAST).status == "failed"
-    wait_until(lambda: find_entries(client.get_health().problems, grid, "failed: infeasible"))
+    wait_until(lambda: find_entries(client.get_health().warnings, grid, "is infeasible"))
     publish_forecast(client, grid, 1)
-    wait_until(lambda: not find_entries(client.get_health().problems, grid))
+    wait_until(lambda: not find_entries(client.get_health().warnings, grid))
 
 
 def test_forecast_that_is_pending_past_half_of_its_deadline_and_then_misses_it_is_a_problem(cluster, client, grid):
@@ -61,3 +61,20 @@ def test_grid_whose_latest_result_was_lost_is_a_problem_and_stale(cluster, clien
 )
 def test_fault_that_a_node_reports_is_a_problem(details, expected):
     assert find_entries(health._find_node_problems((NodeHealth("node-0", "worker", "a", True, details),)), expected)
+
+
+def test_etcd_member_without_a_vote_is_a_problem(cluster, client):
+    assert not find_entries(client.get_health().problems, "voters")
+
+    async def remove_member(context):
+        async def post(operation, body):
+            path = f"cluster/member/{operation}"
+            return (await context.etcd.endpoints.post(path, body, hedge_delay=5, timeout=10))[0]
+
+        members = (await post("list", {}))["members"]
+        await post("remove", {"ID": next(member["ID"] for member in members if member["name"] == "etcd-2")})
+        return True
+
+    cluster.stop_node("etcd-2")
+    cluster.run(remove_member)
+    wait_until(lambda: find_entries(client.get_health().problems, "2 of 3", "voters", "etcd-2"))

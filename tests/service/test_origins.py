@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.storage.digest import compute_blob_ref
+from testbed.cluster import wait_until
 from testbed.service import (
     format_interval,
     publish_forecast,
@@ -130,4 +131,5 @@ def test_stated_settings_replace_a_lost_latest_result(cluster, client, add_model
     lose_result(cluster, grid, 0)
     case = run_forecast(client, grid, 1, devices[1:].to_csv(index=False).encode())
     assert case.status == "failed" and "setting" in case.reason
+    wait_until(lambda: f"grid {grid} has published nothing" in str(client.get_health().problems))
     publish_forecast(client, grid, 2, devices.to_csv(index=False).encode())

@@ -12,6 +12,8 @@ from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_current_failure, get_stale_reason, select_next_case
 from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.config.schema import ClusterConfig, Role, compute_majority
+from tdopf.cluster.etcd.membership import find_voter_id, list_members
+from tdopf.cluster.etcd.messages import Json
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
@@ -78,18 +80,25 @@ class HealthProbe:
             names = [grid.name for grid in records]
             reports = await asyncio.gather(*(monitoring.get_health(self._context.etcd, name) for name in names))
             collection = await read_collection_status(self._context.etcd)
+            members = await list_members(self._context.etcd)
         except UNAVAILABLE_ERRORS as error:
             return {}, [f"the catalog is unavailable: {error}"], []
         grids = convert_record(dict(zip(names, reports, strict=True)), dict[str, GridHealth | None])
         now, served = CLUSTER_CLOCK.get_time(), [grid for grid in records if grid.name not in listed.errors]
         problems = [*listed.errors.values(), *_find_grid_problems(grids), *_find_stopped_grids(served, now)]
-        problems += collection.find_problems()
+        problems += [*collection.find_problems(), *_find_missing_voters(self._context.config, members)]
         return grids, problems, [*_find_outdated_models(records), *_find_stale_grids(served, now)]
+
+
+def _find_missing_voters(config: ClusterConfig, members: list[Json]) -> Iterator[str]:
+    nodes = config.get_nodes(Role.ETCD)
+    if names := [node.name for node in nodes if find_voter_id(members, node) is None]:
+        yield f"etcd has {len(nodes) - len(names)} of {len(nodes)} configured voters: {', '.join(names)} must rejoin"
 
 
 def _find_stopped_grids(grids: list[GridRecord], now: float) -> Iterator[str]:
     for grid in grids:
-        if failure := get_current_failure(grid):
+        if (failure := get_current_failure(grid)) and not failure.violations:
             outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
             reason = (failure.reason or "")[:_MAX_REASON_LENGTH]
             yield f"grid {grid.name} has published nothing since the forecast for {failure.case_id} {outcome}: {reason}"
@@ -100,9 +109,12 @@ def _find_stopped_grids(grids: list[GridRecord], now: float) -> Iterator[str]:
 
 
 def _find_stale_grids(grids: list[GridRecord], now: float) -> Iterator[str]:
-    """These are no problems, because a grid need not receive regular forecasts."""
+    """These are no faults of the cluster: a forecast may be infeasible, and a grid need not receive regular ones."""
     for grid in grids:
-        if grid.latest and not get_current_failure(grid) and (reason := get_stale_reason(grid, grid.latest.case, now)):
+        if failure := get_current_failure(grid):
+            if failure.violations:
+                yield f"the newest forecast of grid {grid.name}, {failure.case_id}, is infeasible"
+        elif grid.latest and (reason := get_stale_reason(grid, grid.latest.case, now)):
             yield f"the latest result of grid {grid.name} is stale: {reason}"
 
 

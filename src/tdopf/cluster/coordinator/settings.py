@@ -5,6 +5,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from tdopf.cluster.storage.settings import DEFAULT_GRACE_SECONDS
+
 
 class StandbyMode(StrEnum):
     """How a standby reaches the present iterate. In both modes, warm starts are replicated between solves."""
@@ -22,4 +24,4 @@ class CoordinatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     use_relays: bool = True
     demotion_seconds: Annotated[float, Meta(ge=0)] = 900.0
     garbage_collection_interval_seconds: Annotated[float, Meta(gt=0)] = 6 * 3600.0
-    garbage_grace_seconds: Annotated[float, Meta(gt=0)] = 3600.0  # Must exceed the longest `grid add` and solve.
+    garbage_grace_seconds: Annotated[float, Meta(gt=0)] = DEFAULT_GRACE_SECONDS
