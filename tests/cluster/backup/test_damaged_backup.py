@@ -1,6 +1,7 @@
 """What a damaged file of a backup, or a grid that etcd has lost, costs."""
 
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -9,9 +10,11 @@ from tdopf.cluster.backup.create import create_backup
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.archive import read_root
 from tdopf.cluster.catalog.errors import ConflictError, MetadataBehindError
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
+from tdopf.model.errors import InputError
 from testbed.service import run_tdopf
 from tests.cluster.catalog.test_catalog import GridDriver, list_all_cases, use_small_archive_pages
 
@@ -143,3 +146,30 @@ async def test_backup_of_a_later_release_is_refused(grid, tmp_path, monkeypatch)
     with pytest.raises(ConflictError, match=f"directory format version {DIRECTORY_FORMAT_VERSION}"):
         await back_up(grid, tmp_path)
     assert BackupDirectory(tmp_path).list_snapshot_numbers() == []
+
+
+async def test_lost_archive_page_costs_only_its_own_cases(grid, tmp_path):
+    grid.cases += [await grid.publish_case(await grid.submit_case(minute)) for minute in range(3, 12)]
+    with use_small_archive_pages():
+        await collect_garbage(grid.context, 3600.0)
+    await back_up(grid, tmp_path)
+    archive = grid.catalog.store.archive
+    lost_page, _, *_ = (await archive.fetch_index((await read_root(grid.etcd, grid.name)).index)).pages
+    lost_cases = (await archive.fetch_page(lost_page.blob)).values()
+    for path in BackupDirectory(tmp_path).get_blob_paths(lost_page.blob):
+        path.unlink()
+    assert len((await delete_and_restore(grid, tmp_path)).damaged_files) == 1
+
+    assert lost_page not in (await archive.fetch_index((await read_root(grid.etcd, grid.name)).index)).pages
+    assert await list_all_cases(grid, studies=False) == [case for case in grid.cases[::-1] if case not in lost_cases]
+
+
+async def test_backup_of_a_rebuilt_cluster_hides_neither_grids_nor_revocations(grid, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("tdopf.cluster.backup.create.read_revocations", AsyncMock(return_value={"digest": 0.0}))
+        await back_up(grid, tmp_path)
+    await grid.catalog.store.delete_grid(grid.name)
+    await back_up(grid, tmp_path)
+    assert BackupDirectory(tmp_path).read_snapshot(2)[1].token_revocations == {"digest": 0.0}
+    with pytest.raises(InputError, match=r"snapshot 2, has no grid.*--snapshot 1"):
+        await restore_backup(grid.context, BackupDirectory(tmp_path), None, lambda *_: None)

@@ -1,4 +1,5 @@
 import json
+import shlex
 import socket
 import ssl
 import subprocess
@@ -13,9 +14,11 @@ import pytest
 from click.testing import CliRunner
 
 from tdopf.cli.main import command
+from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.cluster.supervisor.ports import choose_loopback_hostname
-from testbed.cluster import RunningCluster, has_exited, wait_until
+from testbed.cluster import RunningCluster, has_exited, start_cluster, wait_until
 from testbed.deployment import RunningDeployment
+from testbed.service import run_tdopf
 
 
 @pytest.fixture
@@ -109,3 +112,12 @@ def test_initialized_hosts_serve_https_and_receive_an_edited_configuration(run_c
                 assert url.startswith("https://") and url.endswith(":9098")
                 assert client.get(f"{url}/v1/grids", headers={"Authorization": f"Bearer {status['token']}"}).is_success
     assert supervisor.returncode == 0
+
+
+def test_cluster_without_etcd_logs_names_the_command_that_resumes_it(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        cluster.destroy()
+        with pytest.raises(ClusterError, match="tdopf cluster resume --accept-data-loss") as error:
+            cluster.start(timeout=60)
+        run_tdopf(*shlex.split(str(error.value).splitlines()[-1])[1:])
+        assert cluster.start().ready

@@ -17,7 +17,7 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.report import BackupReport, ReportProgress, create_report
 from tdopf.cluster.backup.snapshot import Snapshot, list_blobs
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.archive import ArchiveRoot
+from tdopf.cluster.catalog.archive import ArchiveRoot, decode_index, encode_blob
 from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
@@ -27,6 +27,7 @@ from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.upgrade import confirm_upgrade
+from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import cancel_tasks, map_concurrently
@@ -84,7 +85,9 @@ async def restore_backup(
 
     Every blob is verified against its digest. One without an intact file is omitted, and named in the report.
     """
-    number, snapshot = directory.read_snapshot(number)
+    is_default, (number, snapshot) = number is None, directory.read_snapshot(number)
+    if is_default and not snapshot.grids:
+        _refuse_empty_snapshot(directory, number)
     snapshot, damaged = _select_grids(snapshot, number, grid_names), set[BlobRef]()
 
     async def read_blob(ref: BlobRef) -> bytes:
@@ -116,10 +119,11 @@ async def restore_backup(
         refs = await list_blobs(snapshot.grids, read_blob)
         mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
-        await context.blobs.wait_for_mirrors()
         grids = tuple(
             _adapt_grid(grid, unused, damaged) for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )
+        grids = tuple([await _drop_lost_archive_blobs(context.blobs, grid, damaged) for grid in grids])
+        await context.blobs.wait_for_mirrors()
         await _write_grids(restoration, grids)
     finally:
         await cancel_tasks([renewal])
@@ -129,6 +133,15 @@ async def restore_backup(
     report = create_report(number, restored, refs - restored.lost_blobs, sum(ref.size for ref in refs - damaged))
     damaged_files = sorted(str(directory.get_blob_paths(ref)[0]) for ref in damaged - restored.lost_blobs)
     return replace(report, damaged_files=tuple(damaged_files), revoked_token_scopes=revoked_scopes)
+
+
+def _refuse_empty_snapshot(directory: BackupDirectory, number: int) -> None:
+    """A scheduled backup may have run on the new cluster before its restoration."""
+    for earlier_number in reversed(directory.list_snapshot_numbers()[:-1]):
+        if directory.read_snapshot(earlier_number)[1].grids:
+            raise InputError(
+                f"the newest, snapshot {number}, has no grid; --snapshot {earlier_number} selects the last one with any"
+            )
 
 
 def _list_revocations(directory: BackupDirectory, number: int, snapshot: Snapshot) -> dict[str, float]:
@@ -167,14 +180,26 @@ async def _write_grids(restoration: _Restoration, grids: Sequence[GridSnapshot])
 
 def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef]) -> GridSnapshot:
     """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
-    record, values = grid.record, dict(grid.values)
+    record = grid.record
     times = (record.newest_accepted_time, record.latest.case.sequence_time if record.latest else None)
     record = replace(record, incarnation=unused.id.incarnation, restored_until=max(filter(None, times), default=None))
     if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
         record = replace(record, latest=None, lost_until=record.latest.case.sequence_time)
     elif record.latest:  # A solve ID labels warm starts on the workers of the grid that was backed up.
         record = replace(record, latest=replace(record.latest, solve_id=COLD_START))
-    root_key = keys.ARCHIVES + record.name
-    if root_key in values and json.decode(values[root_key], type=ArchiveRoot).index in lost_blobs:
+    return replace(grid, record=record)
+
+
+async def _drop_lost_archive_blobs(blobs: BlobClient, grid: GridSnapshot, lost_blobs: set[BlobRef]) -> GridSnapshot:
+    """A reference to a lost page would fail every list, and every new study, whose key is in that page's range."""
+    root_key, values = keys.ARCHIVES + grid.record.name, dict(grid.values)
+    root = json.decode(values.get(root_key, "{}"), type=ArchiveRoot)
+    if root.index in lost_blobs:
         del values[root_key]
-    return GridSnapshot(record, values)
+    elif root.index and lost_blobs:
+        index = decode_index(await blobs.get(root.index))
+        pages = tuple(page for page in index.pages if page.blob not in lost_blobs)
+        if pages != index.pages:
+            root = replace(root, index=await blobs.put(encode_blob(replace(index, pages=pages))))
+            values[root_key] = create_record_put(root_key, root).value.decode()
+    return replace(grid, values=values)

@@ -21,7 +21,15 @@ from tdopf.cluster.supervisor import ports
 from tdopf.cluster.supervisor.config_changes import rebase_edit
 from tdopf.cluster.supervisor.config_exchange import check_transition
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid, spawn_supervisor, stop_supervisor
-from tdopf.cluster.supervisor.status import READY_TIMEOUT_SECONDS, ClusterStatus, get_cluster_status, wait_until_ready
+from tdopf.cluster.supervisor.messages import ClusterError
+from tdopf.cluster.supervisor.status import (
+    READY_TIMEOUT_SECONDS,
+    ClusterStatus,
+    get_cluster_status,
+    wait_for_resume_command,
+    wait_until_ready,
+)
+from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.cpu import count_cores
 from tdopf.filesystem.durability import create_directory
 from tdopf.model.errors import InputError
@@ -95,8 +103,10 @@ def start_local_cluster(
                 stop_supervisor(directory)
                 on_failure.callback(stop_supervisor, directory)
                 _launch_cluster(directory, config, port, stop_with_caller)
-        run_with_context(path, lambda context: wait_until_ready(context, context.config.nodes, timeout))
+        resume_command = run_with_context(path, lambda context: _wait_until_ready_or_blocked(context, timeout))
         on_failure.pop_all()
+    if resume_command:
+        raise ClusterError(f"the supervisor runs, but etcd may have lost data, and waits for:\n  {resume_command}")
     return read_cluster_status(path)
 
 
@@ -109,6 +119,17 @@ def stop_cluster(path: Path) -> bool:
     directory = ClusterDirectory(path)
     directory.read_host_name()
     return stop_supervisor(directory)
+
+
+async def _wait_until_ready_or_blocked(context: ClusterContext, timeout: float) -> str | None:
+    """Return None once every node serves, or the command for which etcd waits."""
+    ready = asyncio.create_task(wait_until_ready(context, context.config.nodes, timeout))
+    blocked = asyncio.create_task(wait_for_resume_command(context))
+    try:
+        await asyncio.wait([ready, blocked], return_when=asyncio.FIRST_COMPLETED)
+        return ready.result() if ready.done() else blocked.result()
+    finally:
+        await cancel_tasks([ready, blocked])
 
 
 def _read_local_config(directory: ClusterDirectory) -> ClusterConfig | None:

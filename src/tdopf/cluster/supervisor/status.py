@@ -11,7 +11,7 @@ import msgspec
 from tdopf.cluster.catalog.tokens import read_current_tokens
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.schema import NodeConfig, Role
-from tdopf.cluster.etcd.recovery import survey_members
+from tdopf.cluster.etcd.recovery import Survey, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import read_log_tail
@@ -26,6 +26,8 @@ READY_TIMEOUT_SECONDS = 900.0
 
 _POLL_SECONDS = 0.1
 _MAX_START_FAILURES = 3
+_RESUME_POLL_SECONDS = 1.0
+_RESUME_POLL_COUNT = 3  # The probes of one survey are not simultaneous, so a single one may mislead.
 # A storage node serves while it copies its peers' blobs, which can take days, or never end on a full disk.
 _MAX_COPY_WAIT_SECONDS = 15.0
 
@@ -127,8 +129,23 @@ def _has_started(status: NodeStatus | None, accepts_copying: bool) -> bool:
     return status is not None and (status.is_ready or (accepts_copying and status.details.get("is_copying", False)))
 
 
+async def wait_for_resume_command(context: ClusterContext) -> str:
+    """Return the command that resumes etcd, once every member's supervisor answers and etcd still waits for it."""
+    blocked_count = 0
+    while True:
+        await asyncio.sleep(_RESUME_POLL_SECONDS)
+        survey = await survey_members(context.config, context.rpc)
+        command = None if survey.errors else _format_resume_command(context, survey)
+        blocked_count = blocked_count + 1 if command else 0
+        if command and blocked_count >= _RESUME_POLL_COUNT:
+            return command
+
+
 async def _find_resume_command(context: ClusterContext) -> str | None:
-    survey = await survey_members(context.config, context.rpc)
+    return _format_resume_command(context, await survey_members(context.config, context.rpc))
+
+
+def _format_resume_command(context: ClusterContext, survey: Survey) -> str | None:
     try:
         if survey.needs_recovery(is_election_overdue=False):
             survey.check_feasibility()
