@@ -138,8 +138,13 @@ class Result:
         return self._gateways.get_bytes(self._format_path("matpower")).decode()
 
     def export_opendss(self, feeder: str) -> str:
-        """Return a script that reproduces the result when OpenDSS runs it after the feeder's own model."""
-        return self._gateways.get_bytes(self._format_path("feeders", feeder, "opendss")).decode()
+        """Return a script that reproduces the result when OpenDSS runs it after the feeder's own model.
+
+        Write it with ``errors="surrogateescape"``, so that the names of a Windows-1252 model keep their bytes.
+        """
+        return self._gateways.get_bytes(self._format_path("feeders", feeder, "opendss")).decode(
+            errors="surrogateescape"
+        )
 
     def export_opendss_scripts(self, feeders: Sequence[str]) -> Iterator[str]:
         """Yield ``export_opendss`` of each feeder, in order. All gateways share the work."""
@@ -147,7 +152,8 @@ class Result:
         paths = [self._format_path("feeders", feeder, "opendss") for feeder in feeders]
         executor = ThreadPoolExecutor(min(_CONCURRENT_EXPORTS_PER_GATEWAY * len(pools), _MAX_CONCURRENT_EXPORTS))
         try:
-            yield from map(bytes.decode, executor.map(GatewayPool.get_bytes, cycle(pools), paths))
+            for data in executor.map(GatewayPool.get_bytes, cycle(pools), paths):
+                yield data.decode(errors="surrogateescape")
         finally:
             executor.shutdown(cancel_futures=True)
 

@@ -14,6 +14,11 @@ def decode_text(data: bytes) -> str:
     return data.decode("utf-8-sig", errors=_WINDOWS_1252_HANDLER)
 
 
+def fold_engine_case(name: str) -> str:
+    """Convert to lower case as the OpenDSS engine does: letter by letter, without a final sigma or a dot above i."""
+    return name.lower() if name.isascii() else "".join(letter.lower()[0] for letter in name)
+
+
 def _decode_windows_1252(error: UnicodeError) -> tuple[str, int]:
     assert isinstance(error, UnicodeDecodeError)
     return error.object[error.start : error.end].decode("cp1252", errors="backslashreplace"), error.end

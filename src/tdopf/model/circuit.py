@@ -8,7 +8,7 @@ Ragged data is concatenated: element ``k`` owns entries ``offset[k]:offset[k + 1
 those of the earlier elements in row-major order.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, NameArray
@@ -167,8 +167,17 @@ class SwitchedCapacitor:
 
     element_index: int  # In AdmittanceElements; present even when every step is open.
     closed_step_count: int  # As imported.
-    admittance_by_setting: ComplexArray  # [step count + 1, node, node]
+    admittance_by_setting: ComplexArray  # [step count + 1, node, node]. An isolated bank has only the setting 0.
     dead_time_seconds: float = 0.0  # It is held in any case with a shorter interval.
+
+
+@dataclass(frozen=True, slots=True)
+class SwitchState:
+    """The imported state of a terminal that a fuse, recloser, relay or SwtControl operates."""
+
+    element: str
+    terminal: int  # From 1, as are the phases.
+    open_phases: tuple[int, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,6 +194,11 @@ class Circuit:
     regulators: tuple[Regulator, ...]
     capacitors: tuple[SwitchedCapacitor, ...]
     ends_in_snapshot_mode: bool = True  # False if the model's files leave the engine in another solution mode.
+    # The remaining fields serve only the export of a result.
+    # (element, winding, imported tap) of each AutoTrans under a RegControl. None in a model before version 4.
+    autotrans_taps: tuple[tuple[str, int, float], ...] | None = None
+    switch_states: tuple[SwitchState, ...] = ()  # Only if the model does not end in snapshot mode.
+    spellings: dict[str, bytes] = field(default_factory=dict)  # Of the names that the model does not spell in UTF-8.
 
 
 def compute_base_ratios(circuit: Circuit) -> FloatArray:

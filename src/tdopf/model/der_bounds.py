@@ -43,7 +43,9 @@ def compute_der_bounds(
             compute_offsets(np.array([each.shape[1] for each in points])),
             np.ascontiguousarray(np.hstack(points), float),
         )
-    active = (nominal_kw, stored_kwh, ders.rating_kva, ders.p_cap_kw, rules.cut_in_kw)
+    # A forecast cannot raise a generator above its kW, or above kW x GenMult if that is larger.
+    generator_kw = np.where(ders.kind == _GENERATOR, np.maximum(rules.rated_kw, ders.nominal_kw), np.inf)
+    active = (nominal_kw, stored_kwh, ders.rating_kva, np.minimum(ders.p_cap_kw, generator_kw), rules.cut_in_kw)
     reactive = (ders.q_min_kvar, ders.q_max_kvar, rules.q_start_kw, rules.q_full_kw)
     storage = (rules.idle_kw, ders.reserve_kwh, ders.capacity_kwh, ders.charge_efficiency, ders.discharge_efficiency)
     columns, flags = np.array(active + reactive + storage, float), (ders.kind, rules.curve_index, rules.has_q_while_off)

@@ -52,6 +52,9 @@ class FeederIndex:
     device_range: FloatArray  # [device, 3]: the lowest setting, the highest and the step.
     voltage_limits_pu: tuple[float, float]  # The highest minimum and the lowest maximum of any port.
     voltage_margin_pu: float = 0.0
+    # Per device; None in a model before version 4. The device is fixed in any interval shorter than the second.
+    imported_setting: FloatArray | None = None
+    min_interval_seconds: FloatArray | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +70,8 @@ class GridIndex:
     device_range: FloatArray
     voltage_limits_pu: FloatArray
     voltage_margin_pu: FloatArray
+    imported_setting: FloatArray  # Likewise, with NaN for None.
+    min_interval_seconds: FloatArray
 
     def list_generator_targets(self) -> IntegerArray:
         network = self.header.transmission
@@ -95,13 +100,17 @@ def build_feeder_index(feeder: Feeder) -> FeederIndex:
     circuit, conditions = feeder.circuit, feeder.conditions
     device_counts = (len(circuit.regulators), len(circuit.capacitors))
     device_class = np.repeat((ElementClass.TRANSFORMER, ElementClass.CAPACITOR), device_counts)
+    names = (circuit.loads.name, circuit.ders.name, get_device_names(circuit), np.array([b"limits"]))
     hashes, element_class = _list_targets(
-        (circuit.loads.name, circuit.ders.name, get_device_names(circuit), np.array([b"limits"])),
+        names,
         (ElementClass.LOAD, circuit.ders.kind, device_class, ElementClass.LIMITS),
         _FEEDER_CLASSES,
     )
     if not np.diff(np.sort(hashes)).all():
-        raise InputError(f"feeder {feeder.name}: two element names are equal when letter case is ignored")
+        _, first_index, counts = np.unique(hashes, return_index=True, return_counts=True)
+        name = np.concatenate(names)[first_index[counts > 1].min()].decode()
+        raise InputError(f"feeder {feeder.name}: {name}: two element names are equal when letter case is ignored")
+    dead_times = [0.0] * len(circuit.regulators) + [capacitor.dead_time_seconds for capacitor in circuit.capacitors]
     lower, upper = get_voltage_limits(conditions)
     return FeederIndex(
         name_hashes=hashes,
@@ -111,6 +120,10 @@ def build_feeder_index(feeder: Feeder) -> FeederIndex:
         device_range=get_device_ranges(circuit),
         voltage_limits_pu=(float(lower.max(initial=0.0)), float(upper.min(initial=np.inf))),
         voltage_margin_pu=conditions.voltage_margin_pu,
+        imported_setting=conditions.device_setting,
+        min_interval_seconds=np.where(
+            conditions.device_setting_min < conditions.device_setting_max, dead_times, np.inf
+        ),
     )
 
 
@@ -137,6 +150,12 @@ def build_grid_index(header: GridHeader, feeder_indexes: Sequence[FeederIndex]) 
     counts = [(0, item.load_count, len(item.capacity_kwh), len(item.device_range), 1) for item in feeder_indexes]
     class_target = np.repeat(class_base.astype(np.int32), np.diff(offsets)) + element_class
     element_class[class_target] |= WHOLE_CLASS
+
+    def join_device_arrays(arrays: list[FloatArray | None]) -> FloatArray:
+        pairs = zip(arrays, feeder_indexes, strict=True)
+        parts = (np.full(len(item.device_range), np.nan) if array is None else array for array, item in pairs)
+        return np.concatenate([np.empty(0), *parts])
+
     return GridIndex(
         header=header,
         owners=build_name_table(hash_names(encode_names([*header.feeder_names, "", "*"]))),
@@ -149,6 +168,8 @@ def build_grid_index(header: GridHeader, feeder_indexes: Sequence[FeederIndex]) 
         device_range=np.concatenate([np.empty((0, 3)), *(item.device_range for item in feeder_indexes)]),
         voltage_limits_pu=np.array([item.voltage_limits_pu for item in feeder_indexes], float).reshape(-1, 2),
         voltage_margin_pu=np.array([item.voltage_margin_pu for item in feeder_indexes], float),
+        imported_setting=join_device_arrays([item.imported_setting for item in feeder_indexes]),
+        min_interval_seconds=join_device_arrays([item.min_interval_seconds for item in feeder_indexes]),
     )
 
 

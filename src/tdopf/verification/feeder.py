@@ -129,11 +129,12 @@ def _check_devices(
     findings: Findings, circuit: Circuit, conditions: FeederConditions, devices: Elements, setting: FloatArray
 ) -> None:
     lowest, highest = conditions.device_setting_min, conditions.device_setting_max
-    findings.check_errors(devices, "move_limit", setting - setting.clip(lowest, highest), SETTING_TOLERANCE, "")
-    # A fixed device stays at its present setting, whole or not. The bounds of any other device are whole positions.
+    has_moved = setting != conditions.device_setting  # A device can stay at its present setting, whole or not.
+    excess = np.where(has_moved, setting - setting.clip(lowest, highest), 0.0)
+    findings.check_errors(devices, "move_limit", excess, SETTING_TOLERANCE, "")
     step = np.array([regulator.tap_step for regulator in circuit.regulators] + [1.0] * len(circuit.capacitors))
     first = np.array([regulator.tap_min for regulator in circuit.regulators] + [0.0] * len(circuit.capacitors))
-    error = np.where(lowest < highest, setting - first - np.round((setting - first) / step) * step, 0.0)
+    error = np.where(has_moved & (lowest < highest), setting - first - np.round((setting - first) / step) * step, 0.0)
     findings.check_errors(devices, "whole_position", error, SETTING_TOLERANCE, "")
 
 

@@ -129,11 +129,11 @@ def test_names_ignore_case_in_any_alphabet():
 def test_available_power_and_stored_energy_set_der_bounds():
     forecast = parse_lines(
         "feeder,element,scale,p_mw,q_mvar,stored_kwh",
-        "radial,generator.diesel,,0.9,0,",
+        "radial,generator.diesel,,0.45,0,",
         "*,pvsystem.*,2,,,",
         "radial,storage.battery,,,,785",
     )
-    assert get_radial_ders(forecast, "der_p_max_kw") == [900, 300, 400]
+    assert get_radial_ders(forecast, "der_p_max_kw") == [450, 300, 400]
     assert get_radial_ders(forecast, "der_p_min_kw") == pytest.approx([0, 0, -15 * 12 / 0.9 - 4])  # 4 kW idle.
 
 

@@ -11,6 +11,7 @@ from tdopf.formats.grid import bundle as grid_bundle
 from tdopf.formats.grid.bundle import pack_grid_bundle, unpack_grid_bundle
 from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.grid.directory import stream_feeder_blobs
+from tdopf.formats.opendss.script import ModelLocation, read_script
 from tdopf.model.errors import InputError
 from testbed.grids import SMALL_TRANSMISSION
 
@@ -111,3 +112,16 @@ def test_mutated_archive_is_unpacked_or_refused(tmp_path):
             unpacked_count += 1
         shutil.rmtree(tmp_path / "output")
     assert 0 < unpacked_count < 300
+
+
+def test_directory_without_a_packed_file_still_resolves_relative_paths(grid_directory, tmp_path):
+    feeder_directory = grid_directory.parent / "feeders"
+    (feeder_directory / "results").mkdir()
+    (feeder_directory / "more.dss").write_text("New Load.more bus1=sourcebus kw=1\n")
+    with (feeder_directory / "radial.dss").open("a") as file:
+        file.write("\nSet DataPath=results\nRedirect ..\\more.dss\n")
+    pack_grid_bundle(grid_directory, tmp_path / "bundle", process_count=1)
+    root = tmp_path / "unpacked"
+    definition = read_grid_definition(unpack_grid_bundle(tmp_path / "bundle", root), root=root)
+    script = read_script(ModelLocation(definition.feeders[0].tree, definition.feeders[0].model_path))
+    assert "load.more" in script.list_defined_names()

@@ -11,12 +11,13 @@ import pyarrow as pa
 from tdopf.formats.tables.arrow_arrays import get_string_buffers
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.threads import map_slices
+from tdopf.formats.text import fold_engine_case
 from tdopf.kernel_cache import compile_cached
-from tdopf.model.arrays import IndexArray, IntegerArray
+from tdopf.model.arrays import IndexArray, IntegerArray, encode_names
 from tdopf.model.element_index import GridIndex
 from tdopf.model.grid import GridHeader
 from tdopf.model.identifiers import IDENTIFIER_FORMS, list_branch_aliases, list_generator_aliases, normalize_name
-from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_strings
+from tdopf.model.name_hashing import NOT_FOUND, HashArray, build_name_table, hash_names, hash_strings
 
 _BATCH_ROW_COUNT = 1 << 18
 _QUOTED_LENGTH = 100
@@ -69,9 +70,9 @@ def _hash_cells(cells: pa.Array, convert_hashes: Callable[[HashArray], np.ndarra
     return entries.take((indices.fill_null(len(cells.dictionary)) if indices.null_count else indices).to_numpy())
 
 
-def _normalize_names(cells: pa.Array, resolve_alias: Callable[[str], str] = str) -> pa.Array:
+def _normalize_names(cells: pa.Array, fold_name: Callable[[str], str] = normalize_name) -> pa.Array:
     encoded = cells.cast(pa.string()).dictionary_encode()
-    folded = pa.array([resolve_alias(normalize_name(name)) for name in encoded.dictionary.to_pylist()], pa.string())
+    folded = pa.array([fold_name(name) for name in encoded.dictionary.to_pylist()], pa.string())
     return folded.take(encoded.indices)
 
 
@@ -99,13 +100,22 @@ def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
     names = table.select(["feeder", "element"])
     wildcard_owner = len(index.header.feeder_names) + 1
     resolve_alias = _create_alias_resolver(index.header)
+    feeder_hashes = index.targets.hashes[: index.transmission_start]
+
+    @cache
+    def fold_element_name(name: str) -> str:
+        """Prefer the engine's lower case where it differs and names an element."""
+        normal_name, engine_name = normalize_name(name), normalize_name(fold_engine_case(name))
+        is_engine_name = engine_name != normal_name and hash_names(encode_names([engine_name]))[0] in feeder_hashes
+        return engine_name if is_engine_name else resolve_alias(normal_name)
+
     owner, target = np.empty((2, len(table)), np.int32)
 
     def resolve_batch(batch: pa.RecordBatch, start: int) -> HashArray:
         owners, targets, hashes = _find_targets(index, *batch.columns)
         if len(missed := np.flatnonzero(targets == NOT_FOUND)):  # The kernel folds only ASCII case and spaces.
             feeders, elements = batch.take(missed).columns
-            folded = _normalize_names(feeders), _normalize_names(elements, resolve_alias)
+            folded = _normalize_names(feeders), _normalize_names(elements, fold_element_name)
             owners[missed], targets[missed], hashes[missed] = _find_targets(index, *folded)
         owner[start : start + len(batch)], target[start : start + len(batch)] = owners, targets
         return hashes[owners == wildcard_owner]
@@ -124,7 +134,7 @@ def resolve_rows(table: pa.Table, index: GridIndex) -> ResolvedRows:
     if len(wildcard_hashes):
         rows, wildcards = np.flatnonzero(owner == wildcard_owner), build_name_table(wildcard_hashes)
         first_row[rows] = rows[wildcards.find_entries(wildcard_hashes)]
-        entries = wildcards.find_entries(index.targets.hashes[: index.transmission_start])
+        entries = wildcards.find_entries(feeder_hashes)
         matched = np.flatnonzero(entries != NOT_FOUND)
         wildcard_row[matched] = rows[entries[matched]]
         target[wildcard_row[matched]] = matched

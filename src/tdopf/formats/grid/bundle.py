@@ -29,6 +29,7 @@ MAX_MEMBER_COUNT = 1_000_000
 MAX_PATH_DEPTH = 64
 
 _MANIFEST_NAME = ".tdopf-bundle"
+_DIRECTORY_MARKER_NAME = ".tdopf-directory"  # Keeps a directory from which a model resolves relative paths.
 _BUFFER_BYTES = 1 << 16
 _MAX_HEADER_BYTES = 2 * _BUFFER_BYTES
 _FRAME_BYTES = 4 << 20
@@ -85,7 +86,10 @@ def pack_grid_bundle(
 
         def add_files(paths: frozenset[str]) -> None:
             for path in sorted(paths - packed_paths):
-                _add_member(archive, path.lstrip("/"), tree.read_bytes(path))
+                if path.endswith("/"):
+                    _add_member(archive, path.lstrip("/") + _DIRECTORY_MARKER_NAME, b"")
+                else:
+                    _add_member(archive, path.lstrip("/"), tree.read_bytes(path))
                 packed_paths.add(path)
 
         _add_member(archive, _MANIFEST_NAME, definition.configuration_path.encode())

@@ -8,16 +8,18 @@ import numpy as np
 from tdopf.formats.opendss import topology
 from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
-from tdopf.formats.opendss.devices import read_devices, select_controlled
+from tdopf.formats.opendss.devices import read_autotrans_taps, read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
 from tdopf.formats.opendss.floating_neutrals import check_ports
 from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
-from tdopf.formats.opendss.injections import LoadData, read_loads, split_energised
+from tdopf.formats.opendss.injections import LoadData, list_grounding_ports, read_loads, split_energised
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
 from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_problem, solve_no_load, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
+from tdopf.formats.opendss.star_points import eliminate_star_points, find_star_points
+from tdopf.formats.opendss.switches import read_switch_states
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
 from tdopf.formats.opendss.voltage_limits import PhaseGeometry
@@ -79,6 +81,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     injections = [engine.get_batch(class_name) for class_name in ("load", *DER_KINDS)]
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
+    autotrans_taps = read_autotrans_taps(engine)
+    switch_states = () if script.ends_in_snapshot_mode else read_switch_states(engine)
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives(
         engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names
@@ -86,6 +90,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
 
     node_data = _read_nodes(engine, primitives, source, injections)
     node_map = node_data.node_map
+    primitives = eliminate_star_points(primitives, node_map)
     energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
     warnings = tuple(list_warnings(engine, status, energised, dropped))
     load_data = read_loads(energised[0], node_map, engine.get_load_multiplier(), status.open_names)
@@ -107,8 +112,11 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     elements = build_elements(primitives, node_map, ~is_line)
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
     is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)
-    limits, devices = node_data.geometry.select_limits(ports, is_open_phase), read_devices(engine, node_map, elements)
-    circuit = Circuit(*parts, limits, *devices, script.ends_in_snapshot_mode)
+    limits = node_data.geometry.select_limits(ports, is_open_phase)
+    devices = read_devices(engine, node_map, elements, status.isolated_capacitor_names)
+    circuit = Circuit(
+        *parts, limits, *devices, script.ends_in_snapshot_mode, autotrans_taps, switch_states, script.spellings
+    )
     conditions = _create_conditions(circuit, load_data)
 
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
@@ -141,6 +149,7 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     base_kv = np.array(list(bus_bases.values()))[bus_index]
     source_node = source.get_nodes()[0]
     is_energised = topology.find_energised_nodes(len(names), primitives, source, injections)
+    is_energised[find_star_points(select_controlled(engine, "capacitor"), primitives, [source, *injections])] = False
     section = topology.label_sections(primitives, bus_index)
     no_load_kv = solve_no_load(engine) / (1000 * source.get_floats("pu")[0])
     needs_base = find_nodes_without_base(base_kv, bus_index, no_load_kv) & is_energised
@@ -154,14 +163,19 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     no_load_pu = no_load_kv[is_energised] / nodes.base_kv
     engine_node = np.append(np.flatnonzero(is_energised), GROUND)
 
+    node_map = NodeMap(nodes, index)
+    grounding_ports = list_grounding_ports(injections[0], node_map, no_load_pu)
+
     def compute_mode(fixed_ports: IndexArray) -> FloatArray:
-        ports = np.vstack([list_ground_ports(source.get_nodes()), engine_node[fixed_ports]])
+        ports = np.vstack(
+            [list_ground_ports(source.get_nodes()), engine_node[grounding_ports], engine_node[fixed_ports]]
+        )
         return compute_floating_mode(primitives, len(names), ports)[engine_node]
 
     mode_kv = compute_mode(np.empty((0, 2), np.int32))
     coil_voltage_pu = topology.compute_coil_voltages(primitives, section)[:, is_energised] / nodes.base_kv
     geometry = PhaseGeometry(nodes.bus_index, section[is_energised], no_load_pu, mode_kv, coil_voltage_pu)
-    return _NodeData(NodeMap(nodes, index), no_load_pu, geometry, mode_kv, compute_mode)
+    return _NodeData(node_map, no_load_pu, geometry, mode_kv, compute_mode)
 
 
 def _list_unconnected_nodes(floating_mode_kv: FloatArray, circuit: Circuit) -> list[int]:

@@ -111,12 +111,13 @@ def _read_storage(batch: Batch) -> _Fields:
     read = batch.get_floats
     rated_kw, capacity_kwh = read("kwrated"), read("kwhrated")
     has_q = ~find_q_thresholds(batch)  # The range of P includes zero, where such a unit has no Q.
+    share = read("%kwrated") / 100  # The engine takes 0 as no limit.
     return {
         "rating_kva": read("kva"),
         "q_min_kvar": 0.0 - np.where(has_q, read("kvarmaxabs"), 0.0),
         "q_max_kvar": np.where(has_q, read("kvarmax"), 0.0),
         "nominal_kw": rated_kw,
-        "p_cap_kw": np.minimum(rated_kw * np.minimum(read("%kwrated") / 100, 1), read("kva")),
+        "p_cap_kw": np.minimum(rated_kw * np.where(share > 0, np.minimum(share, 1), 1), read("kva")),
         "capacity_kwh": capacity_kwh,
         "stored_kwh": read("kwhstored"),
         "reserve_kwh": capacity_kwh * read("%reserve") / 100,

@@ -1,21 +1,26 @@
 """The admittance of each regulated transformer and controlled capacitor as a function of its setting."""
 
+from math import floor
+
 import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap, build_elements
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, Handle, is_terminal_open
 from tdopf.formats.opendss.primitives import read_primitives
 from tdopf.formats.opendss.setpoints import format_capacitor_commands, format_tap_command
+from tdopf.formats.opendss.star_points import eliminate_star_points
 from tdopf.model.arrays import ComplexArray, IndexArray
 from tdopf.model.circuit import AdmittanceElements, Regulator, SwitchedCapacitor
+from tdopf.model.conditions import is_whole_position
 from tdopf.model.errors import InputError
 
 _DEVICE_CLASSES = ("transformer", "capacitor")
 _SAMPLE_TAPS = np.array([0.5, 1.0, 2.0])
+_ROUNDED_TAP_TOLERANCE = 0.1  # In steps; accepts a tap ratio that was rounded to three decimals.
 
 
 def select_controlled(engine: Engine, class_name: str) -> Batch:
-    """Return the transformers under an enabled RegControl, or the capacitors under an enabled CapControl."""
+    """Return the elements of ``class_name`` under an enabled RegControl or CapControl."""
     control_class, reference = (
         ("capcontrol", "capacitor") if class_name == "capacitor" else ("regcontrol", "transformer")
     )
@@ -32,7 +37,7 @@ def _read_admittances(engine: Engine, devices: dict[str, Batch], node_map: NodeM
         for class_name in _DEVICE_CLASSES
     ]
     primitives = read_primitives(engine, [batch for batch in batches if batch], frozenset(batches[1].get_names()))
-    elements = build_elements(primitives, node_map, np.ones(len(devices), np.bool_))
+    elements = build_elements(eliminate_star_points(primitives, node_map), node_map, np.ones(len(devices), np.bool_))
     sizes = np.diff(elements.offset)
     rated_lengths = np.bincount(elements.rated.element_index, minlength=len(sizes)) * sizes
     node_rows = np.split(elements.admittance, np.cumsum(sizes**2)[:-1])
@@ -92,8 +97,27 @@ def _read_dead_times(engine: Engine) -> dict[Handle, float]:
     return dict(sorted(pairs, key=lambda pair: pair[1]))
 
 
+def _align_tap_range(tap: float, tap_min: float, tap_max: float, tap_step: float) -> tuple[float, float]:
+    """Return the extreme positions that whole steps reach from ``tap``, as a RegControl takes them."""
+    below, above = (tap - tap_min) / tap_step, (tap_max - tap) / tap_step
+    is_rounded = abs(below - round(below)) <= _ROUNDED_TAP_TOLERANCE and is_whole_position((1 - tap_min) / tap_step)
+    if is_rounded or is_whole_position(below) or tap_min == tap_max:
+        return tap_min, tap_max
+    return tap - floor(below) * tap_step, tap + floor(above) * tap_step
+
+
+def read_autotrans_taps(engine: Engine) -> tuple[tuple[str, int, float], ...]:
+    """Return ``Circuit.autotrans_taps``."""
+    batch = select_controlled(engine, "autotrans")
+    return tuple(
+        (name, winding, tap)
+        for index, name in enumerate(batch.get_names())
+        for winding, tap in enumerate(batch.select_object(index).get_float_arrays("taps").tolist(), 1)
+    )
+
+
 def read_devices(
-    engine: Engine, node_map: NodeMap, elements: AdmittanceElements
+    engine: Engine, node_map: NodeMap, elements: AdmittanceElements, isolated_names: tuple[str, ...]
 ) -> tuple[tuple[Regulator, ...], tuple[SwitchedCapacitor, ...]]:
     """Return the energised devices. This changes their settings in ``engine``."""
     element_index = {name.decode(): index for index, name in enumerate(elements.name.tolist())}
@@ -118,6 +142,7 @@ def read_devices(
             if not np.allclose(samples[int(setting)], admittance, rtol=1e-9, atol=1e-7):
                 raise InputError(f"{name}: a controlled capacitor's steps must close in order and on all phases")
             samples[int(setting)] = admittance
+            samples = samples[:1] if name in isolated_names else samples
             capacitors.append(SwitchedCapacitor(element_index[name], int(setting), samples, dead_times[handle]))
             continue
         engine.run_command(format_tap_command(name, setting))  # This also selects winding 2 for the tap range.
@@ -126,6 +151,7 @@ def read_devices(
         if not (0 < tap_min <= tap_max and tap_count > 0):
             raise InputError(f"{name}: invalid tap range mintap={tap_min}, maxtap={tap_max}, numtaps={tap_count}")
         tap_step = (tap_max - tap_min) / tap_count or 1.0
+        tap_min, tap_max = _align_tap_range(setting, tap_min, tap_max, tap_step)
         terms = np.tensordot(np.linalg.inv(np.vander(1 / _SAMPLE_TAPS, increasing=True)), samples, 1)
         windings = {int(winding) for handle, winding in tap_windings if handle == device.handles[0]}
         if 2 not in windings:

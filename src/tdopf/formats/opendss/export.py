@@ -16,8 +16,10 @@ from tdopf.formats.opendss.setpoints import (
     format_power_command,
     format_tap_command,
 )
+from tdopf.formats.opendss.spellings import restore_spellings
 from tdopf.formats.opendss.syntax import quote_text
 from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
+from tdopf.formats.text import decode_text
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, DerKind, Ders, Nodes
 from tdopf.model.conditions import get_device_names, get_device_settings
@@ -38,7 +40,14 @@ def format_setpoint_script(
     """Return the commands that take the feeder's compiled model to ``solution``.
 
     ``conditions`` includes the forecast, and ``bus_voltage_pu`` is the voltage of the transmission bus.
+    Encode the script with ``errors="surrogateescape"``, so that the names of a Windows-1252 model keep their bytes.
     """
+    return restore_spellings(_format_script(feeder, conditions, solution, bus_voltage_pu), feeder.circuit.spellings)
+
+
+def _format_script(
+    feeder: Feeder, conditions: FeederConditions, solution: FeederSolution, bus_voltage_pu: float
+) -> str:
     circuit = feeder.circuit
     if not conditions.in_service:
         names = [name.decode() for name in (*circuit.loads.name.tolist(), *circuit.ders.name.tolist())]
@@ -54,7 +63,7 @@ def format_setpoint_script(
     lines = [
         f"! Setpoints of feeder {feeder.name}. Run this script after the feeder's model.",
         *_format_imported_state(circuit),
-        "set controlmode=off loadmult=1 genmult=1",
+        "set controlmode=off loadmult=1 genmult=1 year=0",
         f"batchedit vsource..* pu={float(bus_voltage_pu * feeder.source_ratio)!r}",
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution.device_setting),
@@ -77,16 +86,22 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
     """
     if not circuit.ends_in_snapshot_mode:
         yield "set mode=snapshot"  # Not for every model, because it also resets switches and protection.
-    if any(item.other_taps is None and item.tap_min == item.tap_max for item in circuit.regulators):
+    lacks_taps = circuit.autotrans_taps is None and np.strings.startswith(circuit.elements.name, b"autotrans.").any()
+    if lacks_taps or any(item.other_taps is None and item.tap_min == item.tap_max for item in circuit.regulators):
         yield SOLVE_AS_WRITTEN  # Only the controls reproduce a tap that the stored model lacks.
     yield from (f"batchedit {class_name}..* enabled=no" for class_name in _REPLACED_CONTROLS)
     yield SOLVE_AS_WRITTEN
     for regulator in circuit.regulators:
         name = circuit.elements.name[regulator.element_index].decode()
         yield from (format_tap_command(name, tap, winding) for winding, tap in regulator.other_taps or ())
-    if circuit.regulators or circuit.capacitors:
+    yield from (format_tap_command(name, tap, winding) for name, winding, tap in circuit.autotrans_taps or ())
+    if circuit.regulators or circuit.capacitors or circuit.autotrans_taps:
         yield from _format_devices(circuit, get_device_settings(circuit))
         yield SOLVE_AS_WRITTEN
+    for switch in circuit.switch_states:
+        terminal = f"{quote_text(switch.element)} {switch.terminal}"
+        yield f"close {terminal}"
+        yield from (f"open {terminal} {phase}" for phase in switch.open_phases)
 
 
 def _format_devices(circuit: Circuit, device_setting: FloatArray) -> Iterator[str]:
@@ -133,8 +148,11 @@ def _format_ders(circuit: Circuit, conditions: FeederConditions, solution: Feede
     # A unit changes its state at a bound, so the solver's tolerance must not carry the setpoint past it.
     p_kw = np.clip(solution.der_p_kw, conditions.der_p_min_kw, conditions.der_p_max_kw).tolist()
     is_replaced = ~ders.rules.accepts_setpoints
+    bounds = (conditions.der_p_min_kw, conditions.der_p_max_kw, conditions.der_q_min_kvar, conditions.der_q_max_kvar)
+    # An empty storage unit that is out of service would otherwise draw its idling loss.
+    is_disabled = is_replaced | ((ders.kind == DerKind.STORAGE) & ~np.any(bounds, axis=0))
     for index, (name, kw, kvar) in enumerate(zip(names, p_kw, solution.der_q_kvar.tolist(), strict=True)):
-        if is_replaced[index]:
+        if is_disabled[index]:
             yield f"edit {quote_text(name)} enabled=no"
         else:
             yield f"edit {quote_text(name)} {_format_active_power(ders, conditions, index, kw)} kvar={kvar!r}"
@@ -150,10 +168,12 @@ def _format_active_power(ders: Ders, conditions: FeederConditions, index: int, k
     """Return the properties that give a DER its forecast and ask it for ``kw``."""
     kind = int(ders.kind[index])
     if kind == DerKind.GENERATOR:
-        return f"kw={kw!r}"
+        has_fuel = ders.stored_kwh[index] > 0  # A time series in the model may have used it up.
+        return f"{'refuel=yes ' if has_fuel else ''}kw={kw!r}"
     if kind == DerKind.STORAGE:
         power = f"kw={kw!r}" if kw else "%discharge=0 state=discharging"  # With kw=0 it would draw its idling loss.
-        return f"kwhstored={float(conditions.der_stored_kwh[index])!r} {power}"
+        reserve = 100 * float(ders.reserve_kwh[index] / (ders.capacity_kwh[index] or 1))  # A controller may change it.
+        return f"%reserve={reserve!r} kwhstored={float(conditions.der_stored_kwh[index])!r} {power}"
     rated_kw = float(ders.rules.rated_kw[index])
     full_sun_kw = rated_kw * float(ders.rules.temperature_factor[index])
     irradiance = float(conditions.der_nominal_kw[index]) / full_sun_kw * _ROUND_UP
@@ -197,7 +217,9 @@ def write_opendss_scripts(model_path: Path | str, setpoint_script: str, output_d
     output_directory.mkdir(parents=True, exist_ok=True)
     script.write_data_files(output_directory)
     (output_directory / "model.dss").write_text("\n".join(script.commands) + "\n", encoding="utf-8")
-    (output_directory / "setpoints.dss").write_text(setpoint_script, encoding="utf-8")
+    (output_directory / "setpoints.dss").write_text(
+        decode_text(setpoint_script.encode(errors="surrogateescape")), encoding="utf-8"
+    )
     master_path = output_directory / "master.dss"
     master_path.write_text("clear\nredirect model.dss\nredirect setpoints.dss\n", encoding="utf-8")
     return master_path

@@ -20,6 +20,9 @@ def list_warnings(
     storage = by_class["storage"]
     names_by_warning = {
         "protective devices are open after the engine's first solution": list(_find_tripped_devices(engine)),
+        "controlled capacitors are disconnected by another device, and stay at setting 0": list(
+            status.isolated_capacitor_names
+        ),
         "loads or DERs have no path to the source and are omitted": [
             name for batch in dropped for name in batch.get_names()
         ],

@@ -58,6 +58,8 @@ def _find_rated_series_elements(batch: Batch, element: IndexArray) -> BoolArray:
     if batch.class_name == "reactor":
         is_rated |= joins_buses & (batch.get_edit_order("kvar") > 0)
     is_grounded = np.bincount(element, batch.get_nodes() == GROUND, len(batch)) > 0
+    if batch.class_name == "reactor":  # A stated rating also applies to ground, as for a neutral reactor.
+        is_grounded &= batch.get_edit_order("normamps") == 0
     return is_rated & ~is_grounded & (batch.get_integers("conn") != DELTA_CONNECTION)
 
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.formats.opendss.ders import DER_KINDS, INVERTER_GENERATOR_MODEL, find_balanced_ders
+from tdopf.formats.opendss.devices import select_controlled
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS
@@ -17,6 +18,7 @@ from tdopf.formats.opendss.setpoints import (
     SOLVE_WITHOUT_CONTROLS,
     format_constant_power,
 )
+from tdopf.formats.opendss.switches import find_isolated_capacitors
 from tdopf.formats.opendss.syntax import quote_text
 from tdopf.model.arrays import ComplexArray, compute_offsets
 from tdopf.model.circuit import GROUND, Circuit, Lines
@@ -45,6 +47,7 @@ class ReferenceStatus(NamedTuple):
     has_converged: bool  # By the engine's own test, which rounding error alone can fail.
     open_names: tuple[str, ...]  # The loads and DERs whose terminal is open.
     closed_generator_names: tuple[str, ...]  # See generator_switches.py.
+    isolated_capacitor_names: tuple[str, ...]
 
 
 def solve_reference(engine: Engine, script: Script, source_scale: float = 1.0) -> ReferenceStatus:
@@ -55,6 +58,9 @@ def solve_reference(engine: Engine, script: Script, source_scale: float = 1.0) -
     closed_names = list_closed_generators(engine, script)
     reset_switch_flags(engine, closed_names)
     has_settled = run_command(engine, SOLVE_AS_WRITTEN)
+    isolated_names = find_isolated_capacitors(engine, script, select_controlled(engine, "capacitor"))
+    for name in isolated_names:  # Its CapControl may have closed the terminal that it shares with the open device.
+        engine.run_command(f"open {quote_text(name)} 1")
     generators = engine.get_batch("generator")
     balanced_names = generators.select_objects(find_balanced_ders(generators)).get_names()
     for class_name in DER_KINDS:
@@ -69,7 +75,7 @@ def solve_reference(engine: Engine, script: Script, source_scale: float = 1.0) -
     if source_scale != 1:
         engine.run_command(f"batchedit vsource..* pu={source_scale * engine.get_batch('vsource').get_floats('pu')[0]}")
     engine.run_command(SOLVE_WITHOUT_CONTROLS)
-    return ReferenceStatus(has_settled, engine.has_converged(), open_names, closed_names)
+    return ReferenceStatus(has_settled, engine.has_converged(), open_names, closed_names, isolated_names)
 
 
 def _zero_open_elements(engine: Engine) -> tuple[str, ...]:

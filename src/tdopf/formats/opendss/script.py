@@ -17,8 +17,9 @@ from tdopf.formats.codec import encode_value
 from tdopf.formats.file_tree import FileTree, MissingFileError
 from tdopf.formats.opendss import allow_list
 from tdopf.formats.opendss.engine import get_schema
+from tdopf.formats.opendss.spellings import add_spellings
 from tdopf.formats.opendss.syntax import Parameter, enclose_value, find_name_index, parse_parameters, quote_text
-from tdopf.formats.text import CONTROL_CHARACTER, decode_text
+from tdopf.formats.text import CONTROL_CHARACTER, decode_text, fold_engine_case
 from tdopf.model.errors import InputError
 
 MAX_REDIRECT_DEPTH = 32
@@ -31,6 +32,7 @@ _NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
 _PARAMETER_NAME = re.compile(r"[\w%-]*")
 _PLAIN_NUMBER = re.compile(r"[\d.eE+-]+")
 _NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
+_SELECTING_COMMANDS = ("?", "close", "disable", "dump", "enable", "open")
 _ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
 _ARRAY_FILE_OPTIONS = ("column", "header")
 _VARIABLE_IN_LIST = re.compile(r"(?<![^ \t,|])@[^ \t,|]*")
@@ -48,12 +50,21 @@ class Script:
     origins: list[tuple[str, int]] = field(default_factory=list)  # The file and line number of each command.
     data_files: dict[str, bytes] = field(default_factory=dict)  # By the generated name that the commands use.
     source_paths: set[str] = field(default_factory=set)  # Every file that was read.
+    directories: set[str] = field(default_factory=set)  # Every existing target of CD or Set DataPath.
     missing_shape_files: dict[str, str] = field(default_factory=dict)  # The problem, by shape name.
     ends_in_snapshot_mode: bool = True  # Of the original files; commands sets no other mode.
+    is_switch_open: dict[str, bool] = field(default_factory=dict)  # The last stated State or Action, by device name.
+    spellings: dict[str, bytes] = field(default_factory=dict)  # See spellings.py.
 
     def compute_digest(self) -> str:
         """Return a digest that ignores comments, file names and the location of the model."""
-        contents = (self.commands, self.data_files, list(self.missing_shape_files), self.ends_in_snapshot_mode)
+        contents = (
+            self.commands,
+            self.data_files,
+            list(self.missing_shape_files),
+            self.ends_in_snapshot_mode,
+            self.spellings,
+        )
         return hashlib.sha256(encode_value(contents)).hexdigest()
 
     def list_defined_names(self) -> list[str]:
@@ -118,6 +129,8 @@ class _ScriptReader:
         self._byte_count = self._reference_count = 0
         self._variables: dict[str, Parameter] = {}
         self._active_class = self._active_name = ""
+        # A later command's target, which becomes active if it exists. The name "*" is the class's last element.
+        self._deferred_target: tuple[str, str] | None = None
 
     def _read_source(self, path: str) -> bytes:
         data = self._tree.read_bytes(path)
@@ -137,6 +150,7 @@ class _ScriptReader:
         data = self._read_source(path)
         if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise InputError(f"{path} is encoded as UTF-16; save it as UTF-8")
+        add_spellings(self.script.spellings, data)
         text = decode_text(data).replace("\0", " ")
         self._directory = str(Path(path).parent)
         self._open_paths.append(path)
@@ -185,8 +199,11 @@ class _ScriptReader:
             return None
         if match := allow_list.PLAIN_DEFINITION.fullmatch(lower_line):
             self._active_class, self._active_name = match["passive_class"] or match["der_class"], match["name"]
+            self._deferred_target = None
             return line[: match.start("comment")].rstrip()
-        is_passive = self._active_name and self._active_class in allow_list.PASSIVE_CLASSES
+        is_passive = (
+            self._active_name and self._active_class in allow_list.PASSIVE_CLASSES and not self._deferred_target
+        )
         if is_passive and (match := allow_list.PLAIN_CONTINUATION.fullmatch(lower_line)):
             target = quote_text(f"{self._active_class}.{self._active_name}")
             return f"edit {target}{line[1 : match.start('comment')].rstrip()}"
@@ -195,10 +212,14 @@ class _ScriptReader:
     def _translate_command(self, command: str, parameters: list[Parameter]) -> str | None:
         if command in ("new", "edit", "batchedit", "select", "redirect", "compile", "cd") and not parameters:
             raise InputError(f"command {command!r} needs a parameter")
+        self._track_active_element(command, parameters[0].value if parameters else "")
         match command:
             case "new" | "edit" | "batchedit":
                 self._select_object(parameters[0].value)
-                return self._translate_edit(command, parameters[1:])
+                text = self._translate_edit(command, parameters[1:])
+                if command == "batchedit":
+                    self._deferred_target = (self._active_class, "*")
+                return text
             case "more" | "m" | "~":
                 return self._translate_edit("edit", parameters)
             case "select":
@@ -221,6 +242,29 @@ class _ScriptReader:
             case _ if command not in allow_list.IGNORED_COMMANDS:
                 raise InputError(f"command {command!r} is not allowed in a feeder model")
         return None
+
+    def _track_active_element(self, command: str, target: str) -> None:
+        """Follow the engine's active element, which a continuation edits, through a command that is no edit."""
+        if command == "?":
+            target = target.rpartition(".")[0]
+            target = target if "." in target or not target else f"{self._active_class}.{target}"
+        class_name, _, name = target.lower().partition(".")
+        if command in ("reconductor", "remove", "save") or (command == "dump" and not name):
+            self._active_name, self._deferred_target = "", None  # They iterate over elements.
+        elif command in _SELECTING_COMMANDS and name and class_name == self._active_class:
+            self._deferred_target = (class_name, name)
+        elif command in _SELECTING_COMMANDS and name not in ("", "*") and class_name in self._schema.properties:
+            self._active_class, self._active_name, self._deferred_target = class_name, "", (class_name, name)
+
+    def _select_deferred_target(self) -> None:
+        if self._deferred_target:
+            (class_name, name), self._deferred_target = self._deferred_target, None
+            targets = dict.fromkeys(["vsource.source", *self.script.list_defined_names()])
+            names = [item.partition(".")[2] for item in targets if item.startswith(f"{class_name}.")]
+            if name == "*":
+                self._active_name = names[-1] if names else ""
+            elif name in names:
+                self._active_name = name
 
     def _substitute_variables(self, parameters: list[Parameter]) -> Iterator[Parameter]:
         """Replace each variable that is a whole value, or an item of an expression or an array."""
@@ -263,6 +307,7 @@ class _ScriptReader:
         # A missing directory is usually the model's location or output directory on its author's machine.
         with suppress(MissingFileError):
             self._directory = self._tree.resolve_reference(self._directory, reference)
+            self.script.directories.add(self._directory)
 
     def _translate_options(self, parameters: list[Parameter]) -> Iterator[str]:
         for option in _expand_names(parameters, self._schema.options, "set"):
@@ -284,12 +329,13 @@ class _ScriptReader:
         class_name, name = target.split(".", 1) if "." in target else (self._active_class, target)
         if class_name.lower() not in self._schema.properties and class_name.lower() != "circuit":
             raise InputError(f"{target}: unknown class {class_name!r}")
-        self._active_class, self._active_name = class_name.lower(), name
+        self._active_class, self._active_name, self._deferred_target = class_name.lower(), name, None
 
     def _translate_edit(self, command: str, parameters: list[Parameter]) -> str:
         """Name the object in every command, so that the engine applies the properties to the class screened here."""
+        self._select_deferred_target()
         if not self._active_name:
-            raise InputError("the command names no element, and none is active")
+            raise InputError("the command names no element, and none is active; use Edit")
         target = f"{self._active_class}.{self._active_name}"
         if self._active_class == "circuit":
             self._select_object("vsource.source")
@@ -307,6 +353,9 @@ class _ScriptReader:
         if name == "action" and self._active_class not in allow_list.SWITCH_CLASSES:
             is_normalize = self._active_class == "loadshape" and value.lower().startswith("n")
             return "action=normalize" if is_normalize and target not in self.script.missing_shape_files else None
+        if name in ("action", "state") and self._active_class in allow_list.SWITCH_CLASSES:
+            states = value.lower().replace(",", " ").split()
+            self.script.is_switch_open[fold_engine_case(target)] = all(item.startswith(("o", "t")) for item in states)
         if name == "action" and self._active_class == "fuse":
             return _format_fuse_action(target, parameter)
         self.needs_shapes |= name == "controlsignal" or (name == "useactual" and value.lower()[0] not in "nf")
@@ -365,5 +414,9 @@ def read_script(location: ModelLocation, reads_shapes: bool = False) -> Script:
 
 
 def list_source_paths(location: ModelLocation) -> frozenset[str]:
-    """Return every file that the import of the model at ``location`` reads."""
-    return frozenset(read_script(location).source_paths)
+    """Return every file that the import of ``location`` reads, and each other directory that it needs, ending in /."""
+    script = read_script(location)
+    needed = (f"{directory.rstrip('/')}/" for directory in script.directories)
+    return frozenset(script.source_paths).union(
+        directory for directory in needed if not any(path.startswith(directory) for path in script.source_paths)
+    )

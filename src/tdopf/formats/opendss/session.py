@@ -1,27 +1,56 @@
 """Compilation and solution of a screened script. Call only in a subprocess of the process pool."""
 
+import re
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from tdopf.formats.opendss.engine import Engine, EngineError
+import numpy as np
+
+from tdopf.formats.opendss.engine import Batch, Engine, EngineError
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.syntax import quote_text
+from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 
 _CONTROL_ITERATIONS_EXCEEDED = 485
+# An ExpControl with PreferQ overwrites the first when it curtails, and a StorageController the second with its default.
+_OVERWRITTEN_LIMITS = (("pvsystem", "%pmpp"), ("storage", "%reserve"))
+_CONTROL_COMMAND = re.compile(r"solve|\w+ \W?storagecontroller\.")
 
 
 def run_command(engine: Engine, command: str) -> bool:
     """Run ``command`` and return whether the controls settled. Oscillating controls still leave valid settings."""
+    stated_limits = list(_read_overwritable_limits(engine)) if _CONTROL_COMMAND.match(command) else []
+    has_settled = True
     try:
         engine.run_command(command)
     except EngineError as error:
         if error.number != _CONTROL_ITERATIONS_EXCEEDED:
             raise
-        return False
-    return True
+        has_settled = False
+    for batch, name, values in stated_limits:
+        _restore_limits(engine, batch, name, values)
+    return has_settled
+
+
+def _read_overwritable_limits(engine: Engine) -> Iterator[tuple[Batch, str, FloatArray]]:
+    for class_name, name in _OVERWRITTEN_LIMITS:
+        if batch := engine.get_batch(class_name):
+            yield batch, name, batch.get_floats(name)
+
+
+def _restore_limits(engine: Engine, batch: Batch, name: str, stated: FloatArray) -> None:
+    """Undo a control's change of the property ``name``, unless a StorageController states that value."""
+    present = batch.get_floats(name)
+    is_changed = present != stated
+    if batch.class_name == "storage":
+        controls = engine.get_batch("storagecontroller")
+        is_changed &= ~np.isin(present, controls.get_floats(name)[controls.get_edit_order(name) > 0])
+    for element, value in zip(batch.select_objects(is_changed).get_names(), stated[is_changed].tolist(), strict=True):
+        engine.run_command(f"edit {quote_text(element)} {name}={value!r}")
 
 
 @contextmanager

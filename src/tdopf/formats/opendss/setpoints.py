@@ -30,7 +30,5 @@ def format_tap_command(name: str, tap: float, winding: int = 2) -> str:
 def format_capacitor_commands(name: str, closed_step_count: int, step_count: int) -> list[str]:
     """Switch the terminal as well as the steps, as a CapControl does."""
     states = " ".join("1" if step < closed_step_count else "0" for step in range(step_count))
-    return [
-        f"{'close' if closed_step_count else 'open'} {quote_text(name)} 1",
-        f"edit {quote_text(name)} states=[{states}]",
-    ]
+    switch_command = f"{'close' if closed_step_count else 'open'} {quote_text(name)} 1"
+    return [switch_command, f"edit {quote_text(name)} states=[{states}]"] if step_count else [switch_command]

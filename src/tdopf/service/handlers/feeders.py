@@ -53,7 +53,10 @@ async def export_opendss(gateway: Gateway, grid: GridName, time: CaseName, feede
         device_setting=np.array([device.setting for device in setpoints.devices]),
     )
     script = await gateway.compute_view(format_setpoint_script, model, conditions, solution, setpoints.vm_pu)
-    return web.Response(text=script)
+    body = script.encode(errors="surrogateescape")
+    return web.Response(
+        body=body, content_type="text/plain", charset="windows-1252" if model.circuit.spellings else "utf-8"
+    )
 
 
 async def _read_setpoints(gateway: Gateway, case: CaseRecord, feeder_name: str) -> FeederSetpoints:

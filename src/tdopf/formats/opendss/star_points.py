@@ -1,0 +1,42 @@
+"""The elimination of the star point of an ungrounded, controlled capacitor.
+
+While the bank is open nothing determines that node's voltage, so the circuit has the equivalent delta instead.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.formats.opendss.branches import NodeMap
+from tdopf.formats.opendss.engine import Batch
+from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS, Primitives
+from tdopf.model.arrays import IndexArray, compute_offsets
+from tdopf.model.circuit import GROUND
+
+
+def find_star_points(capacitors: Batch, primitives: Primitives, others: list[Batch]) -> IndexArray:
+    """Return each node that joins all phases of terminal 2 of one of ``capacitors``, and nothing else.
+
+    ``others`` holds the elements that are not in ``primitives``.
+    """
+    used_nodes = np.concatenate([primitives.node, *(batch.get_nodes() for batch in others)])
+    points = []
+    for capacitor in map(capacitors.select_object, range(len(capacitors))):
+        (phase_count,), nodes = capacitor.get_integers("phases"), capacitor.get_nodes()
+        is_star = phase_count > 1 and nodes[-1] != GROUND and (nodes[-phase_count:] == nodes[-1]).all()
+        if is_star and np.count_nonzero(used_nodes == nodes[-1]) == phase_count:
+            points.append(nodes[-1])
+    return np.array(points, np.int32)
+
+
+def eliminate_star_points(primitives: Primitives, node_map: NodeMap) -> Primitives:
+    """Apply Kron reduction to each element that has both a node in ``node_map`` and a star point, which is not."""
+    is_kept = node_map.index[primitives.node] != GROUND
+    is_star = ~is_kept & (primitives.node != GROUND)
+    siemens, offset = primitives.siemens.copy(), compute_offsets(primitives.conductor_count**2)
+    for element in np.intersect1d(primitives.element[is_star], primitives.element[is_kept]).tolist():
+        star = is_star[primitives.element == element].astype(float)
+        matrix = siemens[offset[element] : offset[element + 1]].reshape(len(star), -1)
+        if abs(pivot := star @ matrix @ star) > OPEN_CONDUCTOR_SIEMENS:
+            matrix -= np.outer(matrix @ star, star @ matrix) / pivot
+    return replace(primitives, siemens=siemens)

@@ -1,0 +1,59 @@
+"""The terminals that fuses, reclosers, relays and switch controls operate."""
+
+from collections.abc import Iterator
+
+from tdopf.formats.opendss.allow_list import SWITCH_CLASSES
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, Handle, is_terminal_open
+from tdopf.formats.opendss.primitives import NETWORK_CLASSES
+from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.syntax import parse_parameters
+from tdopf.model.circuit import SwitchState
+
+
+def _list_switches(engine: Engine) -> Iterator[tuple[Batch, Handle, int]]:
+    """Yield each switching device with its switched element and terminal."""
+    for batch in map(engine.get_batch, sorted(SWITCH_CLASSES)):
+        switches = zip(batch.get_references("switchedobj"), batch.get_integers("switchedterm").tolist(), strict=True)
+        yield from ((batch.select_object(index), *switch) for index, switch in enumerate(switches))
+
+
+def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
+    """Return the state of each switched terminal of a network element."""
+    class_names = {handle: name for name in NETWORK_CLASSES for handle in engine.get_batch(name).handles}
+    states = []
+    for _, handle, terminal in _list_switches(engine):
+        if handle in class_names:
+            element = Batch(class_names[handle], [handle])
+            phases = range(1, element.get_integers("phases")[0] + 1)
+            open_phases = tuple(phase for phase in phases if is_terminal_open(handle, terminal, phase))
+            states.append(SwitchState(element.get_names()[0], terminal, open_phases))
+    return tuple(states)
+
+
+def find_isolated_capacitors(engine: Engine, script: Script, capacitors: Batch) -> tuple[str, ...]:
+    """Return the controlled ``capacitors`` that a device other than their CapControl has disconnected.
+
+    In the engine both operate terminal 1, so its state alone does not tell which of them opened it.
+    """
+    if not capacitors:
+        return ()
+    switch_lines = (parse_parameters(line) for line in script.commands if line.startswith(("open ", "close ")))
+    last_commands = {items[1].value.lower(): items[0].value for items in switch_lines if len(items) > 1}
+    switches, names = list(_list_switches(engine)), []
+    for index, (name, handle) in enumerate(zip(capacitors.get_names(), capacitors.handles, strict=True)):
+        capacitor, is_open = capacitors.select_object(index), is_terminal_open(handle, 1)
+        devices = [device for device, element, _ in switches if element == handle]
+        is_stated_open = last_commands.get(name) != "close" and any(
+            script.is_switch_open.get(device.get_names()[0])
+            and (is_open or "closed" not in device.get_texts("normal")[0])
+            for device in devices
+        )
+        # A CapControl that opens the terminal also opens every step.
+        has_tripped = devices and is_open and name not in last_commands and capacitor.get_integer_arrays("states").any()
+        phases = range(1, capacitor.get_integers("phases")[0] + 1)
+        has_return = capacitor.get_integers("conn")[0] == WYE_CONNECTION
+        is_return_open = has_return and all(is_terminal_open(handle, 2, phase) for phase in phases)
+        is_partly_open = is_open and not all(is_terminal_open(handle, 1, phase) for phase in phases)
+        if is_return_open or ((is_stated_open or has_tripped) and not is_partly_open):
+            names.append(name)
+    return tuple(names)

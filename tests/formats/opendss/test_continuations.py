@@ -1,0 +1,56 @@
+"""A continuation edits the element that is active in the engine."""
+
+import numpy as np
+import pytest
+
+from tdopf.model.errors import InputError
+from tests.support.opendss import import_in_process, write_model
+from tests.support.original_models import TIGHT_SOLVE, solve_original
+
+ELEMENTS = """\
+New Generator.g bus1=a kv=12.47 kw=10 vminpu=0.5
+New Load.b bus1=a kv=12.47 kw=100 enabled=no
+New Load.c bus1=a kv=12.47 kw=200
+New Load.d bus1=a kv=12.47 kw=300
+Edit Load.c kvar=50
+"""
+
+
+@pytest.mark.parametrize("continuation", ["~ kw=1500", "kw=1500", "More kw=(3 500 *)"])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "Enable Load.b",
+        "Disable Load.d",
+        "Enable Generator.g",
+        "Enable Load.*",
+        "Enable Generator.*",
+        "Enable Load.undefined",
+        "? Load.a.kw",
+        "? a.kw",
+        "? Generator.g.kw",
+        "BatchEdit Load.a kvar=7",
+        "BatchEdit Generator..* kvar=7",
+        "Enable Load.b\nEdit Load.d kvar=1",
+        "Enable Load.b\nNew Load.e bus1=a kv=12.47",
+        "Enable Load.b\nSolve",
+    ],
+)
+def test_continuation_agrees_with_the_engine(tmp_path, command, continuation):
+    path = write_model(tmp_path, f"{ELEMENTS}{command}\n{continuation}\n")
+    imported = import_in_process(path)
+    expected = solve_original(path, TIGHT_SOLVE).get_voltage_pu(imported.circuit)
+    np.testing.assert_allclose(imported.voltage_pu, expected, atol=1e-8)
+
+
+@pytest.mark.parametrize("command", ["Close Line.main 1", "Open Line.main 1\nClose Line.main 1"])
+def test_continuation_after_a_switching_command_edits_its_element(tmp_path, command):
+    path = write_model(tmp_path, f"New Line.spur bus1=a bus2=b\n{command}\n~ length=9\n")
+    imported = import_in_process(path)
+    expected = solve_original(path, TIGHT_SOLVE).get_voltage_pu(imported.circuit)
+    np.testing.assert_allclose(imported.voltage_pu, expected, atol=1e-8)
+
+
+def test_continuation_without_a_known_element_is_refused(tmp_path):
+    with pytest.raises(InputError, match="line 10: the command names no element"):
+        import_in_process(write_model(tmp_path, f"{ELEMENTS}Save Circuit\n~ kw=1500\n"))

@@ -1,0 +1,63 @@
+"""The setpoint script reproduces a result when the engine runs it after the model's own files."""
+
+from dataclasses import replace
+
+import pytest
+
+from tdopf.formats.opendss.export import format_setpoint_script
+from tdopf.formats.opendss.replay import replay_setpoints
+from tests.support.original_models import SolvedModel, solve_original
+
+AUTOTRANS = """\
+New AutoTrans.t phases=3 windings=2 xhx=5 buses=[a b] conns=[s w] kvs=[12.47 4.16] kvas=[5000 5000]
+New RegControl.t transformer=t winding=2 vreg=123 band=2 ptratio=20
+New Load.b bus1=b kv=4.16 kw=1500 kvar=400 model=2
+Set VoltageBases=[12.47 4.16]
+CalcVoltageBases
+"""
+STORAGE = "New Storage.s bus1=a kv=12.47 kwrated=2000 kva=2000 kwhrated=4000 %stored=20"
+SCALED_LOADS = "feeder,element,scale\nf,load.*,0.5"
+CASES = {
+    "autotrans": (AUTOTRANS, SCALED_LOADS),
+    "empty_storage_out_of_service": (STORAGE, "feeder,element,in_service\nf,storage.s,false"),
+    "used_fuel": (
+        "New Generator.g bus1=a kv=12.47 kw=500 usefuel=yes fuelkwh=900\nSet Mode=Daily number=24\nSolve",
+        SCALED_LOADS,
+    ),
+    "recloser_opened_after_the_mode": (
+        "New Line.l bus1=sourcebus bus2=a\nNew Recloser.r monitoredobj=line.l phasetrip=900 groundtrip=900\n"
+        "Set Mode=Daily\nOpen Line.l 1",
+        SCALED_LOADS,
+    ),
+    "growth_shape": (
+        "New GrowthShape.g npts=1 year=[1] mult=[1.1]\nNew Load.g bus1=a kv=12.47 kw=0 kvar=0 growth=g\nSet Year=1",
+        "feeder,element,p_mw\nf,load.g,0.9",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_script_reproduces_the_result(tmp_path, name):
+    assert SolvedModel(tmp_path, *CASES[name]).compute_export_error() < 1e-6
+
+
+def test_script_of_a_stored_model_without_autotrans_taps_lets_the_control_act(tmp_path):
+    solved = SolvedModel(tmp_path, *CASES["autotrans"])
+    solved.feeder = replace(solved.feeder, circuit=replace(solved.feeder.circuit, autotrans_taps=None))
+    assert solved.compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-8"])
+def test_script_names_the_elements_and_buses_of_the_model(tmp_path, encoding):
+    commands = (
+        "! école\nNew Line.l bus1=a bus2=École\nNew Load.Bäckerei bus1=École kv=12.47 kw=900\n"
+        'New "Load.Café Süd" bus1=École kv=12.47 kw=300\nNew PVSystem.École bus1=École kv=12.47 kva=1000 pmpp=900\n'
+        "New PVSystem.Über bus1=École.1.2.3 kv=12.47 kva=1000 pmpp=900 %pminkvarmax=10"
+    )
+    solved = SolvedModel(tmp_path, commands, f"{SCALED_LOADS}\nf,pvsystem.*,0.3", encoding=encoding)
+    volts = solve_original(solved.path, solved.write_export()).volts  # The engine's names are not UTF-8.
+    circuit = solved.feeder.circuit
+    assert volts / (1000 * circuit.nodes.base_kv) == pytest.approx(solved.solution.voltage_pu, abs=1e-6)
+    script = format_setpoint_script(solved.feeder, solved.conditions, solved.solution, solved.bus_voltage_pu)
+    replay = replay_setpoints(solved.path, script)
+    assert replay.get_voltage_pu(circuit) == pytest.approx(solved.solution.voltage_pu, abs=1e-6)
