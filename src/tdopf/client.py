@@ -303,7 +303,10 @@ class Client:
     def wait_for_latest(
         self, grid: str, previous: types.LatestSummary | None = None, *, timeout: float = float("inf")
     ) -> types.LatestSummary | None:
-        """Return ``latest`` once its result or staleness differs from ``previous``; None after ``timeout`` seconds."""
+        """Return ``latest`` once its result or staleness differs from ``previous``; None after ``timeout`` seconds.
+
+        An outage is waited out until then.
+        """
         path = format_path("grids", grid, "latest")
         headers = {}
         if previous:
@@ -312,12 +315,16 @@ class Client:
         while True:
             wait = min(max(expiry - time.monotonic(), 0.0), _POLL_SECONDS)
             try:
-                if body := self._gateways.send_request(
-                    "GET", path, httpx.Response.read, headers=headers, wait_seconds=wait
-                ):
-                    return decode_reply(body, types.LatestSummary)
-            except NotFoundError:
-                self.get_grid(grid)  # Raises for an unknown grid; a grid without a result is polled again.
+                try:
+                    if body := self._gateways.send_request(
+                        "GET", path, httpx.Response.read, headers=headers, wait_seconds=wait
+                    ):
+                        return decode_reply(body, types.LatestSummary)
+                except NotFoundError:
+                    self.get_grid(grid)  # Raises for an unknown grid; a grid without a result is polled again.
+            except UnavailableError:
+                if time.monotonic() >= expiry:
+                    raise
             if time.monotonic() >= expiry:
                 return None
 

@@ -24,6 +24,10 @@ class NotFoundError(ServiceError):
     """The grid, case, feeder or result does not exist."""
 
 
+class NoResultError(NotFoundError):
+    """The grid or the case exists, but has published no result."""
+
+
 class ConflictError(ServiceError):
     """The forecast time has other bytes already, or is older than the newest accepted one."""
 
@@ -53,4 +57,5 @@ _ERROR_TYPES: dict[int, type[ServiceError]] = {
 
 
 def create_error(reply: ErrorReply) -> ServiceError:
-    return _ERROR_TYPES.get(reply.status_code, ServiceError)(reply.error, reply.status_code, reply.problems)
+    error_type = NoResultError if reply.has_no_result else _ERROR_TYPES.get(reply.status_code, ServiceError)
+    return error_type(reply.error, reply.status_code, reply.problems)

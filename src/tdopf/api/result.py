@@ -15,6 +15,7 @@ from tdopf.api.errors import InvalidRequestError
 from tdopf.api.explanation import BranchFlows, BusPrices, Comparison
 from tdopf.api.gateways import GatewayPool, format_path, quote_segment
 from tdopf.api.types import EXPECTED_CASE_HEADER, BindingLimits, FeederInfo, FeederSetpoints, ResultInfo, VoltageProfile
+from tdopf.filesystem.export_directory import write_export
 
 if TYPE_CHECKING:
     import pandas
@@ -110,15 +111,13 @@ class Result:
         return self._gateways.request_json("GET", path, Comparison, query={"limit": limit})
 
     def export_csv(self, output_directory: str | PathLike[str], tables: Sequence[str] = ()) -> list[Path]:
-        """Write NAME.csv for each of ``tables``, by default all but "nodes"; return the paths."""
+        """Write NAME.csv for each of ``tables``, by default all but "nodes", replacing another result's tables."""
         stored = [name.removesuffix(".parquet") for name in self.info.file_sizes if name.endswith(".parquet")]
         tables = tables or [name for name in (*stored, "branches", "prices") if name != "nodes"]
-        paths = [Path(output_directory, f"{quote_segment(name)}.csv") for name in tables]
-        Path(output_directory).mkdir(parents=True, exist_ok=True)
+        names = [f"{quote_segment(name)}.csv" for name in tables]
         with ThreadPoolExecutor(_CONCURRENT_DOWNLOADS) as executor:
-            for path, data in zip(paths, executor.map(self.read_file, [path.name for path in paths]), strict=True):
-                path.write_bytes(data)
-        return paths
+            files = {name: [data] for name, data in zip(names, executor.map(self.read_file, names), strict=True)}
+        return write_export(Path(output_directory), "csv", self.summary.digest, files)
 
     def get_contingencies(self, *, limit: int | None = None, wait: float = 0.0) -> Contingencies:
         """Return the N-1 screening, after waiting up to ``wait`` seconds for a pending one."""

@@ -38,6 +38,7 @@ class ErrorReply(Struct, frozen=True, tag="error"):
     status_code: int
     error: str
     problems: tuple[str, ...] = ()
+    has_no_result: Annotated[bool, Meta(description="In a 404: the name is known, but has no result.")] = False
 
 
 class ProbeReply(Struct, frozen=True):

@@ -25,14 +25,14 @@ def pass_client(function: Callable[..., None]) -> Callable[..., None]:
     @json_option
     @wraps(function)
     def run_command(url: str, token: str, ca_file: Path | None, **arguments: Any) -> None:
-        from tdopf.api.errors import ServiceError, UnavailableError
+        from tdopf.api.errors import NoResultError, ServiceError, UnavailableError
         from tdopf.client import Client
 
         try:
             with Client(url, token, ca_file=ca_file) as client:
                 function(client, **arguments)
         except ServiceError as error:
-            is_refusal = type(error) not in (ServiceError, UnavailableError)
+            is_refusal = type(error) not in (ServiceError, UnavailableError, NoResultError)
             raise CommandError(str(error), ExitStatus.BAD_INPUT if is_refusal else ExitStatus.FAILED) from error
 
     return run_command

@@ -30,15 +30,20 @@ def show_contingencies(
     Exits with 1 if the result has no completed screening.
     """
     from tdopf.api.contingencies import ContingencyTableName
+    from tdopf.filesystem.export_directory import write_export
+    from tdopf.formats.result.files import SUMMARY_FILE
 
+    if output_directory and (output_directory / SUMMARY_FILE).exists():
+        raise click.BadParameter(
+            f"{output_directory} holds a result, which has its own violations.parquet", param_hint="--output"
+        )
     result = client.get_result(grid, time)
     screening = result.get_contingencies(limit=limit, wait=wait)
     if screening.summary is None:
         raise CommandError(f"the screening of case {screening.case_id} is {screening.status}: {screening.reason}")
     if output_directory:
-        output_directory.mkdir(parents=True, exist_ok=True)
-        for name in get_args(ContingencyTableName):
-            (output_directory / f"{name}.parquet").write_bytes(result.read_contingency_file(name))
+        files = {f"{name}.parquet": [result.read_contingency_file(name)] for name in get_args(ContingencyTableName)}
+        write_export(output_directory, "contingencies", result.summary.digest, files)
     if as_json:
         print_json(screening)
     else:

@@ -58,15 +58,16 @@ def export_opendss(
 ) -> None:
     """Write FEEDER.dss, which reproduces the result when OpenDSS runs it after the feeder's own model."""
     from tdopf.api.gateways import quote_segment
+    from tdopf.filesystem.export_directory import write_export
 
     result = client.get_result(grid, time)
     names = feeders or [feeder.name for feeder in result.list_feeders()]
-    paths = [output_directory / f"{quote_segment(name.lower())}.dss" for name in names]
+    files = {}
     with show_progress("Exporting") as report_progress:
         for index, script in enumerate(result.export_opendss_scripts(names)):
-            _write_file(paths[index], script.encode())
+            files[f"{quote_segment(names[index].lower())}.dss"] = [script.encode(errors="surrogateescape")]
             report_progress(index + 1, len(names))
-    _report_files(paths, as_json)
+    _report_files(write_export(output_directory, "opendss", result.summary.digest, files), as_json)
 
 
 @command.command("forecast")

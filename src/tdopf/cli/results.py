@@ -15,8 +15,10 @@ from tdopf.model.forecast_time import format_revision
 
 if TYPE_CHECKING:
     from tdopf.api.result import Result
-    from tdopf.api.types import BindingLimit, FeederSetpoints
+    from tdopf.api.types import BindingLimit, FeederSetpoints, LatestSummary
     from tdopf.client import Client
+
+_FOLLOW_WARNING_SECONDS = 30.0  # An outage that lasts longer is reported.
 
 _output_option = click.option(
     "--output", "output_directory", type=OUTPUT_DIRECTORY, help="Download the result's files to this directory."
@@ -30,10 +32,9 @@ _output_option = click.option(
 @pass_client
 def show_latest(client: "Client", grid: str, output_directory: Path | None, follow: bool, as_json: bool) -> None:
     """Show the newest published result of GRID, and whether it is stale."""
-    latest = client.wait_for_latest(grid, timeout=float("inf") if follow else 0)
-    if latest is None:
-        raise CommandError(f"grid {grid!r} has no published result")
-    while latest:
+    from tdopf.api.errors import ExpiredError, UnavailableError
+
+    def show_summary(latest: "LatestSummary") -> None:
         if output_directory and latest.forecast_time:
             _download_result(
                 client.get_result(grid, format_revision(latest.forecast_time, latest.revision)), output_directory
@@ -43,7 +44,20 @@ def show_latest(client: "Client", grid: str, output_directory: Path | None, foll
         else:
             stale = f"yes: {latest.stale_reason}" if latest.stale else "no"
             print_summary(latest, revision=latest.revision or None, stale=stale, files=output_directory)
-        latest = client.wait_for_latest(grid, latest) if follow else None
+
+    if not follow:
+        if (latest := client.wait_for_latest(grid, timeout=0)) is None:
+            raise CommandError(f"grid {grid!r} has no published result")
+        show_summary(latest)
+        return
+    previous = None
+    while True:
+        try:
+            if latest := client.wait_for_latest(grid, previous, timeout=_FOLLOW_WARNING_SECONDS):
+                show_summary(latest)
+                previous = latest
+        except (UnavailableError, ExpiredError) as error:  # A result can expire once a newer one is published.
+            click.echo(f"Warning: {error}; trying again", err=True)
 
 
 @click.command("result")

@@ -9,6 +9,7 @@ from tdopf.cluster.catalog.errors import (
     ConflictError,
     ExpiredError,
     MetadataBehindError,
+    NoResultError,
     NotFoundError,
     QueueFullError,
 )
@@ -55,6 +56,6 @@ def describe_error(error: Exception) -> ErrorReply:
         return ErrorReply(503, "this gateway's disk is full")
     for error_type, status_code in _STATUS_CODES.items():
         if isinstance(error, error_type):
-            return ErrorReply(status_code, str(error))
+            return ErrorReply(status_code, str(error), has_no_result=isinstance(error, NoResultError))
     logger.error("request failed", exc_info=error)
     return ErrorReply(500, f"internal error ({type(error).__name__}); see the gateway's log")

@@ -9,6 +9,10 @@ class NotFoundError(CatalogError):
     """The grid, case or result does not exist."""
 
 
+class NoResultError(NotFoundError):
+    """The grid or the case exists, but has published no result."""
+
+
 class GridDeletedError(NotFoundError):
     """The grid that the operation began with has been deleted. Its name may belong to another grid by now."""
 

@@ -5,7 +5,7 @@ import asyncio
 from async_lru import alru_cache
 from msgspec import json
 
-from tdopf.cluster.catalog.errors import ExpiredError, NotFoundError
+from tdopf.cluster.catalog.errors import ExpiredError, NoResultError, NotFoundError
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest, StoredFile
 from tdopf.cluster.catalog.records import CaseRecord, ModelVersion
 from tdopf.cluster.storage.client import BlobClient
@@ -33,7 +33,7 @@ class ManifestReader:
 
     async def read_result_manifest(self, case: CaseRecord) -> ResultManifest:
         if case.result is None:
-            raise NotFoundError(f"case {case.case_id} of grid {case.grid!r} has no result: its status is {case.status}")
+            raise NoResultError(f"case {case.case_id} of grid {case.grid!r} has no result: its status is {case.status}")
         if case.result_expired:
             raise ExpiredError(f"the result of case {case.case_id} of grid {case.grid!r} is past its retention period")
         return await self._fetch_result_manifest(case.result)

@@ -7,6 +7,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyarrow import compute, csv
 
+from tdopf.filesystem.export_directory import write_export
+from tdopf.formats.result.decoding import decode_summary
+
 _BATCH_ROW_COUNT = 1 << 14
 _FORMULA_PATTERN = r"^([=+\-@\t\r])"
 
@@ -29,9 +32,8 @@ def encode_csv_chunks(data: bytes) -> Iterator[bytes]:
 
 
 def write_csv_directory(directory: Path, files: Mapping[str, bytes]) -> None:
-    """Write each Parquet table of ``files`` as NAME.csv."""
-    directory.mkdir(parents=True, exist_ok=True)
-    for name, data in files.items():
-        if name.endswith(".parquet"):
-            with (directory / name).with_suffix(".csv").open("wb") as output:
-                output.writelines(encode_csv_chunks(data))
+    """Write each Parquet table of the result ``files`` as NAME.csv, replacing another result's."""
+    tables = {
+        f"{Path(name).stem}.csv": encode_csv_chunks(data) for name, data in files.items() if name.endswith(".parquet")
+    }
+    write_export(directory, "csv", decode_summary(files)["digest"], tables)

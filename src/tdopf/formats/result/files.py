@@ -55,6 +55,8 @@ def split_table_by_feeder(data: bytes) -> dict[str, pa.Table]:
 
 def write_result_directory(directory: Path, files: Mapping[str, bytes]) -> None:
     """Write ``files``, replacing an earlier result. A summary marks a complete result, even after a power loss."""
+    if (directory / "outages.parquet").exists() and not (directory / SUMMARY_FILE).exists():
+        raise InputError(f"{directory}: it holds an N-1 screening, whose {VIOLATIONS_FILE} a result would replace")
     directory.mkdir(parents=True, exist_ok=True)
     (directory / SUMMARY_FILE).unlink(missing_ok=True)
     sync_path(directory)

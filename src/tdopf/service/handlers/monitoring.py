@@ -7,7 +7,7 @@ from aiohttp import web
 from tdopf.api.types import ClusterHealth, ProbeReply, Progress
 from tdopf.cluster.catalog import monitoring
 from tdopf.cluster.catalog.catalog import GridList
-from tdopf.cluster.catalog.errors import NotFoundError
+from tdopf.cluster.catalog.errors import NoResultError
 from tdopf.cluster.collection.report import read_collection_status
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.service.access import Access
@@ -33,7 +33,7 @@ async def get_progress(gateway: Gateway, grid: GridName, case: CaseName | None =
     for report in sorted(reports, key=lambda report: report.case_id not in pending_ids):
         if case is None or report.case_id == case_id:
             return convert_record(report, Progress)
-    raise NotFoundError(f"grid {grid!r} is not solving {case}" if case else f"grid {grid!r} has not started any case")
+    raise NoResultError(f"grid {grid!r} is not solving {case}" if case else f"grid {grid!r} has not started any case")
 
 
 @ROUTES.add("GET", "/v1/health", Access.READ)
