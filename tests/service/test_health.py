@@ -1,5 +1,7 @@
 """Health names each condition that stops a grid, or that leaves the cluster less redundant than configured."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from tdopf.api.types import NodeHealth
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.transitions import Change
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.runtime.status import NodeStatus
 from tdopf.service import health
 from testbed.cluster import wait_until
 from testbed.service import INFEASIBLE_FORECAST, encode_forecast, format_interval, publish_forecast, run_forecast
@@ -78,3 +81,17 @@ def test_etcd_member_without_a_vote_is_a_problem(cluster, client):
     cluster.stop_node("etcd-2")
     cluster.run(remove_member)
     wait_until(lambda: find_entries(client.get_health().problems, "2 of 3", "voters", "etcd-2"))
+
+
+@pytest.mark.parametrize(
+    ("coordinator_builds", "expected_problem", "expected_warning"),
+    [(["old", "old"], False, False), (["new", "old"], False, True), (["new", "new"], True, False)],
+)
+def test_upgrade_that_leaves_the_workers_without_a_coordinator_is_announced(
+    coordinator_builds, expected_problem, expected_warning
+):
+    builds = {f"coordinator-{index}": build for index, build in enumerate(coordinator_builds)} | {"worker-0": "old"}
+    nodes = [SimpleNamespace(name=name, role=Role(name.partition("-")[0])) for name in builds]
+    statuses = {name: NodeStatus(1, build=build) for name, build in builds.items()}
+    problems, warnings = health._check_worker_builds(nodes, statuses)
+    assert (bool(problems), bool(find_entries(warnings, "coordinator-1"))) == (expected_problem, expected_warning)

@@ -1,7 +1,7 @@
 """The health of the cluster, as seen from one gateway."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from async_lru import alru_cache
 
@@ -11,7 +11,7 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.records import GridRecord
 from tdopf.cluster.catalog.transitions import get_current_failure, get_stale_reason, select_next_case
 from tdopf.cluster.collection.report import read_collection_status
-from tdopf.cluster.config.schema import ClusterConfig, Role, compute_majority
+from tdopf.cluster.config.schema import ClusterConfig, NodeConfig, Role, compute_majority
 from tdopf.cluster.etcd.membership import find_voter_id, list_members
 from tdopf.cluster.etcd.messages import Json
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
@@ -62,14 +62,16 @@ class HealthProbe:
             )
             for node, status in zip(configs, statuses.values(), strict=True)
         )
+        build_problems, build_warnings = _check_worker_builds(configs, statuses)
         problems = (
             *_find_node_problems(nodes),
             *_find_unwritable_groups(self._context.config, nodes),
             *CLUSTER_CLOCK.find_problems(),
             *grid_problems,
+            *build_problems,
         )
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
-        warnings += _find_shared_hosts(self._context.config)
+        warnings += [*build_warnings, *_find_shared_hosts(self._context.config)]
         return ClusterHealth(problems, nodes, grids, tuple(warnings))
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
@@ -127,6 +129,22 @@ def _find_mixed_builds(statuses: dict[str, NodeStatus | None]) -> Iterator[str]:
             f"the nodes run {len(names_by_build)} builds of tdopf, such as {builds}. A coordinator uses only the "
             "workers of its own build: finish the upgrade"
         )
+
+
+def _check_worker_builds(
+    nodes: Sequence[NodeConfig], statuses: dict[str, NodeStatus | None]
+) -> tuple[list[str], list[str]]:
+    """Return a problem if no coordinator runs any worker's build, or a warning if only one of several does."""
+    coordinators, workers = (
+        {node.name: status.build for node in nodes if node.role is role and (status := statuses[node.name])}
+        for role in (Role.COORDINATOR, Role.WORKER)
+    )
+    usable = [name for name, build in coordinators.items() if build in workers.values()]
+    if coordinators and workers and not usable:
+        return ["no worker runs a coordinator's build of tdopf, so nothing is solved: upgrade a host with workers"], []
+    if len(usable) == 1 < len(coordinators):
+        return [], [f"only {usable[0]} has workers of its build: upgrade a host with workers before its host"]
+    return [], []
 
 
 def _find_shared_hosts(config: ClusterConfig) -> Iterator[str]:

@@ -148,3 +148,13 @@ async def test_standby_on_its_primarys_machine_counts_only_in_a_cluster_of_one_m
         await cluster.kill_worker(name)
     await asyncio.sleep(10)
     assert (await leader.wait_until_settled()).feeders_without_standby == expected_count
+
+
+@pytest.mark.xfail(strict=True, reason="a warm start has one copy until it is replicated, which a forecast pauses")
+@simulate
+async def test_standby_continues_in_a_forecast_that_directly_follows_a_publication():
+    cluster, leader, _ = await start_warm_cluster()
+    leader.replicator.pause_assignments()
+    second = await leader.solve_case()
+    third = await leader.solve_case(before_round=run_at_round(3, lambda: cluster.kill_worker("worker-0")))
+    assert len(third.attempts) == 1 and (third.origins == second.states).all()

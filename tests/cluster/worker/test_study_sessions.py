@@ -47,7 +47,7 @@ async def test_studies_and_a_forecast_share_the_workers_within_the_budget(seed, 
         return await SimulatedStudy(leader, f"study-{index}", 10 + index).solve_case(8, record_peak)
 
     forecast, *studies = await asyncio.gather(leader.solve_case(20, publishes=False), *map(solve_study, range(6)))
-    assert len(forecast.attempts) == 1
+    assert [len(outcome.attempts) for outcome in (forecast, *studies)] == [1] * 7
     assert all((outcome.origins == first.states).all() for outcome in (forecast, *studies))
     assert max(peaks) > 9 if budget_bytes == 1000 else max(peaks) <= 9
     await asyncio.sleep(1)
@@ -214,3 +214,16 @@ async def test_batch_is_paused_once_and_not_in_each_round_under_continuous_forec
         await scheduler.map_items(Priority.BATCH, str, [None])
     forecasts.cancel()
     assert loop.time() == pytest.approx(MAX_PAUSE_SECONDS + 20 * 0.05, abs=0.1)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@simulate
+async def test_study_that_earlier_claims_evict_repeatedly_does_not_restart(seed):
+    _, leader, _ = await start_warm_cluster(seed=seed, study_memory_bytes=1)
+
+    async def solve_study(index):
+        await asyncio.sleep(0.03 * (12 - index))
+        return await SimulatedStudy(leader, f"study-{index}", 10 + index).solve_case(4)
+
+    outcomes = await asyncio.gather(*map(solve_study, range(12)))
+    assert [len(outcome.attempts) for outcome in outcomes] == [1] * 12

@@ -33,6 +33,10 @@ class MissingStateError(RefusedError):
     """The worker's feeder is not in the state that the request builds on."""
 
 
+class EvictedStateError(MissingStateError):
+    """An earlier study has taken this one's memory. The same worker can repeat the request from its history."""
+
+
 class DivergedStateError(MissingStateError):
     """The worker's feeder computed another reply than the one that the master accepted, as on another processor."""
 

@@ -17,6 +17,7 @@ from tdopf.cluster.protocol.work import (
     ConfirmStorage,
     DescribeViolations,
     DivergedStateError,
+    EvictedStateError,
     Exchange,
     FeederSetup,
     FencedError,
@@ -90,6 +91,7 @@ class Session:
         self._blobs = blobs
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
+        self.is_evicted = False  # Set before a close that only frees memory.
         self._newest_round = self._newest_hedged_round = 0
         # The round of the newest request that is not a hedge, and the CPU clock at its arrival.
         self._own_round_start = (0, 0.0)
@@ -172,6 +174,8 @@ class Session:
         self._inherited.clear()
 
     def check_open(self) -> None:
+        if self.is_evicted:
+            raise EvictedStateError(f"attempt {self.tag} has yielded its memory to an earlier study")
         if self._is_closed:
             raise FencedError(f"attempt {self.tag} has ended")
 

@@ -75,6 +75,7 @@ class StudySessions:
         entry.reserved_bytes += byte_count
         for key, other in sorted(holders, key=lambda holder: -holder[1].session.tag.epoch):
             if other.session.tag.epoch > tag.epoch and self.get_reserved_bytes() > self._budget_bytes:
+                other.session.is_evicted = True
                 self._close_entry(self._entries.pop(key))
 
     def _expire_entry(self, key: tuple[GridId, str], entry: _Entry) -> None:

@@ -42,6 +42,7 @@ from tdopf.cluster.protocol.work import (
     RELAY_WORK,
     WORK_TIMEOUT_SECONDS,
     DivergedStateError,
+    EvictedStateError,
     Exchange,
     FeederSetup,
     Prepare,
@@ -360,6 +361,7 @@ class Attempt:
             return
         if error:
             may_retry = not (has_history or is_remote_error(error, StorageUnavailableError, DivergedStateError))
+            may_retry |= is_remote_error(error, EvictedStateError)
             self._execute_actions(active, active.logic.handle_event(RequestFailed(send, may_retry, now)))
             return
         reply = call.result()
