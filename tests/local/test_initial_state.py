@@ -51,22 +51,20 @@ def get_outputs_mw(files):
     return decode_table(files["generators.parquet"])["p_mw"].to_pylist()
 
 
-@pytest.mark.parametrize("has_names", [True, False])
 @pytest.mark.parametrize(
-    ("generators", "expected_mw"),
+    ("has_names", "generators", "expected_mw"),
     [
-        ([INSERTED, BASE, PEAKER], [10, 290, 0]),
-        ([PEAKER, BASE], [0, 300]),
-        ([("base", 350, 70), PEAKER], [290, 10]),
+        *((has_names, [INSERTED, BASE, PEAKER], [10, 290, 0]) for has_names in (True, False)),
+        *((has_names, [("base", 350, 70), PEAKER], [290, 10]) for has_names in (True, False)),
+        (True, [PEAKER, BASE], [0, 300]),
     ],
-    ids=["inserted", "reordered", "edited"],
 )
 def test_ramp_origin_follows_the_generator(tmp_path, has_names, generators, expected_mw):
     state = derive_next_state(read_ramped_grid(tmp_path, [BASE, PEAKER], has_names=has_names))
     files = solve_from_state(read_ramped_grid(tmp_path, generators, has_names=has_names), state)
     assert get_outputs_mw(files) == pytest.approx(expected_mw, abs=1e-3)
     warnings = [text.partition(":")[0] for text in json.loads(files[SUMMARY_FILE])["warnings"] if "ramp" in text]
-    assert warnings == ["no ramp limit applies to gen.1"] * (INSERTED in generators)
+    assert warnings == ["the ramp origin is inferred for gen.1"] * (INSERTED in generators)
 
 
 @pytest.mark.parametrize(
@@ -93,11 +91,36 @@ def test_generators_match_across_model_versions(previous, present, expected):
     assert match_generators(*identities).tolist() == expected
 
 
-def test_raised_offers_do_not_exchange_the_origins_of_unnamed_generators(tmp_path):
-    state = derive_next_state(read_ramped_grid(tmp_path, [("a", 400, 20), ("b", 400, 25)], has_names=False))
-    files = solve_from_state(read_ramped_grid(tmp_path, [("a", 400, 25), ("b", 400, 30)], has_names=False), state)
-    assert get_outputs_mw(files) == pytest.approx([300, 0], abs=1e-3)
-    assert any("no ramp limit applies" in text for text in json.loads(files[SUMMARY_FILE])["warnings"])
+@pytest.mark.parametrize(
+    ("generators", "has_names"),
+    [
+        ([("a", 400, 25), ("b", 400, 30)], False),
+        ([("a", 400, 25), ("b", 400, 20)], False),
+        ([("c", 400, 25), ("d", 400, 20)], True),
+    ],
+    ids=["raised_offers", "exchanged_offers", "renamed"],
+)
+def test_uncertain_ramp_origins_need_a_measurement(tmp_path, generators, has_names):
+    state = derive_next_state(read_ramped_grid(tmp_path, [("a", 400, 20), ("b", 400, 25)], has_names=has_names))
+    grid = read_ramped_grid(tmp_path, generators, has_names=has_names)
+    with pytest.raises(InputError, match=r"the ramp origin of gen\.1, gen\.2 is unknown.*measured_p_mw"):
+        solve_from_state(grid, state)
+    files = solve_from_state(grid, state, b"element,measured_p_mw\ngen.1,300\ngen.2,0\n")
+    assert get_outputs_mw(files) == pytest.approx([300, 0], abs=10 + 1e-3)
+    stored = parse_forecast(b"element,scale\nbus.*,1\n", index_grid(grid), table_version=2)
+    assert verify_result(grid, stored, solve_grid(grid, stored, process_count=1, initial_state=state)).passed
+
+
+def test_uncertain_ramp_origins_leave_the_outputs_that_each_of_them_reaches(tmp_path):
+    state = derive_next_state(read_ramped_grid(tmp_path, [("a", 154, 20), ("b", 400, 25)], has_names=False))
+    grid = read_ramped_grid(tmp_path, [("a", 400, 20), ("b", 154, 25)], has_names=False)
+    assert get_outputs_mw(solve_from_state(grid, state)) == pytest.approx([156, 144], abs=1e-3)
+
+
+def test_new_generator_ramps_from_zero(tmp_path):
+    state = derive_next_state(read_ramped_grid(tmp_path, [("a", 100, 20), ("b", 100, 21), ("c", 100.5, 22)]))
+    grid = read_ramped_grid(tmp_path, [INSERTED, ("a", 100, 20), ("b", 100, 21), ("c", 100.5, 22)])
+    assert get_outputs_mw(solve_from_state(grid, state)) == pytest.approx([10, 100, 100, 90], abs=1e-3)
 
 
 def test_typed_state_can_name_a_generator_without_its_bus(tmp_path):

@@ -95,9 +95,7 @@ def test_generator_that_loses_its_load_has_no_ramp_limit(ramped_grid, tmp_path):
         assert get_output_mw(solve_table(solver, b"element,scale\nbus.*,1\n", 0)) > 10
         files = solve_table(solver, table, 1)
     assert get_output_mw(files) == pytest.approx(0, abs=1e-4)
-    assert json.loads(files[SUMMARY_FILE])["warnings"] == [
-        "price_per_mwh is null at bus 3, because the optimum does not determine it"
-    ]
+    assert json.loads(files[SUMMARY_FILE])["warnings"] == ["gen.2 is shut down, because its island has no load"]
 
 
 def test_command_scales_the_ramp_from_the_time_of_a_result_directory(tmp_path):

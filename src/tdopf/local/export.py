@@ -25,6 +25,6 @@ def export_matpower(header: GridHeader, network: TransmissionNetwork, files: Map
         load_mw=buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(buses.number)),
         load_mvar=buses.load_mvar + np.bincount(feeder_bus, solution.boundary_q_mvar, len(buses.number)),
     )
-    return format_matpower(
-        replace(network, buses=buses), header.name, solution, compute_branch_flows(network, solution)
-    )
+    # The writer moves end_shunt_pu to the buses, so the flows must not include it.
+    flows_mva = compute_branch_flows(replace(network, branches=replace(network.branches, end_shunt_pu=None)), solution)
+    return format_matpower(replace(network, buses=buses), header.name, solution, flows_mva)

@@ -13,9 +13,10 @@ from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.der_bounds import compute_der_bounds
 from tdopf.model.feeder_limits import LimitRow, apply_limit_rows, replace_voltage_band
 from tdopf.model.grid import Feeder, FeederConditions, GridHeader, GridSettings
+from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
-from tdopf.model.transmission import Generators, TransmissionNetwork
+from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
 
 _DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
@@ -103,12 +104,14 @@ class Forecast:
     measured_mw: FloatArray | None = None  # Per generator; NaN without a measurement.
     generators_without_ramps: Generators | None = None  # Set once ramp limits narrow those of transmission.
     warnings: tuple[str, ...] = ()  # For the result's summary.
+    requires_ramp_origins: bool = True  # Table versions 1 and 2 give a generator without a match no ramp limit.
 
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
-    network = add_generator_costs(header.transmission, header.settings.secondary_cost_scale)
-    return Forecast(network, OverrideTable(len(header.feeder_names)))
+    network, warnings = shut_down_unloaded_islands(header.transmission, header.name, header.feeder_bus_numbers)
+    network = add_generator_costs(network, header.settings.secondary_cost_scale)
+    return Forecast(network, OverrideTable(len(header.feeder_names)), warnings=tuple(warnings))
 
 
 def list_connected_buses(header: GridHeader, feeders: OverrideTable) -> list[int]:
@@ -201,18 +204,15 @@ def _override_conditions(
 
 def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str, FloatArray]) -> TransmissionNetwork:
     """Apply ``columns``, which list the buses, the generators, then the branches. Islands are left to the caller."""
+    if "in_service" in columns:
+        network = _override_statuses(network, columns["in_service"])
     buses, branches = network.buses, network.branches
     bus_count, generator_count = len(buses.number), len(network.generators.bus_index)
     bus_columns = _slice_columns(columns, 0, bus_count)
     branch_columns = _slice_columns(columns, bus_count + generator_count, len(branches.from_index))
     generators = _override_generators(network.generators, _slice_columns(columns, bus_count, generator_count))
-    is_closed = override_values(branches.in_service, branch_columns.get("in_service")) > 0
-    in_service = buses.in_service.copy()  # An element that returns to service energises its buses.
-    in_service[generators.bus_index[generators.in_service]] = True
-    in_service[branches.from_index[is_closed]] = in_service[branches.to_index[is_closed]] = True
     buses = replace(
         buses,
-        in_service=in_service,
         load_mw=_override_power(buses.load_mw, bus_columns, "p_mw"),
         load_mvar=_override_power(buses.load_mvar, bus_columns, "q_mvar"),
         voltage_min_pu=override_values(buses.voltage_min_pu, bus_columns.get("voltage_min_pu")),
@@ -220,7 +220,38 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
     )
     rating_mva = branches.rating_mva * override_values(1.0, branch_columns.get("rating_scale"))
     branches = replace(branches, rating_mva=override_values(rating_mva, branch_columns.get("rating_mva")))
-    return replace(network, buses=buses, generators=generators, branches=replace(branches, in_service=is_closed))
+    return replace(network, buses=buses, generators=generators, branches=branches)
+
+
+def split_status_column(network: TransmissionNetwork, in_service: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the generators' and the branches' part of the column ``in_service``."""
+    _, generators, branches, _ = np.split(
+        in_service,
+        np.cumsum([len(network.buses.number), len(network.generators.bus_index), len(network.branches.from_index)]),
+    )
+    return generators, branches
+
+
+def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> TransmissionNetwork:
+    """Put each element in service whose status and buses are. One that the column returns also returns its buses."""
+    generators, branches, lines, own = network.generators, network.branches, network.dc_lines, get_statuses(network)
+    generator_values, branch_values = split_status_column(network, in_service)
+    bus_status = own.buses.copy()
+    bus_status[generators.bus_index[generator_values > 0]] = True
+    bus_status[branches.from_index[branch_values > 0]] = bus_status[branches.to_index[branch_values > 0]] = True
+    generator_status = override_values(own.generators, generator_values) > 0
+    branch_status = override_values(own.branches, branch_values) > 0
+    if lines is not None and own.dc_lines is not None:
+        lines = replace(lines, in_service=own.dc_lines & bus_status[lines.from_index] & bus_status[lines.to_index])
+    is_closed = branch_status & bus_status[branches.from_index] & bus_status[branches.to_index]
+    return replace(
+        network,
+        buses=replace(network.buses, in_service=bus_status),
+        generators=replace(generators, in_service=generator_status & bus_status[generators.bus_index]),
+        branches=replace(branches, in_service=is_closed),
+        dc_lines=lines,
+        statuses=Statuses(bus_status, generator_status, branch_status, own.dc_lines),
+    )
 
 
 def _override_generators(generators: Generators, columns: dict[str, FloatArray]) -> Generators:
@@ -230,7 +261,6 @@ def _override_generators(generators: Generators, columns: dict[str, FloatArray])
         p_min_mw = np.where(generators.is_scheduled, p_max_mw, p_min_mw)
     generators = replace(
         generators,
-        in_service=override_values(generators.in_service, columns.get("in_service")) > 0,
         p_min_mw=p_min_mw,
         p_max_mw=p_max_mw,
     )

@@ -44,8 +44,38 @@ def _hash_values(*arrays: FloatArray) -> str:
     return hashlib.blake2b(b"".join(array.tobytes() for array in arrays), digest_size=_DIGEST_BYTES).hexdigest()
 
 
-def match_generators(present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity]) -> IntegerArray:
-    """Return the index in ``previous`` of each of ``present``, or ``NO_MATCH``. docs/forecasts.md has the rules."""
+def list_possible_origins(
+    present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity]
+) -> dict[int, list[int]]:
+    """Return, for each row of ``present`` without a certain match, the indices in ``previous`` that it may continue.
+
+    They include ``NO_MATCH`` if it may be a new generator.
+    """
+    matches = match_generators(present, previous, assumes_reordering=False)
+    rows = np.flatnonzero(matches == NO_MATCH).tolist()
+    unmatched = sorted(set(range(len(previous))) - set(matches.tolist()))
+    get_bus, buses = attrgetter("bus"), {identity.bus for identity in present}
+    rows_by_bus, indices_by_bus = _group_indices(present, rows, get_bus), _group_indices(previous, unmatched, get_bus)
+    indices_by_limits = _group_indices(previous, unmatched, attrgetter("limits_digest"))
+    renumbered = [index for index in unmatched if previous[index].bus not in buses]
+    origins = {}
+    for row in rows:
+        identity = present[row]
+        local = indices_by_bus[identity.bus]
+        if not identity.name and len(local) == len(rows_by_bus[identity.bus]):
+            origins[row] = local
+        else:
+            origins[row] = [NO_MATCH, *(local or indices_by_limits[identity.limits_digest] or renumbered)]
+    return origins
+
+
+def match_generators(
+    present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity], assumes_reordering: bool = True
+) -> IntegerArray:
+    """Return the index in ``previous`` of each of ``present``, or ``NO_MATCH``. docs/forecasts.md has the rules.
+
+    Rows that exchange only their costs, or only their limits, match as reordered if ``assumes_reordering``.
+    """
     if present == previous:
         return np.arange(len(present))
     index_by_name = {identity.name: index for index, identity in enumerate(previous) if identity.name}
@@ -69,7 +99,7 @@ def match_generators(present: Sequence[GeneratorIdentity], previous: Sequence[Ge
     in_place_matches = [
         pair
         for rows, indices in group_unmatched()
-        if _is_in_place_edit([present[row] for row in rows], [previous[index] for index in indices])
+        if _is_in_place_edit([present[row] for row in rows], [previous[index] for index in indices], assumes_reordering)
         for pair in zip(rows, indices, strict=True)
     ]
     match_in_order("limits_digest", "cost_digest")
@@ -83,10 +113,13 @@ def match_generators(present: Sequence[GeneratorIdentity], previous: Sequence[Ge
     return np.array(matches, np.int64)
 
 
-def _is_in_place_edit(present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity]) -> bool:
-    """Return whether each row keeps its limits or its costs, and the rows are not merely reordered."""
+def _is_in_place_edit(
+    present: Sequence[GeneratorIdentity], previous: Sequence[GeneratorIdentity], assumes_reordering: bool
+) -> bool:
+    """Return whether each row keeps its limits or its costs, and the rows do not count as merely reordered."""
     get_digests = attrgetter("limits_digest", "cost_digest")
-    if len(present) != len(previous) or sorted(map(get_digests, present)) == sorted(map(get_digests, previous)):
+    is_permutation = sorted(map(get_digests, present)) == sorted(map(get_digests, previous))
+    if len(present) != len(previous) or (assumes_reordering and is_permutation):
         return False
     pairs = zip(present, previous, strict=True)
     return all(new.limits_digest == old.limits_digest or new.cost_digest == old.cost_digest for new, old in pairs)

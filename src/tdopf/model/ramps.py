@@ -4,43 +4,60 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.capability import compute_active_power_range
+from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
-from tdopf.model.islands import find_unloaded_islands
+from tdopf.model.islands import find_unbalanced_generators
 from tdopf.model.transmission import TransmissionNetwork
 
 _LISTED_GENERATOR_COUNT = 8
 
 
 def apply_ramp_limits(
-    forecast: Forecast, header: GridHeader, origin_mw: FloatArray, interval_count: FloatArray | float = 1.0
+    forecast: Forecast,
+    header: GridHeader,
+    origin_mw: FloatArray,
+    interval_count: FloatArray | float = 1.0,
+    uncertainty_mw: FloatArray | float = 0.0,
 ) -> Forecast:
     """Narrow each generator's range to what it can reach from ``origin_mw``, NaN if unknown, in ``interval_count``.
 
-    The range takes precedence: a generator that cannot reach it is fixed at its nearer end. A generator that has lost
-    its island's load has no ramp limit, since its output has already dropped.
+    The range must be within reach of every origin within ``uncertainty_mw``; raises ``InputError`` if no output is.
+    The range takes precedence: a generator that cannot reach it is fixed at its nearer end. The generators of an island
+    without load have no ramp limit if it would prevent a balance, since their output has already dropped.
     """
     if header.settings.generator_ramp_mw is None:
         return forecast
     network, generators = forecast.transmission, forecast.transmission.generators
-    is_unloaded = (
-        find_unloaded_islands(network, list_connected_buses(header, forecast.feeders))[generators.bus_index] >= 0
-    )
-    origin_mw = np.where(is_unloaded, np.nan, origin_mw)
-    reach_mw = header.settings.generator_ramp_mw * interval_count
+    own = forecast.generators_without_ramps or generators
+    reach_mw = header.settings.generator_ramp_mw * interval_count - uncertainty_mw
     power_range = compute_active_power_range(generators)
+    is_unknown = generators.in_service & (reach_mw < 0) & (power_range[0] < power_range[1])
+    if len(rows := np.flatnonzero(is_unknown)):
+        raise InputError(
+            f"the ramp origin of {_format_generator_names(rows)} is unknown, because the last result is of a model "
+            "version in which no single generator matches: submit a forecast with the measured_p_mw of each"
+        )
     ramped = replace(
         generators,
         p_min_mw=override_values(generators.p_min_mw, np.clip(origin_mw - reach_mw, *power_range)),
         p_max_mw=override_values(generators.p_max_mw, np.clip(origin_mw + reach_mw, *power_range)),
     )
-    return replace(
-        forecast,
-        transmission=replace(network, generators=ramped),
-        generators_without_ramps=forecast.generators_without_ramps or generators,
+    feeder_buses = list_connected_buses(header, forecast.feeders)
+    is_exempt = find_unbalanced_generators(replace(network, generators=ramped), feeder_buses)
+    ramped = replace(
+        ramped,
+        p_min_mw=np.where(is_exempt, own.p_min_mw, ramped.p_min_mw),
+        p_max_mw=np.where(is_exempt, own.p_max_mw, ramped.p_max_mw),
     )
+    return replace(forecast, transmission=replace(network, generators=ramped), generators_without_ramps=own)
+
+
+def _format_generator_names(rows: IntegerArray) -> str:
+    remainder = f" and {len(rows) - _LISTED_GENERATOR_COUNT} more" if len(rows) > _LISTED_GENERATOR_COUNT else ""
+    return ", ".join(f"gen.{row + 1}" for row in rows[:_LISTED_GENERATOR_COUNT]) + remainder
 
 
 def remove_ramp_limits(forecast: Forecast) -> TransmissionNetwork:
@@ -58,15 +75,13 @@ def is_ramp_limited(forecast: Forecast) -> bool:
 
 
 def describe_missing_origins(forecast: Forecast, header: GridHeader, is_missing: BoolArray) -> list[str]:
-    """Return a warning if a ramp limit does not apply because the generator's origin ``is_missing``."""
+    """Return a warning if the origin of a ramp limit ``is_missing``."""
     if (ramp_mw := header.settings.generator_ramp_mw) is None:
         return []
     rows = np.flatnonzero(is_missing & np.isfinite(ramp_mw) & forecast.transmission.generators.in_service)
-    names = [f"gen.{row + 1}" for row in rows[:_LISTED_GENERATOR_COUNT]] + ["..."] * (
-        len(rows) > _LISTED_GENERATOR_COUNT
-    )
+    effect = "the ramp origin is inferred for" if forecast.requires_ramp_origins else "no ramp limit applies to"
     cause = "no generator of the last result matches, and the forecast has no measured_p_mw"
-    return [f"no ramp limit applies to {', '.join(names)}: {cause}"] if names else []
+    return [f"{effect} {_format_generator_names(rows)}: {cause}"] if len(rows) else []
 
 
 def describe_ramp_limits(forecast: Forecast) -> str | None:

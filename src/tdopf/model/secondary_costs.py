@@ -47,8 +47,8 @@ def add_generator_costs(
     if not scale:
         return network
     generators = network.generators
-    lower = np.column_stack([generators.p_min_mw, generators.q_min_mvar])
-    upper = np.column_stack([generators.p_max_mw, generators.q_max_mvar])
+    lower = np.where(generators.in_service, [generators.p_min_mw, generators.q_min_mvar], 0.0).T.copy()
+    upper = np.where(generators.in_service, [generators.p_max_mw, generators.q_max_mvar], 0.0).T.copy()
     size = np.clip(upper - lower, *_GENERATOR_SIZE_RANGE_MW)
     weight = scale * GENERATOR_MARGINAL_COSTS / (2 * size) * generators.in_service[:, None]
     if generators.q_per_p is not None:

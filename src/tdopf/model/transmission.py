@@ -106,6 +106,16 @@ class DcLines:
 
 
 @dataclass(frozen=True, slots=True)
+class Statuses:
+    """Each row's own status. Its ``in_service`` is also false where one of its buses is out of service or dead."""
+
+    buses: BoolArray
+    generators: BoolArray
+    branches: BoolArray
+    dc_lines: BoolArray | None
+
+
+@dataclass(frozen=True, slots=True)
 class TransmissionNetwork:
     base_mva: float
     buses: Buses
@@ -113,6 +123,19 @@ class TransmissionNetwork:
     branches: Branches
     secondary_costs: ControlCosts | None = None  # Of the generators. Only a forecast's network has them.
     dc_lines: DcLines | None = None  # None if the case has none in service.
+    statuses: Statuses | None = None  # None if every bus is in service, and in a model of format version 3 or earlier.
+
+
+def get_statuses(network: TransmissionNetwork) -> Statuses:
+    """Return ``network.statuses``, or else the ``in_service`` flags."""
+    flags = network.buses.in_service, network.generators.in_service, network.branches.in_service
+    return network.statuses or Statuses(*flags, None if network.dc_lines is None else network.dc_lines.in_service)
+
+
+def find_negative_losses(lines: DcLines) -> BoolArray:
+    """Return whether each line delivers more than it takes at its largest reverse flow."""
+    with np.errstate(invalid="ignore"):
+        return (lines.p_min_mw < 0) & (lines.loss_per_mw > 0) & (lines.loss_mw + lines.loss_per_mw * lines.p_min_mw < 0)
 
 
 def find_bus_indices(buses: Buses, bus_numbers: Sequence[int]) -> IntegerArray:

@@ -104,6 +104,7 @@ def test_invalid_capability_curve_is_refused(curve, message):
         ("[2 3 1 0", "[2 2 1 0", "dcline 1 (2 to 2): both ends are on the same bus"),
         ("2 20 -5", "21 20 -5", "dcline 1 (2 to 3): Pmin 21 is above Pmax 20"),
         ("2 20 -5", "-0.5 0 -5", "no flow within Pmin -0.5 and Pmax 0 covers loss0 1"),
+        ("2 20 -5", "-80 20 -5", "dcline 1 (2 to 3): loss0 1 and loss1 0.02 make the losses negative in reverse flow"),
         ("1 0.02 0 0 0", "1 2 0 0 0", "loss1 is 2; expected a fraction below 1"),
         ("[2 0 0 2 3 0]", "[2 0 0 2 3 0; 2 0 0 2 3 0]", "mpc.dclinecost has shape (2, 6); expected 1 rows"),
     ],
@@ -115,7 +116,7 @@ def test_invalid_dc_line_is_refused(old, new, message):
 
 def test_reversible_dc_line_with_proportional_losses_gets_a_warning():
     (warning,) = import_matpower(CASE.replace("2 20 -5", "-20 20 -5"), "case.m").warnings
-    assert "dcline 1: loss1 makes the losses negative in reverse flow" in warning
+    assert "dcline 1: loss1 lowers the losses in reverse flow" in warning
 
 
 def test_dc_line_supplies_an_island_with_its_own_reference():

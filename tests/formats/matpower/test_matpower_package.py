@@ -8,6 +8,7 @@ import pytest
 
 from tdopf.formats.matpower.fields import COLUMNS, classify_field
 from tdopf.formats.matpower.reader import read_matpower
+from tdopf.formats.matpower.script import evaluate_case
 from tdopf.solver.transmission_only import solve_transmission
 
 MATPOWER_DIRECTORY = Path(distribution("matpower").locate_file("matpower"))
@@ -29,6 +30,14 @@ def test_every_field_that_matpower_uses_is_classified():
 def test_every_column_that_matpower_defines_is_listed(matrix, function):
     text = (MATPOWER_DIRECTORY / "lib" / f"{function}.m").read_text()
     assert len(COLUMNS[matrix]) == max(map(int, re.findall(r"^\w+\s*=\s*(\d+);", text, re.MULTILINE)))
+
+
+@pytest.mark.parametrize("function", ["idx_bus", "idx_gen", "idx_brch", "idx_cost"])
+def test_every_constant_that_matpower_defines_has_its_value(function):
+    text = (MATPOWER_DIRECTORY / "lib" / f"{function}.m").read_text()
+    expected = dict(re.findall(r"^(\w+)\s*=\s*(\d+);", text, re.MULTILINE))
+    fields = evaluate_case("define_constants;" + "".join(f"mpc.{name} = {name};" for name in expected), "case.m")
+    assert expected and {name: f"{value.item():g}" for name, value in fields.items()} == expected
 
 
 def test_dc_line_columns_are_those_of_matpower():

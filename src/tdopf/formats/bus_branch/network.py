@@ -12,7 +12,7 @@ from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus, DcLine, Ele
 from tdopf.model.arrays import BoolArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, Statuses, TransmissionNetwork
 
 _SMALLEST_REACTANCE_PU = 1e-5  # Replaces a zero impedance.
 _ZERO_IMPEDANCE_PU = 1e-7  # A winding of a star equivalent can cancel to a rounding error.
@@ -46,6 +46,9 @@ class ConvertedModel:
 def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> ConvertedModel:
     """Convert ``elements``, which this modifies; raise ``InputError`` with every invalid element."""
     numbers = assign_bus_numbers(elements.buses, bus_numbers)
+    tables: tuple[Sequence[Element], ...] = (list(numbers), elements.generators, elements.branches, elements.dc_lines)
+    has_dc_line = any(line.in_service for line in elements.dc_lines)
+    statuses = Statuses(*(_collect_field(rows, "in_service", bool) for rows in tables))
     for generator in elements.generators:
         generator.in_service &= generator.bus.in_service
     links: list[Branch | DcLine] = [*elements.branches, *elements.dc_lines]
@@ -60,7 +63,8 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
         _build_buses(numbers),
         _build_generators(elements.generators, bus_index),
         _build_branches(elements.branches, bus_index, elements.warnings),
-        dc_lines=_build_dc_lines(elements.dc_lines, bus_index),
+        dc_lines=_build_dc_lines(elements.dc_lines, bus_index) if has_dc_line else None,
+        statuses=statuses,
     )
     names = [
         ElementName(f"bus.{number}", identifier.strip(), name.strip())
@@ -205,9 +209,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
     )
 
 
-def _build_dc_lines(items: list[DcLine], bus_index: dict[Bus, int]) -> DcLines | None:
-    if not any(item.in_service for item in items):
-        return None
+def _build_dc_lines(items: list[DcLine], bus_index: dict[Bus, int]) -> DcLines:
     q_limits = _collect_field(items, "q_limits_mvar")
     return DcLines(
         from_index=_find_end_indices(items, 0, bus_index),

@@ -26,6 +26,7 @@ from tdopf.formats.forecast.rules import (
     VALUE_COLUMNS,
     check_bus_voltage_limits,
     check_cells,
+    check_energised_elements,
     check_feeder_values,
     check_generator_capability,
     check_rating_scales,
@@ -49,7 +50,7 @@ from tdopf.model.forecast import (
     override_values,
 )
 from tdopf.model.grid import Grid
-from tdopf.model.islands import resolve_islands, shut_down_unloaded_islands
+from tdopf.model.islands import resolve_islands, shut_down_surplus_islands, shut_down_unloaded_islands
 from tdopf.model.name_hashing import NOT_FOUND, build_name_table, hash_names
 from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_packing_kernels, pack_slices
 from tdopf.model.ramps import apply_ramp_limits
@@ -120,14 +121,19 @@ def parse_forecast(
     )
     warnings = list(table.warnings)
     values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)
-    network = _override_network(values, index, source)
-    network = add_generator_costs(network, header.settings.secondary_cost_scale)
+    own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
+    network = _override_network(own, values, source)
+    feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
-        feeder_buses = list_connected_buses(header, feeders)
         network = resolve_islands(network, source, feeder_buses)
-        network, island_warnings = shut_down_unloaded_islands(network, source, feeder_buses)
+    if not is_lenient:
+        warnings += check_energised_elements(own, network, values.get("in_service"), ProblemList(source))
+    if "in_service" in values or not is_lenient:
+        shut_down_islands = shut_down_surplus_islands if is_lenient else shut_down_unloaded_islands
+        network, island_warnings = shut_down_islands(network, source, feeder_buses)
         warnings += [*island_warnings, *_describe_feeder_outages(header.feeder_names, feeders)]
-    forecast = Forecast(network, feeders, warnings=tuple(warnings))
+    network = add_generator_costs(network, header.settings.secondary_cost_scale)
+    forecast = Forecast(network, feeders, warnings=tuple(warnings), requires_ramp_origins=not is_lenient)
     if "measured_p_mw" not in values:
         return forecast
     measured_mw = values["measured_p_mw"][index.list_generator_targets() - index.transmission_start]
@@ -176,14 +182,14 @@ def _resolve_values(
     return values, OverrideTable(len(index.sections), columns, limit_rows)
 
 
-def _override_network(values: dict[str, FloatArray], index: GridIndex, source: str) -> TransmissionNetwork:
-    header, problems = index.header, ProblemList(source)
-    network = apply_transmission_overrides(header.transmission, values)
+def _override_network(own: TransmissionNetwork, values: dict[str, FloatArray], source: str) -> TransmissionNetwork:
+    problems = ProblemList(source)
+    network = apply_transmission_overrides(own, values)
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)
     if "in_service" in values:
-        check_restored_elements(header.transmission, network, problems)
+        check_restored_elements(own, network, problems)
     problems.raise_if_any()
     return network
 

@@ -15,9 +15,9 @@ from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, WHOLE_CLASS, ElementClass, GridIndex
 from tdopf.model.feeder_limits import describe_empty_band
-from tdopf.model.forecast import override_values
+from tdopf.model.forecast import override_values, split_status_column
 from tdopf.model.name_hashing import NOT_FOUND
-from tdopf.model.transmission import Buses, Generators, TransmissionNetwork
+from tdopf.model.transmission import Buses, Generators, TransmissionNetwork, compute_consumer_load, find_negative_losses
 
 _DERS = (ElementClass.PVSYSTEM, ElementClass.GENERATOR, ElementClass.STORAGE)
 _LOADS = (ElementClass.LOAD, ElementClass.BUS)
@@ -308,8 +308,12 @@ def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwo
     impedance = np.hypot(branches.resistance_pu, branches.reactance_pu)
     is_valid_branch = np.isfinite([impedance, branches.charging_pu, branches.tap_ratio, branches.shift_deg]).all(axis=0)
     is_valid_branch &= (impedance > 0) & (branches.tap_ratio > 0) & (branches.rating_mva > 0)
-    is_valid_branch &= branches.angle_min_deg <= branches.angle_max_deg
+    is_valid_branch &= (branches.angle_min_deg <= branches.angle_max_deg) & (branches.from_index != branches.to_index)
     is_valid_generator = (generators.p_min_mw <= generators.p_max_mw) & (generators.q_min_mvar <= generators.q_max_mvar)
+    is_valid_generator &= (generators.p_min_mw < np.inf) & (generators.q_min_mvar < np.inf)
+    is_valid_generator &= (generators.p_max_mw > -np.inf) & (generators.q_max_mvar > -np.inf)
+    if generators.capability_curve is not None:
+        is_valid_generator &= np.isfinite(generators.capability_curve).all(axis=1)
     is_valid_bus = (buses.voltage_min_pu <= buses.voltage_max_pu) & (buses.voltage_max_pu > 0)
     template = "{} cannot return to service: its {} in the transmission case are invalid"
     for class_name, elements in (("gen", generators), ("branch", branches)):
@@ -317,11 +321,11 @@ def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwo
             for row in np.flatnonzero(elements.in_service & elements.is_locked_out):
                 problems.add(
                     f"{class_name}.{row + 1} cannot return to service: the transmission model does not determine its "
-                    "connection, admittance or limits in service; connect it in the model, and run grid add"
+                    "connection, admittance, limits or cost in service; connect it in the model, and run grid add"
                 )
     problems.add_where(
         branches.in_service & ~own.branches.in_service & ~is_valid_branch,
-        lambda k: template.format(f"branch.{k + 1}", "impedance, ratio or limits"),
+        lambda k: template.format(f"branch.{k + 1}", "buses, impedance, ratio or limits"),
     )
     problems.add_where(
         generators.in_service & ~own.generators.in_service & ~is_valid_generator,
@@ -331,3 +335,48 @@ def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwo
         buses.in_service & ~own.buses.in_service & ~is_valid_bus,
         lambda k: template.format(f"bus.{buses.number[k]}", "voltage limits"),
     )
+    if (lines := network.dc_lines) is not None and own.dc_lines is not None:
+        is_valid_line = (lines.p_min_mw <= lines.p_max_mw) & (lines.q_min_mvar <= lines.q_max_mvar).all(axis=1)
+        is_valid_line &= np.isfinite([lines.loss_mw, lines.loss_per_mw]).all(axis=0) & (lines.loss_per_mw < 1)
+        is_valid_line &= (lines.from_index != lines.to_index) & ~find_negative_losses(lines)
+        problems.add_where(
+            lines.in_service & ~own.dc_lines.in_service & ~is_valid_line,
+            lambda k: template.format(f"dcline.{k + 1}", "buses, losses or limits"),
+        )
+
+
+def check_energised_elements(
+    own: TransmissionNetwork, network: TransmissionNetwork, in_service: FloatArray | None, problems: ProblemList
+) -> list[str]:
+    """Raise ``InputError`` for what the resolved islands of ``network`` cannot honour; return the warnings.
+
+    ``in_service`` is the forecast's column, per target of the transmission network.
+    """
+    buses, was_dead, warnings = network.buses, ~own.buses.in_service, []
+    problems.add_where(
+        ~buses.in_service & (compute_consumer_load(buses) != 0) & (compute_consumer_load(own.buses) == 0),
+        lambda k: (
+            f"bus.{buses.number[k]} is out of service, so its load of {buses.load_mw[k]:g} MW and "
+            f"{buses.load_mvar[k]:g} Mvar cannot be served; return a branch to service, or remove the load"
+        ),
+    )
+    if in_service is not None:
+        _, branch_values = split_status_column(own, in_service)
+        is_dead = (branch_values > 0) & ~own.branches.in_service & ~network.branches.in_service
+        warnings = [f"branch.{row + 1} is returned to service, but has no supply" for row in np.flatnonzero(is_dead)]
+        # Such a model stored the links of a dead island as out of service, whatever their status.
+        for name, links, is_unstated in (
+            ("branch", own.branches, np.isnan(branch_values)),
+            ("dcline", own.dc_lines, True),
+        ):
+            if own.statuses is None and links is not None:
+                ends = np.array([links.from_index, links.to_index])
+                for row in np.flatnonzero(
+                    is_unstated & was_dead[ends].all(axis=0) & buses.in_service[ends].any(axis=0)
+                ):
+                    problems.add(
+                        f"{name}.{row + 1} is in an island that the forecast energises, but an earlier release stored "
+                        "this model without its status; run grid add again, or give each branch's in_service"
+                    )
+    problems.raise_if_any()
+    return warnings

@@ -2,6 +2,7 @@
 
 from tdopf.model.conditions import is_whole_position
 from tdopf.model.element_index import DEVICE_SECTION, ElementClass, GridIndex
+from tdopf.model.transmission import find_negative_losses
 
 
 def describe_misreading(format_version: int, index: GridIndex) -> str | None:
@@ -10,6 +11,9 @@ def describe_misreading(format_version: int, index: GridIndex) -> str | None:
         return "lacks limits such as those of load voltages and delta coils"
     if format_version < 4 and index.header.settings.optimize_discrete_controls and _has_offset_taps(index):
         return "counts a regulator's positions from MinTap, although its tap does not"
+    lines = index.header.transmission.dc_lines
+    if format_version < 4 and lines is not None and (lines.in_service & find_negative_losses(lines)).any():
+        return "has a DC line whose losses are negative in reverse flow"
     return None
 
 

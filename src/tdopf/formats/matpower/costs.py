@@ -3,7 +3,7 @@
 import numpy as np
 
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.transmission import CostCurves, Generators
 
 _PIECEWISE_LINEAR, _POLYNOMIAL = 1, 2
@@ -16,27 +16,30 @@ _ROUNDING_UNITS = 10.0 ** -np.arange(2, 9)
 
 
 def parse_generator_costs(
-    gencost: FloatArray, generator_count: int, problems: ProblemList
-) -> tuple[CostCurves, CostCurves | None]:
-    """Return the costs of active power, and those of reactive power unless they are absent or zero."""
-    if len(gencost) not in (generator_count, 2 * generator_count) or gencost.shape[1] < _HEADER_WIDTH:
-        problems.add(f"mpc.gencost has shape {gencost.shape}; expected {generator_count} rows of 4 or more columns")
-        gencost = build_quadratic_costs(*np.zeros((2, generator_count)))
-    active, reactive = gencost[:generator_count], gencost[generator_count:]
-    active_cost = parse_costs(active, "gencost", problems)
+    gencost: FloatArray, in_service: BoolArray, problems: ProblemList
+) -> tuple[CostCurves, CostCurves | None, BoolArray]:
+    """Return the costs of P, those of Q unless they are absent or zero, and which generators have an invalid cost."""
+    count = len(in_service)
+    if len(gencost) not in (count, 2 * count) or gencost.shape[1] < _HEADER_WIDTH:
+        problems.add(f"mpc.gencost has shape {gencost.shape}; expected {count} rows of 4 or more columns")
+        gencost = build_quadratic_costs(*np.zeros((2, count)))
+    active, reactive = gencost[:count], gencost[count:]
+    active_cost, is_invalid = parse_costs(active, in_service, "gencost", problems)
     if not np.nan_to_num(reactive[:, _HEADER_WIDTH:]).any():
-        return active_cost, None
-    return active_cost, parse_costs(reactive, "gencost", problems, first_row=generator_count + 1)
+        return active_cost, None, is_invalid
+    reactive_cost, is_reactive_invalid = parse_costs(reactive, in_service, "gencost", problems, first_row=count + 1)
+    return active_cost, reactive_cost, is_invalid | is_reactive_invalid
 
 
-def parse_dc_line_costs(dclinecost: FloatArray, line_count: int, problems: ProblemList) -> CostCurves:
+def parse_dc_line_costs(dclinecost: FloatArray, is_used: BoolArray, problems: ProblemList) -> CostCurves:
+    line_count = len(is_used)
     if len(dclinecost) != line_count or dclinecost.shape[1] < _HEADER_WIDTH:
         if dclinecost.size:
             problems.add(
                 f"mpc.dclinecost has shape {dclinecost.shape}; expected {line_count} rows of 4 or more columns"
             )
         dclinecost = build_quadratic_costs(*np.zeros((2, line_count)))
-    return parse_costs(dclinecost, "dclinecost", problems)
+    return parse_costs(dclinecost, is_used, "dclinecost", problems)[0]
 
 
 def build_quadratic_costs(per_mwh: FloatArray, per_mw2h: FloatArray) -> FloatArray:
@@ -44,8 +47,14 @@ def build_quadratic_costs(per_mwh: FloatArray, per_mw2h: FloatArray) -> FloatArr
     return np.column_stack(np.broadcast_arrays(_POLYNOMIAL, 0, 0, 3, per_mw2h, per_mwh, 0))
 
 
-def parse_costs(matrix: FloatArray, field: str, problems: ProblemList, first_row: int = 1) -> CostCurves:
-    """Convert rows in the format of ``gencost``. ``field`` and ``first_row`` name them in ``problems``."""
+def parse_costs(
+    matrix: FloatArray, is_used: BoolArray, field: str, problems: ProblemList, first_row: int = 1
+) -> tuple[CostCurves, BoolArray]:
+    """Convert rows in the format of ``gencost``; also return which are invalid, and therefore zero.
+
+    An invalid row is a problem if it ``is_used``. ``field`` and ``first_row`` name it in ``problems``.
+    """
+    is_invalid = np.zeros(len(matrix), bool)
     polynomial = np.zeros((len(matrix), max(3, matrix.shape[1] - _HEADER_WIDTH)))
     segments: list[tuple[int, float, float]] = []
     for index, row in enumerate(matrix):
@@ -56,10 +65,12 @@ def parse_costs(matrix: FloatArray, field: str, problems: ProblemList, first_row
             else:
                 segments.extend((index, *line) for line in _compute_segments(values[0::2], values[1::2]))
         except ValueError as error:
-            problems.add(f"{field} {first_row + index}: {error}")
+            is_invalid[index] = True
+            if is_used[index]:
+                problems.add(f"{field} {first_row + index}: {error}")
     width = np.nonzero(polynomial)[1].max(initial=2) + 1
     owner, slope, intercept = np.array(segments, float).reshape(-1, 3).T
-    return CostCurves(polynomial[:, :width].copy(), owner.astype(np.int32), slope.copy(), intercept.copy())
+    return CostCurves(polynomial[:, :width].copy(), owner.astype(np.int32), slope.copy(), intercept.copy()), is_invalid
 
 
 def _get_cost_values(row: FloatArray) -> FloatArray:

@@ -7,7 +7,7 @@ from tdopf.formats.matpower.expression import Variables
 from tdopf.formats.matpower.fields import COLUMNS, REQUIRED_COLUMN_COUNTS
 from tdopf.formats.matpower.matrix import Matrix
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.transmission import Buses, DcLines
+from tdopf.model.transmission import Buses, DcLines, find_negative_losses
 
 
 def build_dc_lines(fields: Variables, buses: Buses, problems: ProblemList) -> DcLines | None:
@@ -34,7 +34,7 @@ def build_dc_lines(fields: Variables, buses: Buses, problems: ProblemList) -> Dc
     with np.errstate(invalid="ignore"):
         is_empty = (line["Pmin"] < 0) & (line["Pmax"] * (1 - line["loss1"]) - line["loss0"] < line["Pmin"])
     line.report_rows(is_empty & (line["Pmax"] >= 0), "no flow within Pmin {Pmin} and Pmax {Pmax} covers loss0 {loss0}")
-    return DcLines(
+    lines = DcLines(
         from_index=from_index,
         to_index=to_index,
         in_service=line.checked_rows,
@@ -44,14 +44,18 @@ def build_dc_lines(fields: Variables, buses: Buses, problems: ProblemList) -> Dc
         q_max_mvar=np.column_stack([line["QmaxF"], line["QmaxT"]]),
         loss_mw=line["loss0"],
         loss_per_mw=line["loss1"],
-        cost=parse_dc_line_costs(costs, len(values), problems),
+        cost=parse_dc_line_costs(costs, line["status"] > 0, problems),
     )
+    line.report_rows(
+        find_negative_losses(lines),
+        "loss0 {loss0} and loss1 {loss1} make the losses negative in reverse flow, at Pmin {Pmin}; "
+        "use one line per direction",
+    )
+    return lines
 
 
-def describe_negative_losses(lines: DcLines | None) -> list[str]:
+def describe_reverse_losses(lines: DcLines | None) -> list[str]:
     if lines is None:
         return []
     rows = np.flatnonzero(lines.in_service & (lines.p_min_mw < 0) & (lines.loss_per_mw > 0))
-    return [
-        f"dcline {row + 1}: loss1 makes the losses negative in reverse flow; use one line per direction" for row in rows
-    ]
+    return [f"dcline {row + 1}: loss1 lowers the losses in reverse flow; use one line per direction" for row in rows]

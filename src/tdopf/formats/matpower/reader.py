@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.formats.matpower.costs import parse_generator_costs
-from tdopf.formats.matpower.dc_lines import build_dc_lines, describe_negative_losses
+from tdopf.formats.matpower.dc_lines import build_dc_lines, describe_reverse_losses
 from tdopf.formats.matpower.expression import Variables
 from tdopf.formats.matpower.fields import (
     CAPABILITY_COLUMNS,
@@ -22,7 +22,7 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
-from tdopf.model.transmission import Branches, Buses, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, Buses, Generators, Statuses, TransmissionNetwork
 
 PQ_BUS, PV_BUS, REFERENCE_BUS, ISOLATED_BUS = 1, 2, 3, 4
 UNLIMITED_ANGLE_DEG = 360.0
@@ -69,13 +69,20 @@ def convert_case(fields: Variables, source: str) -> ImportedNetwork:
     generators = _build_generators(Matrix("gen", arrays["gen"], problems), arrays["gencost"], buses, problems)
     branches = _build_branches(Matrix("branch", arrays["branch"], problems), buses)
     dc_lines = build_dc_lines(fields, buses, problems)
-    network = TransmissionNetwork(arrays["baseMVA"].item(), buses, generators, branches, dc_lines=dc_lines)
+    statuses = Statuses(
+        buses.in_service,
+        Matrix("gen", arrays["gen"], problems)["status"] > 0,
+        Matrix("branch", arrays["branch"], problems)["status"] > 0,
+        None if dc_lines is None else Matrix("dcline", arrays["dcline"], problems)["status"] > 0,
+    )
+    base_mva = arrays["baseMVA"].item()
+    network = TransmissionNetwork(base_mva, buses, generators, branches, dc_lines=dc_lines, statuses=statuses)
     try:
         network = resolve_islands(network, source)
     except InputError as error:
         problems.extend(error)
     problems.raise_if_any()
-    warnings += _describe_free_loads(generators) + describe_negative_losses(dc_lines)
+    warnings += _describe_free_loads(generators) + describe_reverse_losses(dc_lines)
     return ImportedNetwork(network, tuple(f"{source}: {warning}" for warning in warnings))
 
 
@@ -142,7 +149,7 @@ def _build_generators(gen: Matrix, gencost: FloatArray, buses: Buses, problems: 
     gen.checked_rows = (gen["status"] > 0) & buses.in_service[bus_index]
     gen.check_interval("Pmin", "Pmax")
     gen.check_interval("Qmin", "Qmax")
-    cost, reactive_cost = parse_generator_costs(gencost, len(bus_index), problems)
+    cost, reactive_cost, has_invalid_cost = parse_generator_costs(gencost, gen.checked_rows, problems)
     generators = Generators(
         bus_index=bus_index,
         in_service=gen.checked_rows,
@@ -157,6 +164,7 @@ def _build_generators(gen: Matrix, gencost: FloatArray, buses: Buses, problems: 
         capability_curve=_build_capability_curves(gen),
         q_per_p=_compute_load_power_factors(gen),
         reactive_cost=reactive_cost,
+        is_locked_out=has_invalid_cost if has_invalid_cost.any() else None,
     )
     lowest, highest = compute_active_power_range(generators)
     gen.report_rows(

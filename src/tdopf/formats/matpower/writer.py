@@ -2,7 +2,9 @@
 
 import re
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -10,9 +12,9 @@ from numpy.typing import ArrayLike
 from tdopf.formats.matpower.costs import build_cost_matrix, build_gencost
 from tdopf.formats.matpower.fields import CAPABILITY_COLUMNS, COLUMNS, REQUIRED_COLUMN_COUNTS
 from tdopf.formats.matpower.reader import ISOLATED_BUS, PQ_BUS, PV_BUS, REFERENCE_BUS, UNLIMITED_ANGLE_DEG
-from tdopf.model.arrays import ComplexArray, FloatArray
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import TransmissionNetwork, get_statuses
 
 _COST_COLUMNS = ("model", "startup", "shutdown", "n")
 
@@ -33,6 +35,8 @@ def format_matpower(
     ``solution`` fills the voltages, the dispatch and the bus prices. ``branch_flows_mva`` holds the power into the
     from and to ends of each branch.
     """
+    if solution is None:
+        network = _restore_statuses(network)
     function_name = re.sub(r"^(?![A-Za-z])", "case_", re.sub(r"\W", "_", name, flags=re.ASCII))
     return "\n".join(
         (
@@ -43,6 +47,23 @@ def format_matpower(
             _format_matrix("gencost", _COST_COLUMNS, build_gencost(network.generators)),
             *_format_dc_lines(network, solution),
         )
+    )
+
+
+def _restore_statuses(network: TransmissionNetwork) -> TransmissionNetwork:
+    """Return ``network`` with the own status of each element at a de-energised bus in its ``in_service``."""
+    own, is_dead = get_statuses(network), ~network.buses.in_service
+
+    def restore_rows(table: Any, status: Any, *bus_indices: IndexArray) -> Any:
+        return replace(table, in_service=np.where(is_dead[np.array(bus_indices)].any(axis=0), status, table.in_service))
+
+    generators, branches, lines = network.generators, network.branches, network.dc_lines
+    return replace(
+        network,
+        buses=replace(network.buses, in_service=own.buses),
+        generators=restore_rows(generators, own.generators, generators.bus_index),
+        branches=restore_rows(branches, own.branches, branches.from_index, branches.to_index),
+        dc_lines=lines and restore_rows(lines, own.dc_lines, lines.from_index, lines.to_index),
     )
 
 
@@ -121,7 +142,8 @@ def _format_dc_lines(network: TransmissionNetwork, solution: TransmissionSolutio
         columns.update(zip(("Pf", "Pt", "Qf", "Qt"), solution.dc_line_power.T, strict=True))
         columns.update(Vf=solution.voltage_pu[lines.from_index], Vt=solution.voltage_pu[lines.to_index])
     costs = build_cost_matrix((lines.cost, lines.p_min_mw, lines.p_max_mw))
-    return [_format_columns("dcline", columns), _format_matrix("dclinecost", _COST_COLUMNS, costs)]
+    comment = "% MATPOWER and PYPOWER ignore mpc.dcline until mpc = toggle_dcline(mpc, 'on')."
+    return [comment, _format_columns("dcline", columns), _format_matrix("dclinecost", _COST_COLUMNS, costs)]
 
 
 def _format_columns(field: str, columns: Mapping[str, ArrayLike]) -> str:

@@ -170,13 +170,15 @@ def _build_variable_bounds(buses: Buses, generators: GeneratorModel) -> tuple[Fl
 
 def _compute_terminal_admittances(branches: Branches) -> tuple[ComplexArray, ComplexArray]:
     """Return the conjugated self and mutual admittances of the pi model with an ideal transformer at the from end."""
-    impedance = branches.resistance_pu + 1j * branches.reactance_pu
-    series = np.divide(1, impedance, out=np.zeros_like(impedance), where=branches.in_service)
-    total = series + 0.5j * branches.charging_pu * branches.in_service
-    rotation = np.exp(1j * np.radians(branches.shift_deg)) / branches.tap_ratio
-    own = _interleave_columns(total / branches.tap_ratio**2, total)
+    active = branches.in_service  # Any other row may hold NaN, which a product with zero would keep.
+    impedance = np.where(active, branches.resistance_pu, 0.0) + 1j * np.where(active, branches.reactance_pu, 0.0)
+    series = np.divide(1, impedance, out=np.zeros_like(impedance), where=active)
+    total = series + 0.5j * np.where(active, branches.charging_pu, 0.0)
+    tap_ratio = np.where(active, branches.tap_ratio, 1.0)
+    rotation = np.exp(1j * np.radians(np.where(active, branches.shift_deg, 0.0))) / tap_ratio
+    own = _interleave_columns(total / tap_ratio**2, total)
     if branches.end_shunt_pu is not None:
-        own += _interleave_columns(*(branches.end_shunt_pu.T * branches.in_service))
+        own += _interleave_columns(*np.where(active, branches.end_shunt_pu.T, 0))
     return (
         own.conj(),
         _interleave_columns(-series * rotation, -series * rotation.conj()).conj(),
