@@ -10,7 +10,7 @@ Now the newest reachable replica's record is used only after a majority of every
 |---|---|
 | Is the grid deleted? | The incarnation in its mark |
 | Is a bare time corrected? | The replica has a later publication, or has reached the mark and has no pending revision. No gateway shows a correction before its mark is stored |
-| Has a retention period changed? | A counter that the change stores. So that full disks cannot fail their remedy, a change does not fail if no group stores it within 3 s |
+| Has a retention period changed? | A counter that the change stores before it returns. Without a majority of any group, the change takes effect but answers 503 |
 | Has the period ended? | Cluster time and its lower bound must agree |
 
 Otherwise the answer is 503. The cost: one surviving host of three no longer serves saved results; two do.

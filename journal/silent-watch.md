@@ -5,7 +5,7 @@ etcd's side of the resumed coordinator's watch connection was in TCP retransmiss
 member answered on other connections.
 
 Every 2 s, each watch now compares its count of keys and its newest revision with etcd, in one small read. It restarts if it is
-behind and receives nothing for 0.5 s. etcd's progress notifications were not used: they come only every ten minutes by default,
+behind and receives nothing for 0.5 s. etcd's progress notifications were not used: they are rare by default,
 and a request for one needs a stream in both directions.
 
 Test: `test_watch_whose_own_connection_is_silent_is_restarted` in `tests/cluster/etcd/test_etcd_client.py`.

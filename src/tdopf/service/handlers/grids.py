@@ -1,6 +1,5 @@
 """Upload, listing and settings of grids."""
 
-import asyncio
 from collections.abc import AsyncIterator
 from contextlib import aclosing, suppress
 from typing import Annotated
@@ -23,7 +22,6 @@ from tdopf.api.types import (
 from tdopf.cluster.catalog.errors import NotFoundError
 from tdopf.cluster.catalog.evidence import advance_counter, format_policy_counter
 from tdopf.cluster.catalog.records import GridId
-from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, StorageError
 from tdopf.service.access import Access
 from tdopf.service.errors import describe_error
 from tdopf.service.grid_upload import import_grid, receive_bundle
@@ -130,11 +128,9 @@ async def acknowledge_metadata_loss(gateway: Gateway, grid: GridName) -> None:
 
 
 async def _record_retention_change(gateway: Gateway, grid: GridId) -> None:
-    """Tell the storage nodes, for reads without an etcd quorum. A full disk must not fail its own remedy."""
+    """Tell the storage nodes, so that no read without an etcd quorum applies the earlier periods."""
     revision = (await gateway.catalog.store.read_grid(grid)).revision
-    with suppress(StorageError, TimeoutError):
-        async with asyncio.timeout(QUERY_TIMEOUT_SECONDS):
-            await advance_counter(gateway.context.blobs, format_policy_counter(grid), revision)
+    await advance_counter(gateway.context.blobs, format_policy_counter(grid), revision)
 
 
 async def _stream_events(request: web.Request, events: AsyncIterator[ImportEvent]) -> web.StreamResponse:
