@@ -10,18 +10,19 @@ acknowledged was ignored by a recovery.
 the cluster had fewer voters than the recovery and the guarantees assumed, and the member's log did not count.
 
 **Fix.** The write that took the membership lock already made the member's past irrelevant, so the rest was unnecessary.
-After that barrier the member starts under its own identity, on its own log if a peer has committed the last entry, and
+After that barrier the member starts under its own identity, on its own log if a peer confirms its committed entries, and
 otherwise on an empty directory. Only a move changes the membership, and no learner is created.
 
 | Option | Outcome |
 |---|---|
 | Keep the rejoin, and add `--force-new-cluster` for a single log | Rejected: it drops acknowledged entries beyond the recorded commit index, and serves from one disk |
-| Resume without comparing the last entry | Rejected: after a recovery that lost writes, Raft takes a diverged log for a matching one |
+| Resume without comparing logs | Rejected: after a recovery that lost writes, Raft takes a diverged log for a matching one |
+| Compare only the last entry | Tried: a killed leader's uncommitted entry cost it an intact directory. The log's commit index lags, so the database's applied index is read too |
 | Update a moved member's address and keep its identity | Rejected: the old host may return, and two processes would share one vote |
 | Add a moved member before removing its predecessor | Rejected: with the predecessor dead, the larger quorum needs the member that has not started |
 
-**Costs.** The supervisors parse the newest log file at each restart. A leader that is killed with an uncommitted entry
-still starts empty, as does the first host of a rolling upgrade, whose peers cannot confirm its entry. An unrecognized old
+**Costs.** The supervisors parse the newest log file at each restart. The first host of a rolling upgrade still starts
+empty, because its peers cannot confirm its log. An unrecognized old
 disk makes etcd exit twice before it is replaced. A moved member waits while another's move is unfinished. Between a
 move's two entries one vote is missing, so the loss of another of three hosts at that instant needs that host's address.
 

@@ -11,4 +11,4 @@ log that could not be read failed every recovery, even one that did not need it.
 `docs/etcd-safety.md` gives. If the others cannot start without it, it is tried again after
 `etcd.recovery_timeout_seconds`, because the cause may have been a full disk or a used port.
 
-**Tests.** `test_recovery_leaves_out_*` in `tests/cluster/etcd/test_etcd_rejoin.py`, and `test_etcd_recovery_plan.py`.
+**Tests.** `test_recovery_leaves_out_*` in `tests/cluster/etcd/test_etcd_lost_logs.py`, and `test_etcd_recovery_plan.py`.

@@ -17,7 +17,7 @@ been verified. `docs/etcd-safety.md` has the rules.
 |---|---|
 | A copy yields to any witness | Rejected: a witness that is damaged just after the others were copied would replace both |
 | A member rehashes an earlier revision, to convict itself | Not built: each compaction changes the hash |
-| Stop a copy while a difference is unexplained | Not built: it may be needed for the quorum. This is the remainder under "Not covered" |
+| Keep a disputed copy running | Rejected: majority reads would count it. It stops, unless the quorum needs it |
 
 **A wrong assumption.** A read does not always show the file. Until its next put, etcd answers for the newest keys from a
 cache, so the hashes differed while the records seemed equal. The comparison now writes a key first.

@@ -57,6 +57,17 @@ def corrupt_value(cluster, name):
     wait_until(overwrite_value)
 
 
+def replace_database_file(cluster, name):
+    """Like a snapshot, a defragmentation renames another file to the database."""
+    address = cluster.config.get_node(name).address
+    cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "maintenance/defragment", {}))
+
+
+def list_witnesses(cluster):
+    survey = cluster.run(lambda context: survey_members(context.config, context.rpc))
+    return [name for name, probe in survey.probes.items() if probe.disk.is_witness]
+
+
 def list_members_by_role(cluster):
     """Return the leader, then the two followers."""
     leader = cluster.run(find_etcd_leader)
@@ -87,9 +98,11 @@ def test_no_database_is_copied_while_nothing_shows_which_of_two_is_intact(tmp_pa
         wait_until(lambda: "databases of etcd-1, etcd-2 differ" in cluster.get_process_state("etcd-0").problem)
 
         # The procedure of docs/recovery.md.
-        cluster.stop_node("etcd-1")
+        for name in ("etcd-0", "etcd-1"):
+            cluster.stop_node(name)
         cluster.erase_disk("etcd-1")
-        cluster.start_node("etcd-1", wait=False)
+        for name in ("etcd-0", "etcd-1"):
+            cluster.start_node(name, wait=False)
         run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:])
         assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [b"saved value"] * 3
 
@@ -111,21 +124,30 @@ def test_two_members_with_the_same_wrong_record_are_repaired_from_the_third(tmp_
         assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [put.value] * 3
 
 
+def test_copy_of_damage_without_a_checksum_stops_and_replaces_no_intact_member(tmp_path):
+    with start_compared_cluster(tmp_path, 0.5) as cluster:
+        write_record(cluster, Put("key", b"saved value"))
+        wait_until(lambda: len(list_witnesses(cluster)) == 3)
+        supervisor = cluster.list_processes()[0]
+        supervisor.suspend()
+        try:
+            for name in ("etcd-0", "etcd-1"):
+                corrupt_value(cluster, name)
+            replace_database_file(cluster, "etcd-0")
+        finally:
+            supervisor.resume()
+        wait_until(lambda: "databases of etcd-1, etcd-2 differ" in cluster.get_process_state("etcd-0").problem)
+        assert (read_replica(cluster, "etcd-2"), list_kept_directories(cluster)) == (b"saved value", [])
+
+
 def test_database_that_etcd_has_replaced_is_no_witness_until_it_is_verified(tmp_path):
     with start_compared_cluster(tmp_path, 0.5) as cluster:
-
-        def list_witnesses():
-            survey = cluster.run(lambda context: survey_members(context.config, context.rpc))
-            return [name for name, probe in survey.probes.items() if probe.disk.is_witness]
-
-        wait_until(lambda: len(list_witnesses()) == 3)
+        wait_until(lambda: len(list_witnesses(cluster)) == 3)
         cluster.stop_node("etcd-2")
-        # Like a snapshot, this renames another file to the database.
-        address = cluster.config.get_node("etcd-0").address
-        cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "maintenance/defragment", {}))
-        assert list_witnesses() == ["etcd-1"]
+        replace_database_file(cluster, "etcd-0")
+        assert list_witnesses(cluster) == ["etcd-1"]
         cluster.start_node("etcd-2")
-        wait_until(lambda: len(list_witnesses()) == 3)
+        wait_until(lambda: len(list_witnesses(cluster)) == 3)
 
 
 def create_samples(text):

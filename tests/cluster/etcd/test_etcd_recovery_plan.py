@@ -15,7 +15,7 @@ from tdopf.cluster.etcd.recovery_plan import (
     needs_recovery,
     plan_recovery,
 )
-from tdopf.cluster.etcd.wal import LogPosition, read_committed_digest, read_log_state, update_crc
+from tdopf.cluster.etcd.wal import LogPosition, can_resume_log, read_entry_digests, read_log_state, update_crc
 from tdopf.cluster.transport.method import RefusedError
 
 positions = st.builds(LogPosition, st.integers(1, 3), st.integers(1, 3))
@@ -148,20 +148,35 @@ def encode_commit(index):
     return encode_record(3, [0x08, 3, 0x10, 0, 0x18, index])
 
 
+def encode_entries(*terms):
+    return b"".join(encode_entry(term, index) for index, term in enumerate(terms, 9))
+
+
 @pytest.mark.parametrize(
-    ("records", "is_confirmed"),
+    ("peer_records", "expected"),
     [
-        pytest.param([encode_entry(2, 9), encode_entry(2, 10), encode_commit(10)], True, id="committed"),
-        pytest.param([encode_entry(2, 9), encode_commit(8)], False, id="uncommitted"),
-        pytest.param([encode_entry(2, 9), encode_entry(3, 9), encode_commit(9)], False, id="overwritten"),
-        pytest.param([encode_entry(2, 9), encode_snapshot(3, 90), encode_commit(90)], False, id="superseded"),
-        pytest.param([encode_entry(2, 9), encode_commit(9), encode_snapshot(2, 9)], True, id="local snapshot"),
-        pytest.param([encode_large_entry(2, 9, b"x", b"x"), encode_commit(9)], False, id="reused term"),
+        pytest.param([encode_entries(2, 2, 2, 3), encode_commit(12)], True, id="prefix"),
+        pytest.param([encode_entries(2, 2, 3), encode_commit(11)], True, id="uncommitted suffix"),
+        pytest.param([encode_entries(2, 2, 2), encode_entry(3, 10), encode_commit(10)], True, id="overwritten suffix"),
+        pytest.param([encode_entries(2, 2, 2), encode_commit(10)], False, id="peer is behind"),
+        pytest.param([encode_entries(3, 3, 3), encode_commit(11)], False, id="committed entry is lost"),
+        pytest.param([encode_entries(2, 2, 2), encode_snapshot(3, 90), encode_commit(90)], False, id="superseded"),
+        pytest.param(
+            [encode_entries(2, 2), encode_commit(10), encode_snapshot(2, 10), encode_entry(2, 11), encode_commit(11)],
+            True,
+            id="local snapshot",
+        ),
+        pytest.param(
+            [encode_entries(2), encode_large_entry(2, 10, b"x", b"x"), encode_entry(3, 11), encode_commit(11)],
+            False,
+            id="reused term",
+        ),
     ],
 )
-def test_only_an_equal_committed_entry_confirms_the_end_of_a_log(tmp_path, records, is_confirmed):
-    for name, segment in (("own", encode_entry(2, 9)), ("peer", b"".join(records))):
+def test_log_is_resumed_only_if_raft_makes_it_equal_to_the_committed_one(tmp_path, peer_records, expected):
+    for name, segment in (("own", encode_entries(2, 2, 2) + encode_commit(9)), ("peer", b"".join(peer_records))):
         (tmp_path / name / "member" / "wal").mkdir(parents=True)
         (tmp_path / name / "member" / "wal" / "0-0.wal").write_bytes(segment)
-    own_digest = read_log_state(tmp_path / "own").last_entry_digest
-    assert own_digest and (read_committed_digest(tmp_path / "peer", 9) == own_digest) == is_confirmed
+    own_entries = read_entry_digests(tmp_path / "own", 9, 11, committed_only=False)
+    assert len(own_entries) == 3
+    assert can_resume_log(own_entries, read_entry_digests(tmp_path / "peer", 9, 11, committed_only=True)) == expected

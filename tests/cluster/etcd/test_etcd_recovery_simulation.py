@@ -116,9 +116,8 @@ class Simulation:
         """Resume on evidence, or rejoin after a write of the others."""
         if member.has_evidence:
             member.is_running = True
-        elif not member.is_running and (leader := next(filter(self.write, self.members.values()), None)):
-            log = member.disk.log
-            if not log or log != leader.disk.log[: len(log)] or self.random.random() < 0.2:
+        elif not member.is_running and any(map(self.write, self.members.values())):
+            if not member.disk.log or self.random.random() < 0.2:
                 member.disk = Disk([], 0, is_emptied=True)
             # It votes before it has caught up.
             member.is_running, member.is_damaged = True, False

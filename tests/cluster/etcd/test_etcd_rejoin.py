@@ -1,12 +1,13 @@
 """A member that starts while the others serve keeps its vote, and its directory unless that is unusable."""
 
-import shlex
+import asyncio
 import socket
 
 import pytest
 
 from tdopf.cluster.etcd.directories import mark_as_original
-from testbed.cluster import start_cluster, wait_until
+from tdopf.cluster.etcd.messages import EtcdError, Put, encode_transaction
+from testbed.cluster import find_etcd_leader, start_cluster, wait_until
 from testbed.deployment import start_deployment
 from testbed.service import run_tdopf
 from tests.cluster.etcd.test_etcd_availability import get_value, install_wrapper, put_value, read_replica
@@ -36,6 +37,29 @@ def test_restarted_hosts_keep_their_directories_and_identities(tmp_path):
             cluster.wait_until_ready()
         assert (list_voter_ids(cluster), list_kept_directories(cluster)) == (voter_ids, [])
         assert [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [b"a"] * 3
+
+
+def test_leader_that_is_killed_with_an_uncommitted_entry_keeps_its_directory(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"], settings={"etcd": {"election_timeout_ms": 2000}}) as cluster:
+        put_value(cluster, b"saved")
+        leader = cluster.config.get_node(cluster.run(find_etcd_leader))
+        followers = [name for name in cluster.get_node_names("etcd") if name != leader.name]
+        wait_until_marked(cluster)
+        for name in followers:
+            cluster.stop_node(name)
+        body = encode_transaction([], [Put("key", b"uncommitted")], [])
+        with pytest.raises((EtcdError, TimeoutError)):
+            cluster.run(
+                lambda context: asyncio.wait_for(
+                    context.etcd.endpoints.post_to_member(leader.address, "kv/txn", body), 1
+                )
+            )
+        cluster.stop_node(leader.name)
+        for name in followers:
+            cluster.start_node(name, wait=False)
+        assert get_value(cluster) == b"saved"
+        cluster.start_node(leader.name)
+        assert (read_replica(cluster, leader.name), list_kept_directories(cluster)) == (b"saved", [])
 
 
 def test_member_with_an_empty_disk_completes_a_quorum_if_another_is_lost_during_its_start(tmp_path, monkeypatch):
@@ -105,73 +129,3 @@ def test_unrecognized_old_disk_catches_up_under_a_leader_that_knew_its_newer_log
             cluster.start_node(name, wait=False)
             wait_until(lambda: cluster.get_status().ready)
             assert read_replica(cluster, name) == name.encode()
-
-
-def test_log_with_writes_that_two_disk_images_lost_is_never_resumed_or_deleted(tmp_path):
-    settings = {"etcd": {"absent_member_timeout_seconds": 0}}
-    with start_cluster(tmp_path, roles=["etcd"], replica_count=5, settings=settings) as cluster:
-        wait_until_marked(cluster)
-        images = {name: cluster.copy_disk(name) for name in ("etcd-0", "etcd-1")}
-        for name in ("etcd-3", "etcd-4"):
-            cluster.stop_node(name)
-        for _ in range(3):
-            put_value(cluster, b"lost")
-        cluster.stop()
-        node_directory = cluster.directory.get_node_directory("etcd-2")
-        late_disk = node_directory.rename(tmp_path / "late")
-        for name, image in images.items():
-            cluster.restore_disk(name, image)
-            mark_as_original(cluster.directory.get_node_directory(name) / "data")
-        cluster.start()
-        cluster.stop_node("etcd-2")
-        for _ in range(10):
-            put_value(cluster, b"later")
-        cluster.restore_disk("etcd-2", late_disk)
-        cluster.start_node("etcd-2")
-        assert read_replica(cluster, "etcd-2") == b"later"
-
-        for _ in range(3):
-            cluster.stop_node("etcd-2")
-            (node_directory / "data" / "origin").touch()
-            cluster.start_node("etcd-2")
-            wait_until_marked(cluster)
-        assert any(b"lost" in path.read_bytes() for path in node_directory.glob("*/[0-9]/member/wal/*.wal"))
-
-
-@pytest.mark.parametrize(("member_count", "empty_count"), [(5, 2), (5, 4)])
-def test_several_members_with_empty_disks_start_together(tmp_path, member_count, empty_count):
-    with start_cluster(tmp_path, roles=["etcd"], replica_count=member_count) as cluster:
-        put_value(cluster, b"saved")
-        names = cluster.get_node_names("etcd")
-        wait_until(lambda: read_replica(cluster, names[-1]) == b"saved")
-        for name in names[:empty_count]:
-            cluster.stop_node(name)
-            cluster.erase_disk(name)
-        for name in names[:empty_count]:
-            cluster.start_node(name, wait=False)
-        if empty_count > member_count // 2:
-            run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:])
-        cluster.wait_until_ready()
-        assert [read_replica(cluster, name) for name in names] == [b"saved"] * member_count
-
-
-def test_recovery_leaves_out_a_member_on_whose_files_etcd_exits(tmp_path):
-    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
-        cluster.stop_node("etcd-2")  # It lags, so a recovery prefers the other two.
-        put_value(cluster, b"saved")
-        cluster.stop()
-        database_path = cluster.directory.get_node_directory("etcd-0") / "data" / "member" / "snap" / "db"
-        database_path.write_bytes(b"corrupt" * 10_000)
-        cluster.start(timeout=120)
-        assert get_value(cluster) == b"saved"
-
-
-def test_recovery_leaves_out_a_member_whose_log_is_unreadable(tmp_path):
-    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
-        put_value(cluster, b"saved")
-        cluster.stop()
-        (segment_path,) = cluster.directory.get_node_directory("etcd-0").glob("data/member/wal/*.wal")
-        segment_path.unlink()
-        segment_path.mkdir()  # Reading it raises an OSError, as reading a bad sector does.
-        cluster.start(timeout=60)
-        assert get_value(cluster) == b"saved"

@@ -33,13 +33,22 @@ def test_newest_executable_that_can_open_the_data_is_chosen(installed_versions, 
 
 
 def test_setting_takes_precedence_but_never_downgrades(installed_versions, tmp_path, monkeypatch):
-    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "3.5.9" / "etcd"))
-    assert find_etcd().version == (3, 5, 9)
-    with pytest.raises(InputError, match=r"data of etcd 3\.6 needs etcd 3\.6 or 3\.7.*found 3\.5\.9"):
+    monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / "3.5.30" / "etcd"))
+    assert find_etcd().version == (3, 5, 30)
+    with pytest.raises(InputError, match=r"data of etcd 3\.6 needs etcd 3\.6 or 3\.7.*found 3\.5\.30"):
         find_etcd(EtcdVersion(3, 6, 9))
     for name, message in (("missing", "TDOPF_ETCD=.*missing"), ("broken", "does not print an etcd version")):
         monkeypatch.setenv("TDOPF_ETCD", str(tmp_path / name / "etcd"))
         with pytest.raises(InputError, match=message):
+            find_etcd()
+
+
+def test_setting_may_name_a_newer_version_but_none_with_stale_reads(tmp_path, monkeypatch):
+    monkeypatch.setenv("TDOPF_ETCD", str(write_executable(tmp_path / "newer", "3.8.0") / "etcd"))
+    assert find_etcd().version == (3, 8, 0)
+    for version in ("3.3.27", "3.4.44", "3.5.27", "3.6.8"):
+        monkeypatch.setenv("TDOPF_ETCD", str(write_executable(tmp_path / version, version) / "etcd"))
+        with pytest.raises(InputError, match=f"is etcd {version}, which can answer a read with outdated data"):
             find_etcd()
 
 

@@ -24,12 +24,17 @@ class EtcdBinary(NamedTuple):
 def find_etcd(data_version: EtcdVersion | None = None) -> EtcdBinary:
     """Return the newest executable that can open data of ``data_version``. If there is none, download one.
 
-    An unsupported version runs only if ``TDOPF_ETCD`` names it.
+    A version that is newer than the supported ones runs only if ``TDOPF_ETCD`` names it.
     """
     setting = os.environ.get("TDOPF_ETCD")
     if setting and not shutil.which(setting):
         raise InputError(f"TDOPF_ETCD={setting!r} is not an executable file")
     binaries = [_inspect_executable(shutil.which(setting) or setting)] if setting else _list_installed_binaries()
+    if setting and binaries[0].version.has_stale_reads:
+        raise InputError(
+            f"TDOPF_ETCD={setting!r} is etcd {binaries[0].version}, which can answer a read with outdated data: "
+            + INSTALL_ADVICE
+        )
     candidates = [binary for binary in binaries if setting or binary.version.is_supported]
     if usable := [binary for binary in candidates if binary.version.can_open(data_version)]:
         return max(usable, key=lambda binary: binary.version)
@@ -40,8 +45,7 @@ def find_etcd(data_version: EtcdVersion | None = None) -> EtcdBinary:
         except InputError as error:
             raise InputError(f"{error} It needs glibc 2.34 or later: {INSTALL_ADVICE}") from error
     found = ", ".join(f"{binary.version} at {binary.path}" for binary in binaries) or "none"
-    if data_version is None:
-        raise InputError(f"etcd {found} is too old: {INSTALL_ADVICE}")
+    assert data_version is not None
     major, minor, _ = data_version
     raise InputError(
         f"data of etcd {major}.{minor} needs etcd {major}.{minor} or {major}.{minor + 1}; found {found}: "

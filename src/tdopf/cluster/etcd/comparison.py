@@ -17,7 +17,14 @@ from tdopf.cluster.etcd.member_client import MemberClient
 from tdopf.cluster.etcd.messages import EtcdError, Get, Json, KeyValue
 from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.recovery import survey_members
-from tdopf.cluster.etcd.repair_plan import Repair, StoreSample, find_corrupt_members, find_sources, is_store_verified
+from tdopf.cluster.etcd.repair_plan import (
+    Repair,
+    StoreSample,
+    find_corrupt_members,
+    find_disputed_copies,
+    find_sources,
+    is_store_verified,
+)
 from tdopf.cluster.transport.client import RpcClient
 
 logger = logging.getLogger(__name__)
@@ -55,7 +62,7 @@ class StoreComparer:
         )
 
     async def wait_for_corruption(self, member: NodeConfig, interval_seconds: float) -> Repair:
-        """Return once the database of the serving ``member`` is shown to be corrupt, and the others have a quorum.
+        """Return once the database of the serving ``member`` is corrupt or a disputed copy, and others have a quorum.
 
         etcd's periodic check compares the same hashes, but its alarm makes every member refuse requests. A new
         database file is compared at once, and a comparison that settles nothing is repeated sooner.
@@ -83,10 +90,15 @@ class StoreComparer:
     def _needs_replacement(self, member_name: str, samples: dict[str, StoreSample], member_count: int) -> bool:
         corrupt_names = find_corrupt_members(samples, member_count)
         details = {"node": member_name, "compared": sorted(samples), "corrupt": sorted(corrupt_names)}
-        # Corrupt members are replaced one at a time, because each needs a quorum of the others.
-        if member_name == min(corrupt_names, default=None) and len(samples) > compute_majority(member_count):
-            logger.error("etcd member's database differs from a majority's, or fails a checksum", extra=details)
-            return True
+        # Members stop one at a time, because each needs a quorum of the others.
+        if len(samples) > compute_majority(member_count):
+            if member_name == min(corrupt_names, default=None):
+                logger.error("etcd member's database differs from a majority's, or fails a checksum", extra=details)
+                return True
+            # A copy would make a majority read return what only its source holds.
+            if not corrupt_names and member_name == min(find_disputed_copies(samples, member_count), default=None):
+                logger.error("etcd member's unverified database differs from a verified one", extra=details)
+                return True
         if len({sample.content_digest for sample in samples.values()}) > 1:
             logger.error("the etcd members' databases differ", extra=details)
         return False

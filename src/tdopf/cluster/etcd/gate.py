@@ -19,7 +19,7 @@ from tdopf.cluster.etcd.recovery import EntryRequest, GateRequest, MemberProbe, 
 from tdopf.cluster.etcd.recovery_plan import MemberActivity, MemberDisk, RecoveryBlockedError, StartMode
 from tdopf.cluster.etcd.rejoin import is_far_behind, prepare_rejoin
 from tdopf.cluster.etcd.repair_plan import Repair
-from tdopf.cluster.etcd.wal import list_segments, read_committed_digest
+from tdopf.cluster.etcd.wal import EntryDigest, list_segments, read_entry_digests
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.transport.method import RefusedError, RpcError
@@ -46,6 +46,8 @@ class EtcdGate:
         self._is_permitted = False  # A recovery has chosen this member, which is starting or running.
         self._is_waiting = False
         self._has_failed = False  # The last start ended by itself, and not by a signal.
+        # If not, the member has been stopped for any time, in which a recovery may have discarded the end of its log.
+        self._has_run = False
         self._is_closed = False
 
     async def run(self) -> None:
@@ -72,11 +74,14 @@ class EtcdGate:
             activity, member.describe_disk(), self._is_waiting, get_peer_urls(self._context.config), member.is_joining
         )
 
-    async def read_entry_digest(self, request: EntryRequest) -> str:
-        digest = await asyncio.to_thread(read_committed_digest, self._member.data_directory, request.log_index)
-        if digest is None:
-            raise RefusedError(f"the log of {request.member_name} has no committed entry {request.log_index}")
-        return digest
+    async def read_entry_digests(self, request: EntryRequest) -> list[EntryDigest]:
+        directory, first_index = self._member.data_directory, request.first_index
+        digests = await asyncio.to_thread(
+            read_entry_digests, directory, first_index, request.last_index, committed_only=True
+        )
+        if not digests:
+            raise RefusedError(f"the log of {request.member_name} has no committed entry {first_index}")
+        return digests
 
     async def list_voter_urls(self) -> list[str]:
         members = await fetch_replayed_members(self._member.peers, [self._member.config])
@@ -111,7 +116,7 @@ class EtcdGate:
             try:
                 self._is_permitted = permitted_mode is not None
                 exit_status = await (self._run_voter(permitted_mode) if permitted_mode else self._run_unprompted())
-                self._has_failed = exit_status >= 0
+                self._has_failed, self._has_run = exit_status >= 0, True
                 self._state.record_exit(exit_status)
             except EtcdError as error:
                 self._state.record_problem(f"cannot join etcd: {error}")
@@ -127,6 +132,7 @@ class EtcdGate:
         if await member.has_current_disk():
             needs_rejoin = (
                 self._has_failed
+                or not self._has_run
                 or member.keeps_exiting
                 or member.requested_repair is Repair.REJOIN
                 or await is_far_behind(member)

@@ -28,6 +28,7 @@ from tdopf.cluster.etcd.recovery_plan import (
     needs_recovery,
     plan_recovery,
 )
+from tdopf.cluster.etcd.wal import EntryDigest
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import Method, RefusedError, Reply, RpcError
 from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
@@ -53,7 +54,8 @@ class ReplicaRequest(msgspec.Struct, frozen=True):
 
 class EntryRequest(msgspec.Struct, frozen=True):
     member_name: str
-    log_index: int
+    first_index: int
+    last_index: int
 
 
 class MemberProbe(msgspec.Struct, frozen=True):
@@ -70,7 +72,7 @@ CONFIRM_STOP = Method("gate.confirm_stop", GateRequest, NoneType)
 START_MEMBER = Method("gate.start_member", GateRequest, NoneType)
 LIST_VOTER_URLS = Method("gate.list_voter_urls", GateRequest, list[str])
 READ_REPLICA = Method("gate.read_replica", ReplicaRequest, list[list[KeyValue]])
-READ_ENTRY_DIGEST = Method("gate.read_entry_digest", EntryRequest, str)
+READ_ENTRY_DIGESTS = Method("gate.read_entry_digests", EntryRequest, list[EntryDigest])
 
 
 @dataclass(frozen=True)
@@ -131,23 +133,18 @@ async def recover_cluster(
     await call_gates(START_MEMBER, [GateRequest(name, recovery_id, mode) for name, mode in plan.items()])
 
 
-async def fetch_entry_digest(
-    config: ClusterConfig, rpc: RpcClient, names: Collection[str], log_index: int
-) -> str | None:
-    """Return the digest of the committed entry at ``log_index``, or None if none of the members ``names`` has it."""
-    attempts = [
-        partial(
-            rpc.call,
-            _get_supervisor(config, name),
-            READ_ENTRY_DIGEST,
-            EntryRequest(name, log_index),
-            timeout=_ENTRY_TIMEOUT_SECONDS,
-        )
-        for name in names
-    ]
+async def fetch_entry_digests(
+    config: ClusterConfig, rpc: RpcClient, names: Collection[str], first_index: int, last_index: int
+) -> list[EntryDigest]:
+    """Return the committed entries in a range of indices, as far as one of the members ``names`` has them."""
+
+    def request_digests(name: str) -> asyncio.Future[list[EntryDigest]]:
+        request = EntryRequest(name, first_index, last_index)
+        return rpc.call(_get_supervisor(config, name), READ_ENTRY_DIGESTS, request, timeout=_ENTRY_TIMEOUT_SECONDS)
+
     with suppress(AttemptsFailedError):
-        return await run_hedged(attempts, _ENTRY_HEDGE_SECONDS, (RpcError,))
-    return None
+        return await run_hedged([partial(request_digests, name) for name in names], _ENTRY_HEDGE_SECONDS, (RpcError,))
+    return []
 
 
 def _call_gate(

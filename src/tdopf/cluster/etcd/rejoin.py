@@ -7,9 +7,11 @@ is then a follower that lags, whatever its directory holds, so it keeps its iden
 import asyncio
 import logging
 from contextlib import suppress
+from enum import Enum, auto
 
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
+from tdopf.cluster.etcd.database import read_applied_index
 from tdopf.cluster.etcd.directories import is_copied_directory
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.member_client import MemberStatus
@@ -21,9 +23,9 @@ from tdopf.cluster.etcd.membership import (
     write_barrier,
 )
 from tdopf.cluster.etcd.messages import EtcdError
-from tdopf.cluster.etcd.recovery import fetch_entry_digest
+from tdopf.cluster.etcd.recovery import fetch_entry_digests
 from tdopf.cluster.etcd.repair_plan import Repair
-from tdopf.cluster.etcd.wal import LogState, read_committed_digest
+from tdopf.cluster.etcd.wal import LogState, can_resume_log, read_entry_digests
 from tdopf.cluster.transport.client import RpcClient
 
 logger = logging.getLogger(__name__)
@@ -31,6 +33,12 @@ logger = logging.getLogger(__name__)
 # A leader keeps at least 5,000 entries, and sends a member that lags by more a copy of its database.
 _MAX_LAG_ENTRY_COUNT = 4000
 _LAG_TIMEOUT_SECONDS = 0.25
+
+
+class _LogComparison(Enum):
+    COMPATIBLE = auto()
+    DIVERGED = auto()  # The member has committed an entry that the cluster lacks.
+    UNKNOWN = auto()
 
 
 async def is_far_behind(member: EtcdMember) -> bool:
@@ -50,24 +58,15 @@ async def prepare_rejoin(
     members = await list_members(member.peers)
     voter_id = find_voter_id(members, member.config)
     statuses = await member.client.read_statuses(member.get_peers())
-    peer_names = [peer.name for peer in statuses]
     log = await member.read_log() or LogState(None, 0)
-    defect = _find_defect(member, log, voter_id)
+    comparison = await _compare_logs(member, log, config, rpc, statuses)
+    defect = _find_defect(member, log, voter_id, comparison)
     if defect is None:
-        assert log.position is not None
-        log_index = log.position.log_index
-        if log.last_entry_digest and log.last_entry_digest == await fetch_entry_digest(
-            config, rpc, peer_names, log_index
-        ):
-            binary = await member.find_binary()
-            if _may_receive_snapshot(log_index, statuses):
-                await _choose_leader(
-                    member, await member.comparer.find_sources(member.get_peers()), needs_new_term=False
-                )
-            return binary, name_peer_urls(members, member.config)
-        defect = "no other member confirms its last log entry"
+        binary = await member.find_binary()
+        if _may_receive_snapshot(log.commit_index, statuses):
+            await _choose_leader(member, await member.comparer.find_sources(member.get_peers()), needs_new_term=False)
+        return binary, name_peer_urls(members, member.config)
 
-    has_diverged = await _has_diverged(member, log, config, rpc, statuses)
     binary = await member.find_binary_for_join()
     sources = await member.comparer.find_sources(member.get_peers())
     # A leader never sends again what a member has acknowledged in its term.
@@ -75,21 +74,22 @@ async def prepare_rejoin(
     if voter_id is None:
         members = await replace_identity(member.peers, config, member.config)
     details = {"node": member.config.name, "reason": defect, "sources": sorted(sources)}
-    logger.warning("etcd member starts with an empty directory", extra=details)
-    if has_diverged:
-        logger.error("etcd member had committed writes that the cluster lacks", extra={"node": member.config.name})
-    member.replace_directory(follows_barrier=True, has_diverged=has_diverged)
+    level = logging.ERROR if comparison is _LogComparison.DIVERGED else logging.WARNING
+    logger.log(level, "etcd member starts with an empty directory", extra=details)
+    member.replace_directory(follows_barrier=True, has_diverged=comparison is _LogComparison.DIVERGED)
     return binary, name_peer_urls(members, member.config)
 
 
-def _find_defect(member: EtcdMember, log: LogState, voter_id: int | None) -> str | None:
-    """Return why the directory cannot be used, as far as that is known without the other members' logs."""
+def _find_defect(member: EtcdMember, log: LogState, voter_id: int | None, comparison: _LogComparison) -> str | None:
+    """Return why the directory cannot be used, if it cannot."""
     defects = {
         "it has no readable log": log.position is None,
+        "it has committed writes that the cluster lacks": comparison is _LogComparison.DIVERGED,
         "its log belongs to an identity without a vote": log.member_id != voter_id or member.rejoin_marker.exists(),
         "its directory is a copy": is_copied_directory(member.data_directory),
         "etcd keeps exiting on its directory": member.keeps_exiting,
         "it needs a repair": member.requested_repair is Repair.REJOIN,
+        "no other member confirms its log": comparison is _LogComparison.UNKNOWN,
     }
     return next((defect for defect, applies in defects.items() if applies), None)
 
@@ -98,19 +98,28 @@ def _may_receive_snapshot(log_index: int, statuses: dict[NodeConfig, MemberStatu
     return any(status.applied_index > log_index + _MAX_LAG_ENTRY_COUNT for status in statuses.values())
 
 
-async def _has_diverged(
+async def _compare_logs(
     member: EtcdMember, log: LogState, config: ClusterConfig, rpc: RpcClient, statuses: dict[NodeConfig, MemberStatus]
-) -> bool:
-    """Return whether ``log`` is known to have a committed entry that the cluster lacks."""
-    if not log.commit_index or not statuses:
-        return False
-    if log.commit_index > max(status.applied_index for status in statuses.values()):
-        return True
-    own_digest = None
+) -> _LogComparison:
+    """Compare the log with the cluster's, from the last entry that the member has committed or applied."""
+    if log.position is None or not statuses:
+        return _LogComparison.UNKNOWN
+    applied_index, last_index = read_applied_index(member.data_directory), log.position.log_index
+    # A power loss can leave the database ahead of the log, with entries that the leader had committed.
+    first_index = min(max(log.commit_index, applied_index or 0, 1), last_index)
+    if first_index > max(status.applied_index for status in statuses.values()):
+        return _LogComparison.DIVERGED
+    names = [peer.name for peer in sorted(statuses, key=lambda peer: -statuses[peer].applied_index)]
+    committed = await fetch_entry_digests(config, rpc, names, first_index, last_index)
+    own = []
     with suppress(OSError):
-        own_digest = await asyncio.to_thread(read_committed_digest, member.data_directory, log.commit_index)
-    digest = await fetch_entry_digest(config, rpc, [peer.name for peer in statuses], log.commit_index)
-    return None not in (own_digest, digest) and own_digest != digest
+        own = await asyncio.to_thread(
+            read_entry_digests, member.data_directory, first_index, last_index, committed_only=False
+        )
+    if own and committed and own[0] != committed[0]:
+        return _LogComparison.DIVERGED
+    is_compatible = applied_index is not None and can_resume_log(own, committed)
+    return _LogComparison.COMPATIBLE if is_compatible else _LogComparison.UNKNOWN
 
 
 async def _choose_leader(member: EtcdMember, sources: set[str], needs_new_term: bool) -> None:

@@ -84,6 +84,14 @@ def find_sources(samples: Mapping[str, StoreSample], member_count: int) -> set[s
     return sources if is_agreed and len(samples) >= compute_majority(member_count) else set()
 
 
+def find_disputed_copies(samples: Mapping[str, StoreSample], member_count: int) -> set[str]:
+    """Return the unverified members that a witness contradicts, if nothing shows which side is intact."""
+    if find_sources(samples, member_count):
+        return set()
+    witnessed = {sample.content_digest for sample in samples.values() if sample.is_witness}
+    return {name for name, sample in samples.items() if not sample.is_witness and witnessed - {sample.content_digest}}
+
+
 def is_store_verified(member_name: str, samples: Mapping[str, StoreSample], member_count: int) -> bool:
     """Return whether all members, or a majority of witnesses, have the hash that ``member_name`` has."""
     if member_name not in samples:

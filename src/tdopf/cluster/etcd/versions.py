@@ -36,10 +36,14 @@ class EtcdVersion(NamedTuple):
         first_patch = _FIRST_SUPPORTED_PATCHES.get((self.major, self.minor))
         return first_patch is not None and self.patch >= first_patch
 
+    @property
+    def has_stale_reads(self) -> bool:
+        return not self.is_supported and self[:2] <= max(_FIRST_SUPPORTED_PATCHES)
+
     def can_open(self, data_version: "EtcdVersion | None") -> bool:
-        """etcd upgrades by one minor version at a time, and does not downgrade. It needs 3.4 for learners."""
+        """etcd upgrades by one minor version at a time, and does not downgrade."""
         if data_version is None:
-            return self >= (3, 4, 0)
+            return True
         return self.major == data_version.major and self.minor - data_version.minor in (0, 1)
 
 

@@ -27,7 +27,11 @@ class LogState(NamedTuple):
     vote_term: int  # The member votes for no new candidate in this term or an earlier one.
     commit_index: int = 0  # The entries up to this index are committed. Later ones may be too.
     member_id: int = 0
-    last_entry_digest: str | None = None  # None if the log is empty or ends in a snapshot.
+
+
+class EntryDigest(NamedTuple):
+    term: int
+    sha256: bytes
 
 
 def parse_file_index(path: Path) -> int:
@@ -50,9 +54,9 @@ def read_log_state(data_directory: Path) -> LogState:
     last_entry = None
     for path in reversed(list_segments(data_directory)):
         # A later record overwrites entries from its index on, so the last entry in file order ends the log.
-        for record_type, fields, data in _iterate_records(memoryview(path.read_bytes())):
+        for record_type, fields, _ in _iterate_records(memoryview(path.read_bytes())):
             if record_type == _ENTRY_RECORD:
-                last_entry = LogPosition(term=fields[2], log_index=fields[3]), data
+                last_entry = fields
             elif record_type == _STATE_RECORD:
                 term, vote = fields[1], fields[2]
                 vote_term, commit_index = max(vote_term, term if vote else term - 1), max(commit_index, fields[3])
@@ -61,29 +65,42 @@ def read_log_state(data_directory: Path) -> LogState:
             elif fields[1] > 0:
                 positions.append(LogPosition(term=fields[2], log_index=fields[1]))
         if last_entry is not None:
-            positions.append(last_entry[0])
+            positions.append(LogPosition(term=last_entry[2], log_index=last_entry[3]))
             break
     position = max(positions, default=None)
-    digest = _digest_entry(last_entry[0].term, last_entry[1]) if last_entry and last_entry[0] == position else None
-    return LogState(position, max(vote_term, position.term if position else 0), commit_index, member_id, digest)
+    return LogState(position, max(vote_term, position.term if position else 0), commit_index, member_id)
 
 
-def read_committed_digest(data_directory: Path, log_index: int) -> str | None:
-    """Return the digest of the entry at ``log_index``, or None unless the log has it and records it as committed."""
-    digest = None
-    for path in list_segments(data_directory, from_index=log_index):
+def read_entry_digests(
+    data_directory: Path, first_index: int, last_index: int, committed_only: bool
+) -> list[EntryDigest]:
+    """Return the entries from ``first_index`` on, as far as the log has them, up to ``last_index``."""
+    digests: list[EntryDigest] = []
+    committed_count = 0
+    for path in list_segments(data_directory, from_index=first_index):
         for record_type, fields, data in _iterate_records(memoryview(path.read_bytes())):
-            if record_type == _ENTRY_RECORD and fields[3] <= log_index:
-                digest = _digest_entry(fields[2], data) if fields[3] == log_index else None
-            elif record_type == _STATE_RECORD and fields[3] >= log_index:
-                return digest
-            elif record_type == _SNAPSHOT_RECORD and fields[1] >= log_index:
-                return None  # The leader's snapshot has superseded the entry.
-    return None
+            if record_type == _ENTRY_RECORD and fields[3] <= min(last_index, first_index + len(digests)):
+                del digests[max(0, fields[3] - first_index) :]
+                if fields[3] >= first_index:
+                    digests.append(EntryDigest(fields[2], hashlib.sha256(data).digest()))
+            elif record_type == _STATE_RECORD:
+                committed_count = min(len(digests), max(committed_count, fields[3] - first_index + 1))
+                if committed_count > last_index - first_index:
+                    return digests
+            elif record_type == _SNAPSHOT_RECORD and fields[1] >= first_index + committed_count:
+                return digests[:committed_count]  # The leader's snapshot has superseded the later entries.
+    return digests[:committed_count] if committed_only else digests
 
 
-def _digest_entry(term: int, data: memoryview) -> str:
-    return f"{term}:{hashlib.sha256(data).hexdigest()}"
+def can_resume_log(own_entries: list[EntryDigest], committed_entries: list[EntryDigest]) -> bool:
+    """Return whether Raft makes a log equal to the cluster's. Both lists start at the last entry that it committed.
+
+    Raft overwrites the entries from the first whose term differs, and takes those with an equal term to be equal.
+    """
+    for index, (own, committed) in enumerate(zip(own_entries, committed_entries, strict=False)):
+        if own != committed:
+            return index > 0 and own.term < committed.term
+    return 0 < len(own_entries) <= len(committed_entries)
 
 
 def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int], memoryview]]:

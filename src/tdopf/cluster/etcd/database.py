@@ -1,0 +1,51 @@
+"""Reading the index of the last applied entry from a stopped etcd member's database, which is a bbolt file."""
+
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from tdopf.cluster.etcd.directories import get_database_path
+
+_PAGE_HEADER = struct.Struct("<8xHH4x")  # Flags and element count.
+_META_PAGE = struct.Struct("<24xI4xQ24xQ")  # Page size, root page and transaction ID.
+_BRANCH_ELEMENT = struct.Struct("<8xQ")  # Child page.
+_LEAF_ELEMENT = struct.Struct("<4xII4x")  # Offset of the key from the element, and its size.
+_BUCKET_HEADER = struct.Struct("<Q8x")  # Root page; 0 if the page follows this header.
+_INDEX = struct.Struct(">Q")
+_BRANCH_FLAG = 1
+_MAX_KEY_BYTES = 256
+
+
+def read_applied_index(data_directory: Path) -> int | None:
+    """Return etcd's consistent index, or None if the file is unreadable. The log may not record it as committed."""
+    try:
+        with get_database_path(data_directory).open("rb") as file:
+            page_size, _, _ = _unpack(file, _META_PAGE, 0)
+            metas = [_unpack(file, _META_PAGE, offset) for offset in (0, page_size)]
+            _, root_page, _ = max(metas, key=lambda meta: meta[2])
+            bucket_offset = dict(_iterate_keys(file, page_size, root_page * page_size))[b"meta"]
+            (bucket_page,) = _unpack(file, _BUCKET_HEADER, bucket_offset)
+            page_offset = bucket_page * page_size or bucket_offset + _BUCKET_HEADER.size
+            value_offset = dict(_iterate_keys(file, page_size, page_offset)).get(b"consistent_index")
+            return _unpack(file, _INDEX, value_offset)[0] if value_offset else 0
+    except (OSError, LookupError, OverflowError, RecursionError, struct.error):
+        return None
+
+
+def _iterate_keys(file: BinaryIO, page_size: int, page_offset: int) -> Iterator[tuple[bytes, int]]:
+    """Yield each key of the tree at ``page_offset``, with the offset of its value."""
+    flags, element_count = _unpack(file, _PAGE_HEADER, page_offset)
+    for index in range(element_count):
+        offset = page_offset + _PAGE_HEADER.size + index * _LEAF_ELEMENT.size
+        if flags == _BRANCH_FLAG:
+            yield from _iterate_keys(file, page_size, _unpack(file, _BRANCH_ELEMENT, offset)[0] * page_size)
+        else:
+            key_offset, key_size = _unpack(file, _LEAF_ELEMENT, offset)
+            key = os.pread(file.fileno(), min(key_size, _MAX_KEY_BYTES), offset + key_offset)
+            yield key, offset + key_offset + key_size
+
+
+def _unpack(file: BinaryIO, layout: struct.Struct, offset: int) -> tuple[int, ...]:
+    return layout.unpack(os.pread(file.fileno(), layout.size, offset))
