@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 from tdopf.model.errors import InputError
 
@@ -15,3 +16,7 @@ def run_action(action: str) -> int:
     if action == "refuse":
         raise InputError("first problem", "second problem")
     return os.getpid()
+
+
+def read_text_file(path: str) -> str:
+    return Path(path).read_text()

@@ -30,7 +30,7 @@ CASES = {
         SCALED_LOADS,
     ),
     "growth_shape": (
-        "New GrowthShape.g npts=1 year=[1] mult=[1.1]\nNew Load.g bus1=a kv=12.47 kw=0 kvar=0 growth=g\nSet Year=1",
+        "New GrowthShape.g npts=1 year=[0] mult=[1.1]\nNew Load.g bus1=a kv=12.47 kw=0 kvar=0 growth=g\nSet Year=1",
         "feeder,element,p_mw\nf,load.g,0.9",
     ),
 }
@@ -61,3 +61,15 @@ def test_script_names_the_elements_and_buses_of_the_model(tmp_path, encoding):
     script = format_setpoint_script(solved.feeder, solved.conditions, solved.solution, solved.bus_voltage_pu)
     replay = replay_setpoints(solved.path, script)
     assert replay.get_voltage_pu(circuit) == pytest.approx(solved.solution.voltage_pu, abs=1e-6)
+
+
+@pytest.mark.parametrize("terminal", [1, 2])
+@pytest.mark.parametrize("load", ["", "New Load.d phases=1 bus1=c.3 kv=7.2 kw=0.001"])
+def test_unsupplied_conductor_beside_an_open_switch_has_the_voltage_of_the_engine(tmp_path, terminal, load):
+    commands = (
+        "New Line.tap phases=1 bus1=a.2 bus2=b.2\nNew Line.span phases=3 bus1=b.2 bus2=c.2 c1=17 c0=3.7 length=0.07\n"
+        f"New Line.tie bus1=a bus2=b switch=yes\nOpen Line.tie {terminal}\n"
+        f"New Load.c phases=1 bus1=c.2 kv=7.2 kw=10\n{load}"
+    )
+    forecast = "feeder,element,voltage_min_pu\nf,limits,0.5"  # The load on the unsupplied conductor has a limit.
+    assert SolvedModel(tmp_path, commands, forecast).compute_export_error() < 1e-6

@@ -25,6 +25,7 @@ def import_commands(directory, commands):
         "New Storage.unit bus1=plant.1 phases=1 kv=0.277 kwrated=20",
         "New Generator.unit bus1=a.1.2.3.4 kv=12.47 kw=100",
         "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.small bus1=plant kv=0.48 kw=10 model=2",
+        "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.constant bus1=plant kv=0.48 kw=300",
     ],
 )
 def test_der_with_a_floating_neutral_is_refused_by_name(tmp_path, commands):

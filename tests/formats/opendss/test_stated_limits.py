@@ -85,3 +85,10 @@ def test_neutral_that_an_impedance_load_grounds_is_not_floating(tmp_path):
 
     expected = import_grounded_by("New Reactor.n phases=1 bus1=b.4 bus2=b.0 r=1 x=0")
     assert import_grounded_by("New Load.n phases=1 bus1=b.4 kv=1 kw=1000 kvar=0 model=2") == expected
+
+
+@pytest.mark.parametrize("name", ["İzmir", "ΟΔΟΣ"])
+def test_cost_table_names_a_der_as_the_model_spells_it(tmp_path, name):
+    rows = [{"feeder": "f", "element": f"Generator.{name}", "cost_per_mwh": 70}]
+    solved = SolvedModel(tmp_path, f"New Generator.{name} bus1=a kv=12.47 kw=9", der_cost_rows=rows)
+    assert solved.conditions.der_cost_per_mwh.tolist() == [70]

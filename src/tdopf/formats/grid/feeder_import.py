@@ -14,6 +14,8 @@ from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.grid.feeder_definition import DerCost, FeederDefinition, list_named_elements
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION, encode_feeder
 from tdopf.formats.opendss.script import ModelLocation, Script, read_script
+from tdopf.formats.text import fold_engine_case
+from tdopf.model.arrays import NameArray
 from tdopf.model.conditions import compute_device_bounds, get_device_names
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import find_empty_bands, select_level_ports, set_port_limits
@@ -69,7 +71,7 @@ def _compile_feeder(blob: FeederBlob, definition: FeederDefinition, script: Scri
     from tdopf.formats.opendss.conversion import convert_script  # Loads Numba and SciPy.
 
     imported = convert_script(script, definition.model_path)
-    data = encode_feeder(_build_feeder(definition, imported))
+    data = encode_feeder(_build_feeder(definition, imported, script))
     return replace(
         blob,
         data=data,
@@ -109,10 +111,17 @@ def _match_named_rows(definition: FeederDefinition, script: Script) -> tuple[str
     return tuple(element for element in shared if element in defined)
 
 
-def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit") -> Feeder:
+def _build_feeder(definition: FeederDefinition, imported: "ImportedCircuit", script: Script) -> Feeder:
     parameters, circuit = definition.parameters, imported.circuit
-    costs = [definition.der_costs.find_value(name.decode(), DerCost()) for name in circuit.ders.name]
-    is_held = [definition.held_devices.find_value(name.decode(), False) for name in get_device_names(circuit)]
+    table_names = {
+        fold_engine_case(name): name.lower() for name in script.list_defined_spellings() if not name.isascii()
+    }
+
+    def list_table_names(names: NameArray) -> list[str]:
+        return [table_names.get(name.decode(), name.decode()) for name in names.tolist()]
+
+    costs = [definition.der_costs.find_value(name, DerCost()) for name in list_table_names(circuit.ders.name)]
+    is_held = [definition.held_devices.find_value(name, False) for name in list_table_names(get_device_names(circuit))]
     setting_min, setting_max = compute_device_bounds(
         circuit, imported.conditions.device_setting, ~np.array(is_held, np.bool_), definition.settings
     )

@@ -1,6 +1,6 @@
 """Conversion of primitive admittance matrices to per-unit lines and admittance elements."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -27,6 +27,25 @@ class NodeMap:
 
 def _convert_admittances(primitives: Primitives, base_kv: FloatArray) -> ComplexArray:
     return primitives.siemens * (base_kv[primitives.row] * base_kv[primitives.column])
+
+
+def keep_stray_admittances(primitives: Primitives, node_map: NodeMap, is_sensitive: BoolArray) -> Primitives:
+    """Connect each fully open element at the buses where it touches a node that ``is_sensitive`` marks.
+
+    Only capacitance holds such a node's voltage, so that of an open switch matters.
+    """
+    node, element = node_map.index[primitives.stated_node], primitives.element
+    is_fully_open = np.bincount(element, ~primitives.is_open) == 0
+    is_candidate = is_fully_open[element] & (node != GROUND)
+    terminal = element.astype(np.int64) * len(is_sensitive) + node_map.nodes.bus_index[node]
+    is_kept = is_candidate & np.isin(terminal, terminal[is_candidate & is_sensitive[node]])
+    # A node that only such an element touches is not in node_map, and is left to eliminate_star_points.
+    is_kept |= np.isin(element, element[is_kept]) & (node == GROUND) & ~np.isin(primitives.stated_node, primitives.node)
+    return replace(
+        primitives,
+        node=np.where(is_kept, primitives.stated_node, primitives.node),
+        is_pi_section=primitives.is_pi_section & (np.bincount(element, is_kept) == 0),
+    )
 
 
 def build_lines(primitives: Primitives, node_map: NodeMap) -> tuple[Lines, BoolArray]:

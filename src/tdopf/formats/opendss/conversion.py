@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.formats.opendss import topology
-from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines
+from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines, keep_stray_admittances
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_autotrans_taps, read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
@@ -22,7 +22,7 @@ from tdopf.formats.opendss.star_points import eliminate_star_points, find_star_p
 from tdopf.formats.opendss.switches import read_switch_states
 from tdopf.formats.opendss.validation import find_model_problems
 from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
-from tdopf.formats.opendss.voltage_limits import PhaseGeometry
+from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU, PhaseGeometry
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source
 from tdopf.model.conditions import DEFAULT_VOLTAGE_MAX_PU, DEFAULT_VOLTAGE_MIN_PU, get_device_settings
@@ -90,7 +90,6 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
 
     node_data = _read_nodes(engine, primitives, source, injections)
     node_map = node_data.node_map
-    primitives = eliminate_star_points(primitives, node_map)
     energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
     warnings = tuple(list_warnings(engine, status, energised, dropped))
     load_data = read_loads(energised[0], node_map, engine.get_load_multiplier(), status.open_names)
@@ -108,11 +107,17 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
         load_data.loads, ders, is_supplied, node_data.floating_mode_kv, node_data.compute_mode
     )
     warnings += port_warnings
+    is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)
+    limits = node_data.geometry.select_limits(ports, is_open_phase)
+    all_nodes = np.arange(len(voltage_pu))
+    is_floating = find_floating_ports(node_data.floating_mode_kv, list_ground_ports(all_nodes))
+    is_unused = ~np.isin(all_nodes, np.vstack([limits.port, load_data.loads.port, ders.port]))
+    is_unsupplied = np.abs(node_data.no_load_pu) < MIN_PHASE_VOLTAGE_PU
+    primitives = keep_stray_admittances(primitives, node_map, is_floating & (is_unused | is_unsupplied))
+    primitives = eliminate_star_points(primitives, node_map)
     lines, is_line = build_lines(primitives, node_map)
     elements = build_elements(primitives, node_map, ~is_line)
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
-    is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)
-    limits = node_data.geometry.select_limits(ports, is_open_phase)
     devices = read_devices(engine, node_map, elements, status.isolated_capacitor_names)
     circuit = Circuit(
         *parts, limits, *devices, script.ends_in_snapshot_mode, autotrans_taps, switch_states, script.spellings
@@ -122,7 +127,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     power = np.array([der_kva[name.decode()] for name in ders.name], np.complex128)
     source_pu = float(source.get_floats("pu")[0])
     solution = FeederSolution(voltage_pu, power.real.copy(), power.imag.copy(), conditions.device_setting)
-    unconnected = _list_unconnected_nodes(node_data.floating_mode_kv, circuit)
+    unconnected = np.flatnonzero(is_floating & is_unused).tolist()  # Rounding error can move their voltage.
     if problem := find_power_flow_problem(circuit, conditions, solution, source_pu, status.has_converged, unconnected):
         raise InputError(problem, *warnings)
     return ImportedCircuit(circuit, conditions, source_pu, voltage_pu, power, warnings)
@@ -176,16 +181,6 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     coil_voltage_pu = topology.compute_coil_voltages(primitives, section)[:, is_energised] / nodes.base_kv
     geometry = PhaseGeometry(nodes.bus_index, section[is_energised], no_load_pu, mode_kv, coil_voltage_pu)
     return _NodeData(node_map, no_load_pu, geometry, mode_kv, compute_mode)
-
-
-def _list_unconnected_nodes(floating_mode_kv: FloatArray, circuit: Circuit) -> list[int]:
-    """Return the floating nodes without a load, DER or voltage limit.
-
-    Their voltage depends on the stray capacitance of any open switch beside them, which the circuit omits.
-    """
-    nodes = np.arange(len(circuit.nodes.name))
-    is_used = np.isin(nodes, np.vstack([circuit.voltage_limits.port, circuit.loads.port, circuit.ders.port]))
-    return list(nodes[find_floating_ports(floating_mode_kv, list_ground_ports(nodes)) & ~is_used])
 
 
 def _find_open_ports(elements: Loads | Ders, voltage_pu: ComplexArray, min_voltage_pu: float) -> list[str]:

@@ -15,6 +15,7 @@ from tdopf.model.circuit import Ders, Loads
 from tdopf.model.errors import InputError
 
 _CAUSE = "connected in wye to a floating neutral, as behind a delta winding; set conn=delta, or ground the neutral"
+_CONSTANT_POWER_MODELS = (1, 6)
 _UNSUPPLIED = f"loads are on a conductor below {MIN_PHASE_VOLTAGE_PU} pu at no load, where no voltage limit applies"
 
 
@@ -30,7 +31,7 @@ def check_ports(
     mode_kv: FloatArray,
     compute_mode: Callable[[IndexArray], FloatArray],
 ) -> tuple[IndexArray, tuple[str, ...]]:
-    """Refuse each DER whose floating neutral no load shares. Return the ports to limit, and the warnings.
+    """Refuse each DER whose floating neutral no voltage-dependent load shares. Return the ports to limit, and warnings.
 
     ``is_supplied`` marks load ports. ``mode_kv`` is the network's floating mode, and ``compute_mode`` returns it
     with the given ports fixed.
@@ -41,7 +42,8 @@ def check_ports(
     # A balanced DER sends no current through its neutral.
     needs_neutral = is_der_floating & ~ders.is_balanced.repeat(np.diff(ders.offset))
     if needs_neutral.any():
-        is_undetermined = find_floating_ports(compute_mode(loads.port[is_closed]), ders.port)
+        is_voltage_dependent = ~np.isin(loads.model, _CONSTANT_POWER_MODELS).repeat(np.diff(loads.offset))
+        is_undetermined = find_floating_ports(compute_mode(loads.port[is_closed & is_voltage_dependent]), ders.port)
         if unsupported := _list_names(ders, needs_neutral & is_undetermined):
             raise InputError(*(f"{name} is {_CAUSE}" for name in unsupported))
     names_by_warning = {

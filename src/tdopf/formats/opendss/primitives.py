@@ -35,6 +35,7 @@ class Primitives:
     # Per conductor.
     element: IndexArray
     node: IndexArray  # In the engine's numbering; GROUND also where is_open.
+    stated_node: IndexArray  # The same, also where is_open.
     is_open: BoolArray
     is_switched_off: BoolArray  # Carries no current as imported, though a control may close it.
     ratings: Ratings
@@ -90,6 +91,7 @@ def read_primitives(engine: Engine, batches: list[Batch], switched_names: frozen
     ratings.max_amps[is_open | is_switched] = np.inf
     has_two_terminals = np.concatenate([_find_two_terminal_elements(batch) for batch in batches])
     coils, coil_siemens = _read_all_coils(engine, batches, counts)
+    stated_node = np.concatenate([batch.get_nodes() for batch in batches])
     return Primitives(
         name=encode_names(names),
         has_two_terminals=has_two_terminals,
@@ -97,7 +99,8 @@ def read_primitives(engine: Engine, batches: list[Batch], switched_names: frozen
         is_transformer=np.isin(class_name, TRANSFORMER_CLASSES),
         conductor_count=count,
         element=element,
-        node=np.where(is_open, GROUND, np.concatenate([batch.get_nodes() for batch in batches])),
+        node=np.where(is_open, GROUND, stated_node),
+        stated_node=stated_node,
         is_open=is_open,
         is_switched_off=is_switched_off,
         ratings=ratings,

@@ -69,7 +69,10 @@ class Script:
 
     def list_defined_names(self) -> list[str]:
         """Return the lower-case target of every ``New`` command, such as ``generator.dg1``."""
-        return [match[1].lower() for match in map(_NEW_TARGET.match, self.commands) if match]
+        return [name.lower() for name in self.list_defined_spellings()]
+
+    def list_defined_spellings(self) -> list[str]:
+        return [match[1] for match in map(_NEW_TARGET.match, self.commands) if match]
 
     def write_data_files(self, directory: Path) -> None:
         for name, data in self.data_files.items():

@@ -9,7 +9,7 @@ import numpy as np
 
 from tdopf.formats.opendss.branches import NodeMap
 from tdopf.formats.opendss.engine import Batch
-from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS, Primitives
+from tdopf.formats.opendss.primitives import Primitives
 from tdopf.model.arrays import IndexArray, compute_offsets
 from tdopf.model.circuit import GROUND
 
@@ -30,13 +30,15 @@ def find_star_points(capacitors: Batch, primitives: Primitives, others: list[Bat
 
 
 def eliminate_star_points(primitives: Primitives, node_map: NodeMap) -> Primitives:
-    """Apply Kron reduction to each element that has both a node in ``node_map`` and a star point, which is not."""
+    """Apply Kron reduction to each element that has nodes both in ``node_map`` and outside it, such as a star point."""
     is_kept = node_map.index[primitives.node] != GROUND
     is_star = ~is_kept & (primitives.node != GROUND)
     siemens, offset = primitives.siemens.copy(), compute_offsets(primitives.conductor_count**2)
     for element in np.intersect1d(primitives.element[is_star], primitives.element[is_kept]).tolist():
-        star = is_star[primitives.element == element].astype(float)
-        matrix = siemens[offset[element] : offset[element + 1]].reshape(len(star), -1)
-        if abs(pivot := star @ matrix @ star) > OPEN_CONDUCTOR_SIEMENS:
-            matrix -= np.outer(matrix @ star, star @ matrix) / pivot
+        is_own = primitives.element == element
+        matrix = siemens[offset[element] : offset[element + 1]].reshape(is_own.sum(), -1)
+        for node in np.unique(primitives.node[is_own & is_star]):
+            star = (primitives.node[is_own] == node).astype(float)
+            if pivot := star @ matrix @ star:
+                matrix -= np.outer(matrix @ star, star @ matrix) / pivot
     return replace(primitives, siemens=siemens)

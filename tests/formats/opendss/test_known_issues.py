@@ -1,0 +1,77 @@
+"""The right behaviour for each open issue of feeder models."""
+
+import numpy as np
+import pytest
+
+from tdopf.formats.opendss.process_pool import run_in_subprocess
+from tdopf.formats.opendss.script import list_source_paths, locate_model
+from tdopf.model.errors import InputError
+from tdopf.solver.interface import SolveError
+from tests.support.opendss import import_in_process, write_model
+from tests.support.original_models import SolvedModel
+from tests.support.pool_tasks import read_text_file
+
+
+def mark_open(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=raises)
+
+
+@mark_open("without its wye load, the DER's floating neutral has no stable voltage")
+def test_der_on_a_floating_neutral_replays_when_a_forecast_removes_its_load(tmp_path):
+    commands = (
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=200\n"
+        "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[500 500] xhl=5\n"
+        "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.large bus1=plant kv=0.48 kw=300 model=2"
+    )
+    assert SolvedModel(tmp_path, commands, "feeder,element,scale\nf,load.large,0").compute_export_error() < 1e-6
+
+
+@mark_open("the engine has no power flow for a load that rests on a jump of its model")
+def test_load_on_a_jump_replays_in_the_engine(tmp_path):
+    commands = (
+        "Edit Line.main r1=0.01 x1=8 r0=0.01 x0=8 c1=0 c0=0\nEdit Vsource.source pu=0.97 mvasc3=1e5 mvasc1=1e5\n"
+        "Edit Load.a kw=5000 kvar=-1200 model=4 cvrwatts=0.8 cvrvars=3 vmaxpu=1.031"
+    )
+    solved = SolvedModel(tmp_path, commands, "element,voltage_min_pu,voltage_max_pu\nbus.2,1,1")
+    assert solved.compute_export_error() < 1e-6
+
+
+@mark_open("parallel tap changers are held", SolveError)
+def test_parallel_tap_changers_move_to_meet_a_voltage_limit(tmp_path):
+    commands = (
+        "New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=1\n"
+        "~ wdg=2 tap=0.89375 mintap=0.85 numtaps=40\n"
+        "New Transformer.u like=t buses=[a b]\nNew Load.b bus1=b kv=12.47 kw=1500\n"
+        "New RegControl.t transformer=t winding=2\nNew RegControl.u transformer=u winding=2\nSet ControlMode=off"
+    )
+    solved = SolvedModel(tmp_path, commands, optimize_discrete_controls=True)
+    assert np.abs(solved.solution.voltage_pu).min() > 0.95 - 1e-6
+
+
+@mark_open("the bounds are a convex subset of what the inverter can deliver")
+def test_pv_system_is_curtailed_below_its_threshold_of_reactive_power(tmp_path):
+    commands = "New PVSystem.p bus1=a kv=12.47 kva=1000 pmpp=1000 %pminnovars=30"
+    solved = SolvedModel(tmp_path, commands, "feeder,element,cost_per_mwh\nf,pvsystem.p,500")
+    assert solved.solution.der_p_kw == pytest.approx([0], abs=0.1)
+
+
+@mark_open("a series winding whose tap passes through 0 is refused", InputError)
+def test_series_winding_at_tap_zero_is_imported(tmp_path):
+    commands = "New Transformer.booster phases=1 buses=[a.1.0 a.1.4] kvs=[7.2 0.72] kvas=[200 200] wdg=2 tap=0"
+    assert b"a.4" in import_in_process(write_model(tmp_path, commands)).circuit.nodes.name
+
+
+@mark_open("the engine's subprocess has no kernel isolation", pytest.fail.Exception)
+def test_subprocess_of_the_engine_cannot_read_another_file(tmp_path):
+    (tmp_path / "other.txt").write_text("unrelated")
+    with pytest.raises((InputError, PermissionError)):
+        run_in_subprocess(read_text_file, str(tmp_path / "other.txt"))
+
+
+@mark_open("a model's references may leave its directory", pytest.fail.Exception)
+def test_data_file_outside_the_grid_directory_is_not_packed_without_consent(tmp_path):
+    (tmp_path / "grid").mkdir()
+    (tmp_path / "other.csv").write_text("0,1\n1,1\n")
+    path = write_model(tmp_path / "grid", "New XYCurve.c npts=2 csvfile=../other.csv")
+    with pytest.raises(InputError):
+        list_source_paths(locate_model(path))
