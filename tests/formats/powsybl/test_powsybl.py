@@ -10,8 +10,9 @@ import pytest
 from tdopf.formats.bus_branch.network import ConversionTask
 from tdopf.formats.grid.definition import list_element_names, read_grid_definition
 from tdopf.formats.powsybl import reader
+from tdopf.formats.powsybl.archive import Archive
 from tdopf.formats.powsybl.conversion import convert_model, convert_network
-from tdopf.formats.powsybl.injections import _inscribe_capability_curve
+from tdopf.formats.powsybl.generators import _inscribe_capability_curve
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
 from testbed.grids import RAW_TRANSMISSION, SMALL_TRANSMISSION, write_grid_directory
@@ -22,11 +23,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl")
 COSTS = "generator,cost_per_mwh,cost_per_mw2h\n*,20,0.01\n"
 LOAD_STATE = {"EnergyConsumer.p": "30", "EnergyConsumer.q": "5"}
 MISMATCH_TOLERANCE_MVA = 2e-3  # pypowsybl leaves up to 1e-3 MW at its slack bus.
-
-
-@pytest.fixture(scope="module")
-def powsybl():
-    return pytest.importorskip("pypowsybl.network")
 
 
 @pytest.fixture(scope="module")
@@ -97,7 +93,7 @@ def test_library_example_matches_its_power_flow(powsybl, name, has_open_end):
     model, copy = (getattr(powsybl, f"create_{name}")() for _ in range(2))
     for each in (model, copy) if has_open_end else ():
         each.update_lines(id=each.get_lines().index[0], connected2=False)
-    case = convert_network(copy, ConversionTask(b"", {}, (0.9, 1.1)))
+    case = convert_network(copy, ConversionTask(b"", {}, (0.9, 1.1)), Archive())
     assert compute_largest_mismatch_mva(model, resolve_islands(case.network, name), case.names) < MISMATCH_TOLERANCE_MVA
 
 
@@ -175,14 +171,6 @@ def test_equivalent_injection_without_regulation_is_fixed_and_has_no_cost(profil
 def test_equipment_out_of_service_is_disconnected(profiles, in_service, expected_mw):
     model = add_equipment(profiles, "EnergyConsumer", {}, LOAD_STATE | {"Equipment.inService": in_service})
     assert model.network.buses.load_mw.sum() == expected_mw
-
-
-def test_service_flag_that_is_false_for_every_line_is_ignored(profiles):
-    line_ids = re.findall(r'<cim:ACLineSegment rdf:ID="([^"]+)"', profiles["EQ"])
-    states = [format_object("Equipment", f"#{line_id}", {"Equipment.inService": "false"}) for line_id in line_ids]
-    assert convert_profiles(profiles, SSH=states[0]).network.branches.in_service.sum() == 5
-    model = convert_profiles(profiles, SSH="".join(states))
-    assert model.network.branches.in_service.sum() == 6 and "Equipment.inService is ignored" in model.warnings[0]
 
 
 @pytest.mark.parametrize(("name", "is_exponential"), [("pConstantImpedance", "false"), ("qVoltageExponent", "true")])

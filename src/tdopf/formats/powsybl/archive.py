@@ -1,6 +1,8 @@
 """The objects in a CGMES archive, read without pypowsybl so that its import can be checked."""
 
 import io
+import math
+import re
 import sys
 import zipfile
 import zlib
@@ -15,6 +17,11 @@ from tdopf.model.errors import InputError
 
 _RDF = "{http://www.w3.org/1999/02/22-rdf-syntax-ns#}"
 _ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, RuntimeError, EOFError)  # RuntimeError is for an encrypted member.
+# The prefixes of the properties that the files of one archive need not agree on, because they have no effect.
+_UNCOMPARED_PREFIXES = ("Model.", "IdentifiedObject.", "Sv", "TopologicalIsland.", "Diagram", "Location.", "Position")
+_LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
+_BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
+_CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
 
 
 @dataclass(slots=True)
@@ -22,54 +29,101 @@ class CimObject:
     id: str
     class_name: str
     properties: dict[str, str] = field(default_factory=dict)  # Of all profiles. A reference is its target's id.
+    file_index: int = -1  # For a terminal: that of its EQ file.
 
     def format_label(self) -> str:
         name = self.properties.get("IdentifiedObject.name", self.id)
         return f"{self.class_name} {self.id!r}" + (f" ({name})" if name != self.id else "")
+
+    def get_literal(self, name: str) -> str:
+        """Return the value of an enumeration, such as ``motor``; it is empty if the property is absent."""
+        return self.properties.get(name, "").rpartition(".")[2]
+
+    def parse_number(self, name: str, default: float = math.nan) -> float:
+        text = self.properties.get(name)
+        try:
+            return float(text) if text else default
+        except ValueError:
+            raise InputError(f"{self.format_label()}: {name} is {text!r}; expected a number") from None
 
 
 @dataclass(slots=True)
 class Archive:
     objects: dict[str, CimObject] = field(default_factory=dict)
     boundary_ids: set[str] = field(default_factory=set)  # The objects of the boundary set.
-    out_of_service_ids: frozenset[str] = frozenset()
+    terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # The AC terminals, by equipment id.
+    windings: dict[str, CimObject] = field(default_factory=dict)  # By terminal id.
+    battery_ids: set[str] = field(default_factory=set)  # Each PowerElectronicsConnection that has only batteries.
+    out_of_service_ids: set[str] = field(default_factory=set)
     warnings: list[str] = field(default_factory=list)
 
-    def group_terminals(self) -> dict[str, list[CimObject]]:
-        """Return the AC terminals by the id of their equipment."""
-        terminals = defaultdict(list)
-        for item in self.objects.values():
-            if equipment_id := item.properties.get("Terminal.ConductingEquipment"):
-                terminals[equipment_id].append(item)
-        return terminals
+    def get_object(self, identifier: str) -> CimObject:
+        return self.objects.get(identifier) or CimObject(identifier, "undefined equipment")
+
+    def get_target(self, item: CimObject, name: str) -> CimObject:
+        """Return the object that the property ``name`` refers to, or one without properties."""
+        return self.get_object(item.properties.get(name, ""))
+
+    def get_equipment(self, terminal: CimObject) -> CimObject:
+        return self.get_target(terminal, "Terminal.ConductingEquipment")
+
+    def is_connected(self, terminal: CimObject) -> bool:
+        is_in_service = terminal.properties.get("Terminal.ConductingEquipment") not in self.out_of_service_ids
+        return is_in_service and terminal.properties.get("ACDCTerminal.connected") != "false"
 
 
 def read_archive(data: bytes) -> Archive:
     archive = Archive()
     try:
-        for name, file in _open_xml_files(data, allows_nested=True):
-            try:
-                _add_objects(file, archive)
-            except ElementTree.ParseError as error:
-                raise InputError(f"{name}: not valid XML: {error}") from error
+        for file_index, (name, file) in enumerate(_open_xml_files(data, allows_nested=True)):
+            if conflict := _add_objects(name, file, file_index, archive):
+                raise InputError(_describe_conflict(data, name, *conflict))
     except _ARCHIVE_ERRORS as error:
         raise InputError(f"expected a zip archive of CGMES files: {error}") from error
+    for item in archive.objects.values():
+        if equipment_id := item.properties.get("Terminal.ConductingEquipment"):
+            archive.terminals.setdefault(equipment_id, []).append(item)
+        if terminal_id := item.properties.get("TransformerEnd.Terminal"):
+            archive.windings[terminal_id] = item
     _read_service_states(archive)
+    _read_units(archive)
     return archive
 
 
 def _read_service_states(archive: Archive) -> None:
     """Read Equipment.inService, which pypowsybl does not apply to all equipment.
 
-    Some exporters do not track it, and write false for equipment that carries power. No line is then in service.
+    Some exporters track it only for some classes, and write false for all other equipment, which leaves no network.
     """
     objects = archive.objects.values()
-    flagged_ids = frozenset(item.id for item in objects if item.properties.get("Equipment.inService") == "false")
-    line_ids = {item.id for item in objects if item.class_name == "ACLineSegment"}
-    if line_ids and line_ids <= flagged_ids:
-        archive.warnings.append("Equipment.inService is ignored, because it is false for every ACLineSegment")
-    else:
-        archive.out_of_service_ids = flagged_ids
+    flagged_ids = {item.id for item in objects if item.properties.get("Equipment.inService") == "false"}
+    tracked_classes = {item.class_name for item in objects if item.id not in flagged_ids}
+    ignored_classes = {archive.objects[identifier].class_name for identifier in flagged_ids} - tracked_classes
+    if tracked_classes.isdisjoint((*_LOAD_CLASSES, *_BRANCH_CLASSES)) and all(
+        ignored_classes.intersection(class_names) for class_names in (_LOAD_CLASSES, _BRANCH_CLASSES)
+    ):
+        flagged_ids = {item.id for item in objects if item.id in flagged_ids and item.class_name in tracked_classes}
+        archive.warnings.append(
+            f"Equipment.inService is ignored for {', '.join(sorted(ignored_classes))}, because it is false for all of "
+            "them, which leaves no load, line or transformer"
+        )
+    archive.out_of_service_ids = flagged_ids
+
+
+def _read_units(archive: Archive) -> None:
+    """Find the batteries, and take the equipment of each unit that is out of service out of service too."""
+    units = defaultdict(list)  # By the id of the equipment.
+    for item in archive.objects.values():
+        for name in ("RotatingMachine.GeneratingUnit", "PowerElectronicsConnection.PowerElectronicsUnit"):
+            if name in item.properties:
+                units[item.id].append(archive.get_target(item, name))
+        if connection_id := item.properties.get("PowerElectronicsUnit.PowerElectronicsConnection"):
+            units[connection_id].append(item)
+    for identifier, items in units.items():
+        if all(item.id in archive.out_of_service_ids for item in items):
+            archive.out_of_service_ids.add(identifier)
+        if all(item.class_name == "BatteryUnit" for item in items):
+            archive.battery_ids.add(identifier)
 
 
 def _open_xml_files(data: bytes, *, allows_nested: bool) -> Iterator[tuple[str, IO[bytes]]]:
@@ -84,34 +138,86 @@ def _open_xml_files(data: bytes, *, allows_nested: bool) -> Iterator[tuple[str, 
                 yield from _open_xml_files(zip_file.read(name), allows_nested=False)
 
 
-def flatten_archive(data: bytes) -> io.BytesIO:
-    """Return an archive of exactly the files that ``read_archive`` reads, without directories or inner archives."""
+def flatten_archive(data: bytes, archive: Archive) -> io.BytesIO:
+    """Return an archive of exactly the files that ``read_archive`` reads, without directories or inner archives.
+
+    pypowsybl imports no PowerElectronicsConnection, so it gets a battery as an EquivalentInjection.
+    """
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as zip_file:
         for index, (_, file) in enumerate(_open_xml_files(data, allows_nested=True)):
-            zip_file.writestr(f"model_{index}.xml", file.read())
+            text = _CONVERTER_TAG.sub(rb"\1EquivalentInjection", file.read()) if archive.battery_ids else file.read()
+            zip_file.writestr(f"model_{index}.xml", text)
     buffer.seek(0)
     return buffer
 
 
-def _add_objects(file: IO[bytes], archive: Archive) -> None:
-    is_boundary = False
-    for _, element in ElementTree.iterparse(file):
-        if element.tag.endswith("}Model.profile"):
-            is_boundary |= "Boundary" in (element.text or "")
-        if reference := element.get(f"{_RDF}ID") or element.get(f"{_RDF}about"):
-            identifier = _normalize_id(reference)
-            item = archive.objects.setdefault(identifier, CimObject(identifier, _get_local_name(element)))
-            if element.get(f"{_RDF}ID"):  # Another profile may describe the object by a base class.
-                item.class_name = _get_local_name(element)
-            for child in element:
-                target = child.get(f"{_RDF}resource")
-                item.properties[_get_local_name(child)] = (
-                    _normalize_id(target) if target else (child.text or "").strip()
-                )
-            if is_boundary:
-                archive.boundary_ids.add(identifier)
-            element.clear()
+def _parse_objects(file_name: str, file: IO[bytes]) -> tuple[dict[str, CimObject], set[str], str]:
+    """Return the objects of one file, the ids of those that it defines, and its profiles."""
+    objects: dict[str, CimObject] = {}
+    defined_ids, profiles = set(), ""
+    try:
+        for _, element in ElementTree.iterparse(file):
+            if element.tag.endswith("}Model.profile"):
+                profiles += element.text or ""
+            elif element.tag.endswith("}DifferenceModel"):
+                raise InputError(f"{file_name}: a difference model is not supported; export the full model")
+            if reference := element.get(f"{_RDF}ID") or element.get(f"{_RDF}about"):
+                identifier = _normalize_id(reference)
+                item = objects.setdefault(identifier, CimObject(identifier, _get_local_name(element)))
+                if element.get(f"{_RDF}ID"):
+                    item.class_name = _get_local_name(element)
+                    defined_ids.add(identifier)
+                for child in element:
+                    target = child.get(f"{_RDF}resource")
+                    text = _normalize_id(target) if target else (child.text or "").strip()
+                    item.properties[_get_local_name(child)] = text
+                element.clear()
+    except ElementTree.ParseError as error:
+        raise InputError(f"{file_name}: not valid XML: {error}") from error
+    if "SteadyStateHypothesis" not in profiles:  # The value of a limit in the SSH profile replaces that in EQ.
+        for item in objects.values():
+            if item.class_name.endswith("Limit") and (text := item.properties.pop(f"{item.class_name}.value", "")):
+                item.properties[f"{item.class_name}.normalValue"] = text
+    return objects, defined_ids, profiles
+
+
+def _add_objects(file_name: str, file: IO[bytes], file_index: int, archive: Archive) -> tuple[CimObject, str] | None:
+    """Return the first object, and the name of its property, that has another value in an earlier file."""
+    objects, defined_ids, profiles = _parse_objects(file_name, file)
+    for identifier, added in objects.items():
+        item = archive.objects.setdefault(identifier, added)
+        if item is not added:
+            for name in added.properties.keys() & item.properties.keys():
+                if not (name.startswith(_UNCOMPARED_PREFIXES) or _is_same_value(item, added, name)):
+                    return added, name
+            item.properties.update(added.properties)
+        if identifier in defined_ids or item.class_name == "Equipment":  # SSH may give an object's base class.
+            item.class_name = added.class_name
+        if "Terminal.ConductingEquipment" in added.properties:
+            item.file_index = file_index
+    if "Boundary" in profiles:
+        archive.boundary_ids.update(objects)
+    return None
+
+
+def _is_same_value(first: CimObject, second: CimObject, name: str) -> bool:
+    try:
+        return first.properties[name] == second.properties[name] or first.parse_number(name) == second.parse_number(
+            name
+        )
+    except InputError:
+        return False
+
+
+def _describe_conflict(data: bytes, file_name: str, item: CimObject, name: str) -> str:
+    files = _open_xml_files(data, allows_nested=True)
+    versions = ((other_name, _parse_objects(other_name, file)[0].get(item.id)) for other_name, file in files)
+    other_name, other = next((text, other) for text, other in versions if other and name in other.properties)
+    return (
+        f"{item.format_label()}: {name} is {other.properties[name]!r} in {other_name} and {item.properties[name]!r} in "
+        f"{file_name}; the archive must hold one version of each profile, such as one steady state (SSH) for each model"
+    )
 
 
 def _get_local_name(element: ElementTree.Element) -> str:

@@ -4,12 +4,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
-
 from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus
+from tdopf.formats.powsybl.archive import Archive, CimObject
+from tdopf.formats.powsybl.boundaries import get_boundary_kv, list_boundary_points
 from tdopf.formats.powsybl.buses import BusTable
-
-_UNLIMITED_VALUE = 1e300
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,12 +22,12 @@ class TwoPort:
     ratio: float = 1.0  # The voltage at the pi section over that at the first end.
     angle_deg: float = 0.0
 
-    def convert_to_branch(self, limits: dict[tuple[str, str], list[tuple[str, float]]]) -> Branch:
-        """Return the branch. If only one end is connected, add the admittance at that end to its bus instead."""
+    def convert_to_branch(self, can_close: bool) -> Branch:
+        """Return the branch, unrated. If only one end is connected, its bus gets the admittance instead."""
         first, second = self.ends
         in_service, base_ohms = all(self.is_connected) and first is not second, second.base_kv**2 / BASE_MVA
         mva_per_siemens = ((self.ratio * first.base_kv) ** 2, second.base_kv**2)
-        can_close = first is not second
+        can_close &= first is not second
         for end, bus in enumerate(self.ends):
             near, far = self.shunts[end], self.shunts[1 - end]
             if self.is_connected[end] and not in_service and (near or far):
@@ -37,18 +35,13 @@ class TwoPort:
                 can_close = False  # Its admittance would count twice.
         charging = max(min(shunt.imag for shunt in self.shunts), 0.0)
         from_shunt, to_shunt = ((self.shunts[end] - 1j * charging) * mva_per_siemens[end] / BASE_MVA for end in (0, 1))
-        ratings = [
-            value * (np.sqrt(3) * bus.base_kv / 1e3 if limit_type == "CURRENT" else 1.0)
-            for side, bus in (("NONE", first), ("ONE", first), ("TWO", second))
-            for limit_type, value in limits.get((self.element.Index, side), [])
-        ]
         return Branch(
             self.element.Index,
             self.element.name,
             self.ends,
             in_service,
             impedance_pu=self.impedance / base_ohms,
-            rating_mva=min(ratings, default=0.0),
+            rating_mva=0.0,
             charging_pu=2 * charging * base_ohms,
             end_shunts_pu=(from_shunt, to_shunt),
             tap_ratio=second.base_kv / (self.ratio * first.base_kv),
@@ -57,22 +50,13 @@ class TwoPort:
         )
 
 
-def list_branches(network: Any, buses: BusTable) -> list[Branch]:
-    limits = _read_permanent_limits(network)
-    return [two_port.convert_to_branch(limits) for two_port in _list_two_ports(network, buses)]
-
-
-def _read_permanent_limits(network: Any) -> dict[tuple[str, str], list[tuple[str, float]]]:
-    """Return the type and value of the selected permanent limits, by element and side."""
-    limits: dict[tuple[str, str], list[tuple[str, float]]] = {}
-    for limit in network.get_loading_limits().reset_index().itertuples():
-        if limit.acceptable_duration == -1 and 0 < limit.value < _UNLIMITED_VALUE:
-            limits.setdefault((limit.element_id, limit.side), []).append((limit.type, limit.value))
-    return limits
+def list_branches(network: Any, buses: BusTable, archive: Archive) -> list[Branch]:
+    two_ports = [*_list_two_ports(network, buses), *_list_boundary_two_ports(network, buses, archive)]
+    return [two_port.convert_to_branch(buses.can_close(two_port.element)) for two_port in two_ports]
 
 
 def _list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:
-    """Yield the lines, the transformers at their present taps, then the boundary lines, each to a bus of its own."""
+    """Yield the lines, then the transformers at their present taps."""
 
     def get_ends(element: Any) -> tuple[tuple[Bus, Bus], tuple[bool, bool]]:
         return (buses.get_bus(element, "1"), buses.get_bus(element, "2")), (
@@ -88,12 +72,38 @@ def _list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:
         shunts = (complex(item.g_at_current_tap, item.b_at_current_tap), 0j)
         yield TwoPort(item, *get_ends(item), impedance, shunts, item.rho, item.alpha)
 
-    generation = network.get_boundary_lines_generation()[["target_p", "target_q"]].fillna(0.0)
-    for line in network.get_boundary_lines(all_attributes=True).itertuples():
-        bus, is_connected = buses.get_bus(line), buses.is_connected(line)
-        boundary = buses.add_internal_bus(line.tie_line_id or line.Index, bus.base_kv)
-        if is_connected and not line.paired:
-            supply = complex(*generation.loc[line.Index]) if line.Index in generation.index else 0j
-            boundary.load_mva += complex(line.p0, line.q0) - supply
-        shunts = (complex(line.g, line.b), 0j)
-        yield TwoPort(line, (bus, boundary), (is_connected, True), complex(line.r, line.x), shunts)
+
+def _list_boundary_two_ports(network: Any, buses: BusTable, archive: Archive) -> Iterator[TwoPort]:
+    """Yield the lines to each boundary point, which becomes a bus whose load is the scheduled export."""
+    for point in list_boundary_points(network, buses, archive):
+        identifier, *other_ids = dict.fromkeys(line.tie_line_id or line.Index for line in point.lines)
+        base_kv = get_boundary_kv(point.lines[0], buses, archive)
+        boundary = buses.add_boundary_bus(identifier, base_kv, point.terminals)
+        boundary.aliases, boundary.load_mva = [(other_id, "") for other_id in other_ids], point.export_mva
+        terminals = [buses.get_terminal(line, "_Boundary") for line in point.lines]
+        states = [
+            (buses.is_connected(line), not terminal or archive.is_connected(terminal))
+            for line, terminal in zip(point.lines, terminals, strict=True)
+        ]
+        is_energised = any(map(all, states))
+        for line, terminal, state in zip(point.lines, terminals, states, strict=True):
+            ends, is_connected = (buses.get_bus(line), boundary), (state[0], state[1] and is_energised)
+            impedance, shunt, ratio = complex(line.r, line.x), complex(line.g, line.b), 1.0
+            if terminal and terminal.id in archive.windings:
+                impedance, shunt, ratio = _refer_windings(terminal, archive)
+            is_pi_section = archive.get_object(line.Index).class_name == "ACLineSegment"
+            shunts = (shunt / 2, shunt / 2) if is_pi_section else (shunt, 0j)
+            yield TwoPort(line, ends, is_connected, impedance, shunts, ratio)
+
+
+def _refer_windings(terminal: CimObject, archive: Archive) -> tuple[complex, complex, float]:
+    """Return a transformer's impedance and admittance at ``terminal``, and its rated ratio, which pypowsybl omits."""
+    own_kv = archive.windings[terminal.id].parse_number("PowerTransformerEnd.ratedU")
+    impedance, shunt, total_ratio = 0j, 0j, 1.0
+    for end in archive.terminals[archive.get_equipment(terminal).id]:
+        winding = archive.windings[end.id]
+        r, x, g, b = (winding.parse_number(f"PowerTransformerEnd.{name}", 0.0) for name in "rxgb")
+        ratio = own_kv / winding.parse_number("PowerTransformerEnd.ratedU")
+        impedance, shunt = impedance + complex(r, x) * ratio**2, shunt + complex(g, b) / ratio**2
+        total_ratio *= ratio
+    return impedance, shunt, total_ratio

@@ -1,35 +1,64 @@
-"""The buses of a pypowsybl network."""
+"""The buses of a pypowsybl network, and the bus to which each disconnected terminal would return."""
 
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from tdopf.formats.bus_branch.elements import INTERNAL_VOLTAGE_LIMITS_PU, Bus, Interval
+from tdopf.formats.bus_branch.network import ConversionTask
+from tdopf.formats.powsybl.archive import Archive, CimObject
+from tdopf.formats.powsybl.topology import SwitchGraph
+from tdopf.model.identifiers import normalize_name
+
+_BRANCH_TABLES = ("lines", "2_windings_transformers")
+_INJECTION_TABLES = (
+    "busbar_sections",
+    "boundary_lines",
+    "generators",
+    "loads",
+    "shunt_compensators",
+    "static_var_compensators",
+    "vsc_converter_stations",
+    "lcc_converter_stations",
+)
 
 
 class BusTable:
-    def __init__(
-        self,
-        network: Any,
-        default_limits_pu: Interval,
-        internal_level_ids: set[str],
-        out_of_service_ids: frozenset[str],
-    ) -> None:
+    def __init__(self, network: Any, task: ConversionTask, star_level_ids: set[str], archive: Archive) -> None:
         self.buses: dict[str, Bus] = {}  # By the identifier in pypowsybl's bus view, if the bus is in that view.
+        self._archive, self._bus_numbers = archive, task.bus_numbers
         self._by_part: dict[str, Bus] = {}
         self._by_level: dict[str, Bus] = {}
-        self._out_of_service_ids = out_of_service_ids
-        levels = {level.Index: level for level in network.get_voltage_levels(all_attributes=True).itertuples()}
+        self._by_section: dict[str, Bus] = {}
+        self._stated_limits: set[tuple[Bus, int]] = set()  # The index is that in voltage_limits_pu.
+        # By terminal id, where they differ from pypowsybl's: its bus, and whether it is connected to that bus.
+        self._connections: dict[str, tuple[Bus, bool]] = {}
+        self._locked_out_ids: set[str] = set()  # The open terminals that have no unique bus to return to.
+        self.terminals = {  # By pypowsybl's element and side.
+            (row.Index, row.alias_type.removeprefix("CGMES.Terminal")): archive.objects[row.alias]
+            for row in network.get_aliases().itertuples()
+            if row.alias_type.startswith("CGMES.Terminal") and row.alias in archive.objects
+        }
+        levels = network.get_voltage_levels(all_attributes=True)
+        self._add_buses(network, levels, task.default_voltage_limits_pu, star_level_ids)
+        is_node_breaker = bool((levels["topology_kind"] == "NODE_BREAKER").any())
+        self._graph = SwitchGraph(archive, network, prefers_connectivity_nodes=is_node_breaker)
+        self._attach_open_terminals(network)
+
+    def _add_buses(self, network: Any, table: Any, default_limits_pu: Interval, star_level_ids: set[str]) -> None:
+        levels = {level.Index: level for level in table.itertuples()}
         for part in network.get_bus_breaker_view_buses(all_attributes=True).sort_index().itertuples():
             level, key = levels[part.voltage_level_id], part.bus_id or part.Index
             if key in self.buses:
                 self.buses[key].aliases.append((part.Index, part.name))
             else:
-                is_internal = level.fictitious or level.Index in internal_level_ids
-                default = INTERNAL_VOLTAGE_LIMITS_PU if is_internal else default_limits_pu
+                is_star_point = level.Index in star_level_ids
+                default = INTERNAL_VOLTAGE_LIMITS_PU if level.fictitious or is_star_point else default_limits_pu
                 stated = np.array([level.low_voltage_limit, level.high_voltage_limit]) / level.nominal_v
                 limits = tuple(np.where(stated > 0, stated, default).tolist())
-                self.buses[key] = Bus(part.Index, part.name, level.nominal_v, limits)
+                self.buses[key] = Bus(part.Index, part.name, level.nominal_v, limits, is_internal=is_star_point)
+                self._stated_limits.update((self.buses[key], index) for index in (0, 1) if stated[index] > 0)
             self._by_part[part.Index] = self._by_level[level.Index] = self.buses[key]
         for section in network.get_busbar_sections(all_attributes=True).itertuples():
             if section.bus_breaker_bus_id in self._by_part:
@@ -40,14 +69,85 @@ class BusTable:
             if bus_id in self.buses:
                 self.buses[bus_id].is_reference = True
 
+    def _list_imported_terminals(self, network: Any) -> Iterator[tuple[CimObject, str, Bus, bool]]:
+        """Yield each terminal with its element's table, its bus in pypowsybl, and whether it is connected there."""
+        for table in (*_INJECTION_TABLES, *_BRANCH_TABLES):
+            for element in getattr(network, f"get_{table}")(all_attributes=True).itertuples():
+                for side in ("1", "2") if table in _BRANCH_TABLES else ("",):
+                    if terminal := self.get_terminal(element, side):
+                        yield terminal, table, self.get_bus(element, side), bool(getattr(element, f"bus{side}_id"))
+
+    def _attach_open_terminals(self, network: Any) -> None:
+        """A bay is a section with only one terminal, which open switches separate from other equipment."""
+        graph, imported = self._graph, list(self._list_imported_terminals(network))
+        for terminal, _, bus, _ in sorted(imported, key=lambda item: not item[3]):
+            self._by_section.setdefault(graph.get_section(terminal), bus)
+        bays, used_sections = {}, set()
+        for terminal, table, bus, is_connected in imported:
+            section = graph.get_section(terminal)
+            if table == "busbar_sections":
+                continue
+            if not is_connected:
+                self._connections[terminal.id] = self._by_section[section], False
+            else:
+                used_sections.add(section)
+            is_alone = len(graph.section_terminals[section]) == 1 and not (is_connected and self.is_listed(bus))
+            if is_alone and (adjacent := graph.list_adjacent_sections(terminal)):
+                bays[section] = terminal, table, adjacent, is_connected
+        branch_tables = (*_BRANCH_TABLES, "boundary_lines")
+        for section, (terminal, table, adjacent, is_connected) in list(bays.items()):
+            # A step-up transformer stays in service behind an open generator breaker, so that the generator can return.
+            tables = {bays[other][1] if other in bays else "" for other in adjacent}
+            is_step_up = "generators" in tables and self._archive.is_connected(terminal)
+            if table in branch_tables and tables.isdisjoint(("", *branch_tables)) and (is_step_up or is_connected):
+                self._connections[terminal.id] = self._by_section[section], True
+                del bays[section]
+        for section, (terminal, _, adjacent, _) in bays.items():
+            candidates = {other for other in adjacent if other in self._by_section and other not in bays}
+            targets = {self._by_section[other] for other in candidates & used_sections or candidates}
+            if len(targets) != 1:
+                self._locked_out_ids.add(terminal.id)
+                targets = {self._by_section[section]}
+            self._connections[terminal.id] = targets.pop(), False
+
+    def get_terminal(self, element: Any, side: str = "") -> CimObject | None:
+        return self.terminals.get((element.Index, side or "1"))
+
     def get_bus(self, element: Any, side: str = "") -> Bus:
-        """Return the bus at one side of a row of an element table. A disconnected side may get any bus of its level."""
+        """Return the bus at one side of a row of an element table. A disconnected side gets the bus it returns to."""
+        if (terminal := self.get_terminal(element, side)) and terminal.id in self._connections:
+            return self._connections[terminal.id][0]
         bus = self._by_part.get(getattr(element, f"bus_breaker_bus{side}_id"))
         return bus or self._by_level[getattr(element, f"voltage_level{side}_id")]
 
-    def is_connected(self, element: Any, side: str = "") -> bool:
-        return bool(getattr(element, f"bus{side}_id")) and element.Index not in self._out_of_service_ids
+    def get_terminal_bus(self, terminal: CimObject) -> Bus | None:
+        return self._by_section.get(self._graph.get_section(terminal))
 
-    def add_internal_bus(self, key: str, base_kv: float) -> Bus:
-        """Return the bus ``key``, which is created on first use."""
-        return self.buses.setdefault(key, Bus(key, "", base_kv, INTERNAL_VOLTAGE_LIMITS_PU))
+    def is_connected(self, element: Any, side: str = "") -> bool:
+        if element.Index in self._archive.out_of_service_ids:
+            return False
+        if (terminal := self.get_terminal(element, side)) and terminal.id in self._connections:
+            return self._connections[terminal.id][1]
+        return bool(getattr(element, f"bus{side}_id"))
+
+    def is_listed(self, bus: Bus | None) -> bool:
+        """Return whether ``bus_numbers`` lists ``bus``, so that a feeder or a forecast may give it load."""
+        names = bus.list_names() if bus else []
+        return any(normalize_name(text) in self._bus_numbers for pair in names for text in pair)
+
+    def can_close(self, element: Any) -> bool:
+        terminals = filter(None, (self.get_terminal(element, side) for side in "12"))
+        return all(terminal.id not in self._locked_out_ids for terminal in terminals)
+
+    def add_boundary_bus(self, identifier: str, base_kv: float, terminals: list[CimObject]) -> Bus:
+        bus = self.buses[identifier] = Bus(identifier, "", base_kv, INTERNAL_VOLTAGE_LIMITS_PU, is_internal=True)
+        self._by_section.update((self._graph.get_section(terminal), bus) for terminal in terminals)
+        return bus
+
+    def add_voltage_limit(self, bus: Bus, limit_kv: float, *, is_upper: bool) -> None:
+        """Replace the default limit of ``bus``, or tighten a stated one."""
+        limits, index = list(bus.voltage_limits_pu), int(is_upper)
+        candidates = [limit_kv / bus.base_kv] + [limits[index]] * ((bus, index) in self._stated_limits)
+        limits[index] = min(candidates) if is_upper else max(candidates)
+        bus.voltage_limits_pu = limits[0], limits[1]
+        self._stated_limits.add((bus, index))

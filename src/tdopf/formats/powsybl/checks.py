@@ -17,6 +17,7 @@ _STEADY_STATE_PROPERTIES = {
         "EquivalentInjection.p": "EquivalentInjection",
         "ExternalNetworkInjection.p": "ExternalNetworkInjection",
         "EnergySource.activePower": "EnergySource",
+        "PowerElectronicsConnection.p": "PowerElectronicsConnection",
     }.items()
     for class_name in class_names.split()
 }
@@ -26,15 +27,29 @@ _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
 
 
 def check_archive(archive: Archive) -> None:
-    """Raise ``InputError`` for a missing profile, or for a load that depends on its voltage."""
-    if problems := list(_list_missing_profiles(archive)) or list(_list_voltage_dependent_loads(archive)):
+    """Raise ``InputError`` for a missing profile, a load that depends on its voltage, or a reversed range."""
+    problems = list(_list_missing_profiles(archive))
+    if problems := problems or [*_list_voltage_dependent_loads(archive), *_list_reversed_ranges(archive)]:
         raise InputError(*problems)
+
+
+def _list_reversed_ranges(archive: Archive) -> Iterator[str]:
+    """pypowsybl swaps the two limits."""
+    for equipment, _ in _list_connected_equipment(archive):
+        unit, class_name = archive.get_target(equipment, "RotatingMachine.GeneratingUnit"), equipment.class_name
+        ranges = [(unit, "GeneratingUnit.{}OperatingP"), (equipment, f"{class_name}.{{}}P")]
+        if not any(name.endswith("ReactiveCapabilityCurve") for name in equipment.properties):
+            ranges.append((equipment, f"{class_name}.{{}}Q"))
+        for item, template in ranges:
+            lower_name, upper_name = template.format("min"), template.format("max")
+            if (lowest := item.parse_number(lower_name)) > (highest := item.parse_number(upper_name)):
+                yield f"{item.format_label()}: {lower_name} = {lowest:g} exceeds {upper_name} = {highest:g}"
 
 
 def _list_missing_profiles(archive: Archive) -> Iterator[str]:
     """Find them from the objects, because the headers do not show that one of several models lacks a profile."""
     objects = archive.objects
-    terminals = [terminal for group in archive.group_terminals().values() for terminal in group]
+    terminals = [terminal for group in archive.terminals.values() for terminal in group]
     if not terminals:
         yield "the EQ (equipment) profile is missing: no XML file in the archive defines equipment"
     evidence = {
@@ -70,10 +85,9 @@ def _get_node_id(terminal: CimObject) -> str:
 
 
 def _list_connected_equipment(archive: Archive) -> Iterator[tuple[CimObject, list[CimObject]]]:
-    for identifier, terminals in archive.group_terminals().items():
-        is_connected = any(terminal.properties.get("ACDCTerminal.connected") != "false" for terminal in terminals)
-        if is_connected and identifier not in archive.out_of_service_ids:
-            yield archive.objects.get(identifier, CimObject(identifier, "undefined equipment")), terminals
+    for identifier, terminals in archive.terminals.items():
+        if any(map(archive.is_connected, terminals)):
+            yield archive.get_object(identifier), terminals
 
 
 def _list_voltage_dependent_loads(archive: Archive) -> Iterator[str]:
@@ -104,7 +118,10 @@ def check_imported_equipment(archive: Archive, network: Any) -> None:
             terminals[0].properties.get(name) in archive.boundary_ids for name in _NODE_PROPERTIES
         )
         is_without_effect = item.class_name in _CLASSES_WITHOUT_EFFECT or item.properties.get("Switch.open") == "true"
-        if not (item.id in imported_ids or is_internal_switch or is_exchange or is_without_effect):
+        is_imported = item.id in (
+            archive.battery_ids if item.class_name == "PowerElectronicsConnection" else imported_ids
+        )
+        if not (is_imported or is_internal_switch or is_exchange or is_without_effect):
             problems.append(f"{item.format_label()}: this class, or its data or connection, is not supported")
     if problems:
         raise InputError(*problems)

@@ -1,0 +1,16 @@
+# A CGMES limit on a breaker or a boundary terminal was dropped
+
+**Found by** an independent test of the transmission formats. A tie line with a limit of 114 MVA at its boundary terminal was published at
+306 MVA, and a breaker with that limit at 303 MVA.
+
+**Cause.** pypowsybl keeps limits only at the network terminals of branches, and the importer compared only equipment with the archive.
+
+**Fix.** Every permanent limit of the archive goes to the branch that carries its flow. That of a switch goes to the one piece of
+equipment in series with it. A limit that no branch can take is refused by name, unless it is on a generator, load, shunt or
+converter that cannot exceed it.
+
+**Cost.** A model with a permanent limit on a closed bus coupler is refused: the coupler's flow is not a variable of the solver.
+
+**Refuted.** A line of zero impedance keeps its limit: pypowsybl 1.18 imports it as a line.
+
+**Test.** `tests/formats/powsybl/test_cgmes_limits.py`.

@@ -1,0 +1,135 @@
+"""The machines, batteries and equivalents of a pypowsybl network, with the limits and modes in its archive."""
+
+from collections import defaultdict
+from typing import Any
+
+import numpy as np
+
+from tdopf.formats.bus_branch.elements import Generator
+from tdopf.formats.powsybl.archive import Archive, CimObject
+from tdopf.formats.powsybl.buses import BusTable
+from tdopf.formats.powsybl.injections import convert_limits
+from tdopf.model.arrays import FloatArray
+from tdopf.model.errors import InputError
+
+_SMALLEST_CURVE_FRACTION = 0.25  # Of a capability curve's area, which its two straight lines must enclose.
+_AREA_SAMPLE_COUNT = 101
+
+
+def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Generator]:
+    """Raise ``InputError`` for a generator in service that cannot be represented; lock out one that is not."""
+    curves = dict(list(network.get_reactive_capability_curve_points().groupby(level="id")))
+    generators, units, problems = [], defaultdict(list), []
+    for row in network.get_generators(all_attributes=True).itertuples():
+        item = archive.get_object(row.Index)
+        if item.class_name == "PowerElectronicsConnection" and item.id not in archive.battery_ids:
+            continue  # It is disconnected.
+        if _has_fixed_reactive_power(row, item):
+            curves.pop(row.Index, None)
+        generator = _convert_generator(row, item, buses, row.Index in curves)
+        generators.append(generator)
+        if not generator.is_scheduled and (unit_id := item.properties.get("RotatingMachine.GeneratingUnit")):
+            units[unit_id].append(generator)
+    for machines in units.values():
+        _divide_unit_limits(machines, archive)
+    for generator in generators:
+        item = archive.get_object(generator.id)
+        problem = _describe_mode_conflict(generator, item)
+        if not problem and generator.id in curves:
+            points = curves[generator.id][["p", "min_q", "max_q"]].sort_values("p").to_numpy()
+            problem = _apply_capability_curve(generator, points, archive.warnings)
+        if problem and generator.in_service:
+            problems.append(f"{item.format_label()}: {problem}")
+        elif problem:
+            generator.can_close = False
+    if problems:
+        raise InputError(*problems)
+    return generators
+
+
+def _has_fixed_reactive_power(row: Any, item: CimObject) -> bool:
+    """Return whether ``item`` is a battery, or an equivalent that does not regulate."""
+    is_equivalent = item.class_name == "EquivalentInjection"
+    return item.class_name == "PowerElectronicsConnection" or (is_equivalent and not row.voltage_regulator_on)
+
+
+def _convert_generator(row: Any, item: CimObject, buses: BusTable, has_curve: bool) -> Generator:
+    """Active power is fixed at its schedule if it has no limits, or if the machine is not generating."""
+    p_limits, (q_min, q_max) = convert_limits(row.min_p, row.max_p), convert_limits(row.min_q, row.max_q)
+    if np.isinf([q_min, q_max]).all():  # pypowsybl omits both limits if one is absent.
+        q_min, q_max = (
+            item.parse_number(f"{item.class_name}.minQ", q_min),
+            item.parse_number(f"{item.class_name}.maxQ", q_max),
+        )
+    generator = Generator(row.Index, row.name, buses.get_bus(row), buses.is_connected(row), p_limits, (q_min, q_max))
+    generator.can_close = buses.can_close(row)
+    is_consuming = item.get_literal("SynchronousMachine.operatingMode") in ("motor", "condenser") and p_limits[1] > 0
+    if _has_fixed_reactive_power(row, item):
+        generator.q_limits_mvar = (row.target_q, row.target_q)
+    if _has_fixed_reactive_power(row, item) or is_consuming or (np.isinf(p_limits).all() and not has_curve):
+        generator.p_limits_mw = (row.target_p, row.target_p)
+        generator.is_scheduled, generator.requires_cost = True, False
+    return generator
+
+
+def _describe_mode_conflict(generator: Generator, item: CimObject) -> str:
+    mode = item.get_literal("SynchronousMachine.operatingMode")
+    if mode in ("motor", "condenser") and generator.p_limits_mw[0] > 0:
+        return f"its operatingMode is {mode}, but RotatingMachine.p = {-generator.p_limits_mw[0]:g} is generation"
+    return ""
+
+
+def _divide_unit_limits(machines: list[Generator], archive: Archive) -> None:
+    """Divide a GeneratingUnit's limits, which pypowsybl copies to each machine, by ratedS or else equally."""
+    sharing = [machine for machine in machines if machine.in_service] or machines
+    weights = np.array([archive.get_object(item.id).parse_number("RotatingMachine.ratedS") for item in sharing])
+    weights = weights if (weights > 0).all() else np.ones(len(sharing))
+    for machine, share in zip(sharing, (weights / weights.sum()).tolist(), strict=True):
+        machine.p_limits_mw = (share * machine.p_limits_mw[0], share * machine.p_limits_mw[1])
+    for machine in machines:
+        machine.can_close &= machine in sharing  # Otherwise the others already have all of the unit's limits.
+
+
+def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: list[str]) -> str:
+    """Apply ``points`` [point, (P, Qmin, Qmax)]; return the problem if they cannot be represented.
+
+    A curve's reactive limits extend towards zero active power, but not away from it.
+    """
+    lowest, highest = generator.p_limits_mw
+    if generator.is_scheduled:
+        generator.q_limits_mvar = _inscribe_capability_curve(points, lowest, highest)[:2]
+        return ""
+    p_min = points[0, 0] if np.isinf(lowest) else max(lowest, min(points[0, 0], 0.0))
+    p_max = points[-1, 0] if np.isinf(highest) else min(highest, max(points[-1, 0], 0.0))
+    curve_range = f"its capability curve covers {points[0, 0]:g} to {points[-1, 0]:g} MW"
+    if p_min > p_max:
+        return f"{curve_range}, but its limits are {lowest:g} to {highest:g} MW"
+    if generator.in_service and (-np.inf < lowest < p_min or p_max < highest < np.inf):
+        warnings.append(generator.format_problem(f"{curve_range}, which narrows its {lowest:g} to {highest:g} MW"))
+    q_min, q_max, curve = _inscribe_capability_curve(points, p_min, p_max)
+    generator.p_limits_mw, generator.q_limits_mvar = (p_min, p_max), (q_min, q_max)
+    generator.capability_curve = tuple(curve)
+    power = np.linspace(p_min, p_max, _AREA_SAMPLE_COUNT)
+    stated_mvar = np.interp(power, points[:, 0], points[:, 2] - points[:, 1]).mean()
+    widths_mvar = (curve[3] - curve[2], curve[5] - curve[4]) if any(curve) else (q_max - q_min,) * 2
+    if np.interp(power, (p_min, p_max), widths_mvar).clip(0).mean() < _SMALLEST_CURVE_FRACTION * stated_mvar:
+        return (
+            f"two straight lines from {p_min:g} to {p_max:g} MW enclose less than {_SMALLEST_CURVE_FRACTION:.0%} of "
+            "its capability curve; narrow its limits of active power to where the curve has a reactive range"
+        )
+    return ""
+
+
+def _inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float, list[float]]:
+    """Return Qmin, Qmax and MATPOWER's curve, which lie inside the polygon of ``points`` [point, (P, Qmin, Qmax)].
+
+    Each line is the chord between the ends of the range of P, moved inward until it crosses no corner.
+    """
+    power = np.unique([p_min, *np.clip(points[:, 0], p_min, p_max), p_max])
+    lower, upper = (np.interp(power, points[:, 0], points[:, column]) for column in (1, 2))
+    lower_line, upper_line = (np.interp(power, power[[0, -1]], side[[0, -1]]) for side in (lower, upper))
+    lower_line += (lower - lower_line).max()
+    upper_line += (upper - upper_line).min()
+    if len(power) == 1 or (upper_line <= lower_line).all():
+        return lower.max(), upper.min(), [0.0] * 6
+    return lower.min(), upper.max(), [p_min, p_max, lower_line[0], upper_line[0], lower_line[-1], upper_line[-1]]

@@ -1,0 +1,125 @@
+"""The nodes and switches of a CGMES archive, which pypowsybl's buses do not show."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from scipy.cluster.hierarchy import DisjointSet
+
+from tdopf.formats.powsybl.archive import Archive, CimObject
+
+_GROUND_CLASSES = ("Ground", "GroundDisconnector")
+_NODE_PROPERTIES = ("Terminal.ConnectivityNode", "Terminal.TopologicalNode")
+
+
+class SwitchGraph:
+    """A section is a set of nodes that closed switches join."""
+
+    def __init__(self, archive: Archive, network: Any, *, prefers_connectivity_nodes: bool) -> None:
+        self._archive = archive
+        self._node_properties = _NODE_PROPERTIES if prefers_connectivity_nodes else _NODE_PROPERTIES[::-1]
+        self.is_closed: dict[str, bool] = {}  # By switch id.
+        self._edges: dict[str, list[tuple[str, str]]] = defaultdict(list)  # By node: a switch and its other node.
+        self._terminals: dict[str, list[CimObject]] = defaultdict(list)  # By node, without those of switches.
+        is_open, branch_ids = network.get_switches()["open"].to_dict(), set(network.get_boundary_lines().index)
+        sections = DisjointSet()
+        for identifier, terminals in archive.terminals.items():
+            item, nodes = archive.get_object(identifier), list(map(self.get_node, terminals))
+            for node in nodes:
+                sections.add(node)
+            state = item.properties.get("Switch.open") or item.properties.get("Switch.normalOpen")
+            if item.class_name in _GROUND_CLASSES:
+                continue
+            if len(nodes) == 2 and (state or identifier in is_open) and identifier not in branch_ids:
+                is_closed = not is_open.get(identifier, state == "true") and all(map(archive.is_connected, terminals))
+                self.is_closed[identifier] = is_closed
+                for node, other_node in (nodes, nodes[::-1]):
+                    self._edges[node].append((identifier, other_node))
+                if is_closed:
+                    sections.merge(*nodes)
+            elif item.class_name != "Junction":
+                for node, terminal in zip(nodes, terminals, strict=True):
+                    self._terminals[node].append(terminal)
+        self._sections = sections
+        self.section_terminals: dict[str, list[CimObject]] = defaultdict(list)
+        for node, terminals in self._terminals.items():
+            self.section_terminals[sections[node]] += terminals
+
+    def get_node(self, terminal: CimObject) -> str:
+        return next(filter(None, map(terminal.properties.get, self._node_properties)), terminal.id)
+
+    def get_section(self, terminal: CimObject) -> str:
+        return str(self._sections[self.get_node(terminal)])
+
+    def list_adjacent_sections(self, terminal: CimObject) -> set[str]:
+        """Return the nearest sections with equipment that open switches separate from that of ``terminal``."""
+        own_section = self.get_section(terminal)
+
+        def is_adjacent(node: str) -> bool:
+            return self._sections[node] != own_section and bool(self.section_terminals.get(self._sections[node]))
+
+        nodes = self._traverse(self.get_node(terminal), lambda node, _: not is_adjacent(node))
+        return {self._sections[node] for node in nodes if is_adjacent(node)}
+
+    def list_terminals_behind(self, terminal: CimObject, *, closes_switches: bool) -> Iterator[CimObject]:
+        """Yield the terminals behind a switch's ``terminal``; with ``closes_switches``, also disconnected ones."""
+        switch_id = terminal.properties["Terminal.ConductingEquipment"]
+
+        def can_cross(_: str, other_id: str) -> bool:
+            return other_id != switch_id and (closes_switches or self.is_closed[other_id])
+
+        for node in self._traverse(self.get_node(terminal), can_cross):
+            yield from (
+                item for item in self._terminals.get(node, ()) if closes_switches or self._archive.is_connected(item)
+            )
+
+    def _traverse(self, start_node: str, can_cross: Callable[[str, str], bool]) -> Iterator[str]:
+        """Yield the nodes that are reached over each switch for which ``can_cross(node, switch_id)`` is true."""
+        visited, stack = {start_node}, [start_node]
+        while stack:
+            yield (node := stack.pop())
+            for switch_id, other_node in self._edges.get(node, ()):
+                if other_node not in visited and can_cross(node, switch_id):
+                    visited.add(other_node)
+                    stack.append(other_node)
+
+
+def list_open_dc_equipment(archive: Archive) -> set[str]:
+    """Return the converters and DC line segments that are disconnected, directly or by the DC switches at one end."""
+    terminals, converter_ids = defaultdict(list), set()
+    for item in archive.objects.values():
+        if converter_id := item.properties.get("ACDCConverterDCTerminal.DCConductingEquipment"):
+            converter_ids.add(converter_id)
+        if equipment_id := converter_id or item.properties.get("DCTerminal.DCConductingEquipment"):
+            terminals[equipment_id].append(item)
+    nodes = {
+        identifier: [
+            item.properties.get("DCBaseTerminal.DCNode") or item.properties.get("DCBaseTerminal.DCTopologicalNode")
+            for item in items
+        ]
+        for identifier, items in terminals.items()
+    }
+    open_ids = {
+        identifier
+        for identifier, items in terminals.items()
+        if identifier in archive.out_of_service_ids
+        or archive.get_object(identifier).properties.get("Switch.open") == "true"
+        or any(item.properties.get("ACDCTerminal.connected") == "false" for item in items)
+    }
+    segment_ids = {identifier for identifier in nodes if archive.get_object(identifier).class_name == "DCLineSegment"}
+
+    def count_links(identifier: str, omitted_ids: set[str]) -> int:
+        """Count the terminals of a converter that reach a segment, or those of a segment that reach a converter."""
+        sections = DisjointSet(node for group in nodes.values() for node in group)
+        for other_id in nodes.keys() - converter_ids - segment_ids - omitted_ids:
+            sections.merge(nodes[other_id][0], nodes[other_id][-1])
+        other_ids = converter_ids if identifier in segment_ids else segment_ids
+        reached = {sections[node] for other_id in other_ids for node in nodes[other_id]}
+        return sum(sections[node] in reached for node in nodes[identifier])
+
+    return open_ids | {
+        identifier
+        for identifier in (segment_ids | converter_ids if open_ids else ())
+        if count_links(identifier, open_ids) < count_links(identifier, set())
+        and (identifier in segment_ids or not count_links(identifier, open_ids))
+    }

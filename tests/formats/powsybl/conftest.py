@@ -1,0 +1,6 @@
+import pytest
+
+
+@pytest.fixture(scope="session")
+def powsybl():
+    return pytest.importorskip("pypowsybl.network")
