@@ -13,7 +13,7 @@
 | Start cold only with emergency limits or optimized devices | Other grids have local minima too |
 
 **Cost.** 44 studies of 300 buses and 60 feeders, on three workers of a busy machine, took 9.0 s instead of 7.0 s, with 12.4 iterations on
-average instead of 8.8. It was not measured at full scale.
+average instead of 8.8. A larger grid pays more: with 600 feeders, the first, cold forecast took 4.2 s and a warm one 1.0 s. No batch was measured at full scale.
 
 A replay of a forecast or a single study still starts from the present warm start, so a degraded case can end in another local minimum.
 Equal results would need each result's warm starts in storage, or a cold start of every forecast.

@@ -11,4 +11,7 @@ and any worker that loaded the feeder later, had another reference, so equal war
 the case's conditions, and keeping it for the next case is only a cache. A device that no ratio reproduces still stays at the
 case's setting, which takes a second `build_wiring`. [A checksum of each reply](unequal-replicas.md) now detects any other cause.
 
+`benchmarks.discrete intervals --seed 9731 --grids 6` published 1,200 of 1,200 forecasts before and after, with equal iteration counts and device steps.
+`discrete latency --seed 9737` solved four forecasts at full scale.
+
 **Test.** `tests/solver/test_formulation_cache.py`.
