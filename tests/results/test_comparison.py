@@ -7,7 +7,10 @@ from tdopf.formats.result.encoding import encode_table
 from tdopf.model.errors import InputError
 from tdopf.results.comparison import compare_results
 
-SUMMARY = b'{"format_version": 1, "objective": 10, "kkt_residual": 0, "model_digest": "%s"}'
+SUMMARY = (
+    b'{"format_version": 1, "objective": 10, "kkt_residual": 0, "model_digest": "%s", '
+    b'"max_boundary_mismatch_pu": 0, "max_limit_violation_pu": 0, "max_voltage_error_pu": 0}'
+)
 
 
 def encode_result(model_digest, ders, limits):

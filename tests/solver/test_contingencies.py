@@ -203,3 +203,26 @@ def test_stopped_dc_line_affects_the_islands_that_it_supplied():
     assert (result.status, result.lost_bus_count, result.lost_load_mw) == ("islanding", 3, 25)
     assert result.lost_generation_mw == pytest.approx(85, abs=1e-3)
     assert StateReader(point).solve_outage(Outage(True, 0))[1] == pytest.approx([102], abs=1)
+
+
+@pytest.mark.parametrize("has_dc_line", [True, False])
+def test_island_whose_infeed_is_a_negative_load_is_supplied(has_dc_line):
+    """Bus 3 sends 80 MW through two cables to a converter or a dispatchable load at bus 4."""
+    generators, branches = [(1, 400, 200, 20), (4, 0, 50, 0)], [(1, 2, 0.05), (3, 4, 0.02), (3, 4, 0.02)]
+    network = build_case([0, 100, -80, 0], generators, branches, [(4, 1, 80)] * has_dc_line)
+    network = update_rows(network, "branches", [1, 2], rating_mva=50)
+    if has_dc_line:
+        network = update_rows(update_rows(network, "dc_lines", 0, p_min_mw=0), "generators", 1, in_service=False)
+    else:
+        network = update_rows(network, "generators", 1, p_min_mw=-100)
+    result = screen_all(solve_point(network))["branch.2"]
+    assert (result.status, result.lost_bus_count) == ("solved", 0)
+    assert [(item.element, item.value) for item in result.violations] == [("branch.3", pytest.approx(80.6, abs=0.1))]
+
+
+@pytest.mark.parametrize(("load_mw", "lost_generation_mw"), [(20, 0), (-20, 20)])
+def test_exchange_at_a_boundary_point_is_no_lost_load(load_mw, lost_generation_mw):
+    network = build_case([0, 100, load_mw], [(1, 400, 200, 20)], [(1, 2, 0.05), (2, 3, 0.05)])
+    network = replace(network, buses=replace(network.buses, is_internal=np.array([False, False, True])))
+    result = screen_all(solve_point(network))["branch.2"]
+    assert (result.lost_load_mw, result.lost_generation_mw) == (0, lost_generation_mw)

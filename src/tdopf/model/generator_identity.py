@@ -40,6 +40,13 @@ def list_generator_identities(header: GridHeader) -> list[GeneratorIdentity]:
     ]
 
 
+def list_branch_identities(header: GridHeader) -> list[tuple[str, str]]:
+    """Return each branch's name, and a digest of its impedance, which distinguishes parallel branches."""
+    branches = header.transmission.branches
+    digests = map(_hash_values, np.column_stack([branches.resistance_pu, branches.reactance_pu]))
+    return list(zip(header.branch_names or [""] * len(branches.from_index), digests, strict=True))
+
+
 def _hash_values(*arrays: FloatArray) -> str:
     return hashlib.blake2b(b"".join(array.tobytes() for array in arrays), digest_size=_DIGEST_BYTES).hexdigest()
 

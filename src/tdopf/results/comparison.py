@@ -9,6 +9,7 @@ import pyarrow as pa
 from tdopf.formats.result.decoding import decode_named_table, decode_summary
 from tdopf.formats.result.files import LIMITS_FILE, SUMMARY_FILE
 from tdopf.formats.tables.arrow_arrays import convert_to_arrow, convert_to_numpy
+from tdopf.results.renumbering import match_row_numbers, renumber_rows
 
 # By table: its key columns, and the smallest change of each compared column that counts. Smaller ones are within the
 # solver's tolerances.
@@ -28,11 +29,13 @@ COMPARED_FILES = (SUMMARY_FILE, LIMITS_FILE, *(f"{name}.parquet" for name in _TA
 def compare_results(base: Mapping[str, bytes], other: Mapping[str, bytes], row_limit: int) -> dict[str, Any]:
     """Compare the tables and columns that both results have; list at most ``row_limit`` rows of each."""
     summaries = decode_summary(base), decode_summary(other)
+    is_same_model = summaries[0].get("model_digest") == summaries[1].get("model_digest")
+    row_numbers = {} if is_same_model and summaries[0].get("model_digest") else match_row_numbers(base, other)
     columns, unmatched_counts = [], {}
     for name, (keys, thresholds) in _TABLES.items():
         if (file_name := f"{name}.parquet") in base and file_name in other:
             before, after = (decode_named_table(files, file_name, keys) for files in (base, other))
-            row_count = len(before) + len(after)
+            before, row_count = renumber_rows(before, row_numbers), len(before) + len(after)
             if not before.select(keys).equals(after.select(keys)):
                 before_rows, after_rows = _match_rows(before, after, keys)
                 before, after = _take_rows(before, before_rows), _take_rows(after, after_rows)
@@ -43,14 +46,16 @@ def compare_results(base: Mapping[str, bytes], other: Mapping[str, bytes], row_l
                 for column, threshold in thresholds.items()
                 if column in before.column_names and column in after.column_names
             ]
+        elif name == "dc_lines" and (file_name in base or file_name in other):  # Only a model with a DC line has it.
+            unmatched_counts[name] = len(decode_named_table(base if file_name in base else other, file_name, keys))
     before, after = (decode_named_table(files, LIMITS_FILE, _LIMIT_KEYS) for files in (base, other))
-    before_rows, after_rows = _match_rows(before, after, _LIMIT_KEYS)
+    before_rows, after_rows = _match_rows(renumber_rows(before, row_numbers), after, _LIMIT_KEYS)
     return {
         "base_objective": summaries[0]["objective"],
         "objective": summaries[1]["objective"],
         "objective_change": summaries[1]["objective"] - summaries[0]["objective"],
         "secondary_cost_change": summaries[1].get("secondary_cost", 0.0) - summaries[0].get("secondary_cost", 0.0),
-        "is_same_model": summaries[0].get("model_digest") == summaries[1].get("model_digest"),
+        "is_same_model": is_same_model,
         "columns": columns,
         "unmatched_row_counts": unmatched_counts,
         "added_limits": _list_unmatched_limits(after, after_rows, row_limit),

@@ -7,10 +7,12 @@ import numpy as np
 from tdopf.formats.result.decoding import convert_columns, decode_transmission_solution
 from tdopf.formats.result.encoding import encode_columns
 from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE, decode_table
+from tdopf.formats.result.identities import encode_branch_identities
+from tdopf.model.generator_identity import list_branch_identities
 from tdopf.model.grid import GridHeader
 from tdopf.model.result import BUS_PRICE_SCHEMA, LIMIT_PRICE_SCHEMA, LIMITS_SCHEMA, Columns, Schema
 from tdopf.model.solution import TransmissionSolution
-from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.model.transmission import TransmissionNetwork, compute_consumer_load, find_bus_indices
 from tdopf.results.price_components import split_prices
 from tdopf.results.shadow_prices import split_element_names
 from tdopf.verification.transmission import compute_branch_flows
@@ -24,17 +26,19 @@ def derive_file(file_name: str, header: GridHeader, network: TransmissionNetwork
     solution = decode_transmission_solution(header, files)
     limits = _decode_columns(files[LIMITS_FILE], {"feeder": bytes} | LIMITS_SCHEMA | LIMIT_PRICE_SCHEMA)
     limits = {name: values[limits["feeder"] == b""] for name, values in limits.items()}
+    metadata = None
     if file_name == BRANCHES_FILE:
         columns = _build_branch_columns(network, solution, limits)
+        metadata = encode_branch_identities(list_branch_identities(header))
     else:
         feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
-        load_mw = network.buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(network.buses.number))
+        load_mw = compute_consumer_load(network.buses).real
+        load_mw = load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(network.buses.number))
         columns = {"bus": network.buses.number, "price_per_mwh": solution.price_per_mwh}
         columns |= split_prices(network, solution, load_mw, limits)
         columns |= _decode_columns(files["buses.parquet"], BUS_PRICE_SCHEMA)
-    return encode_columns(
-        columns, {name: int if column.dtype.kind == "i" else float for name, column in columns.items()}
-    )
+    schema: Schema = {name: int if column.dtype.kind == "i" else float for name, column in columns.items()}
+    return encode_columns(columns, schema, metadata)
 
 
 def _decode_columns(data: bytes, schema: Schema) -> Columns:

@@ -25,7 +25,10 @@ def split_prices(
         return np.bincount(island, values)[island]
 
     is_regulated = _find_regulated_buses(network, limits)
-    is_regulated |= buses.is_reference & (sum_by_island(is_regulated.astype(float)) == 0)
+    # An island without a regulated bus holds the voltage of its lowest-numbered generator bus.
+    has_generator = np.isin(np.arange(len(price)), network.generators.bus_index[network.generators.in_service])
+    preference = np.lexsort((buses.number, ~has_generator, ~is_regulated))
+    is_regulated[preference[np.unique(island[preference], return_index=True)[1]]] = True
     delivery = _compute_delivery_factors(network, solution, is_regulated)
     has_price = ~np.isnan(price)
     weight = np.maximum(load_mw, 0.0) * has_price

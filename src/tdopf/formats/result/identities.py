@@ -1,4 +1,4 @@
-"""The identities of a result's generators, in the Parquet metadata of generators.parquet."""
+"""The identities of a result's generators and branches, in the Parquet metadata of their tables."""
 
 from collections.abc import Sequence
 
@@ -8,6 +8,7 @@ import pyarrow as pa
 from tdopf.model.generator_identity import GeneratorIdentity
 
 _METADATA_KEY = b"generator_identities/1"
+_BRANCH_METADATA_KEY = b"branch_identities/1"
 
 
 def encode_identities(identities: Sequence[GeneratorIdentity]) -> dict[bytes, bytes]:
@@ -20,3 +21,15 @@ def decode_identities(generators: pa.Table) -> list[GeneratorIdentity]:
         identities = msgspec.json.decode(data, type=list[GeneratorIdentity])
         return [identities[number - 1] for number in generators["gen"].to_pylist()]
     return [GeneratorIdentity(bus) for bus in generators["bus"].to_pylist()]
+
+
+def encode_branch_identities(identities: Sequence[tuple[str, str]]) -> dict[bytes, bytes]:
+    return {_BRANCH_METADATA_KEY: msgspec.json.encode(identities)}
+
+
+def decode_branch_identities(table: pa.Table) -> list[tuple[str, str]]:
+    """Return each row's name and impedance digest, which are empty without the metadata."""
+    if data := (table.schema.metadata or {}).get(_BRANCH_METADATA_KEY):
+        identities = msgspec.json.decode(data, type=list[tuple[str, str]])
+        return [identities[number - 1] for number in table["branch"].to_pylist()]
+    return [("", "")] * len(table)

@@ -7,6 +7,7 @@ import numpy as np
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
 from tdopf.model.minimal import build_minimal_network
+from tdopf.model.transmission import compute_consumer_load
 from tdopf.solver.contingency.jacobian import compute_branch_flows
 from tdopf.solver.contingency.power_flow import PowerFlowCase, PowerFlowSolution, PowerFlowSolver
 from tdopf.solver.contingency.sources import list_sources
@@ -37,7 +38,9 @@ class OutageScreener:
         is_lost = np.any([island.is_lost for island in islands], axis=0)
         is_stopped = np.any([island.is_stopped for island in islands], axis=0)
         lost_generation_mw = float(self._sources.p_mw[is_stopped & self._sources.is_generator].sum())
-        losses = (int(is_lost.sum()), float(self._network.buses.load_mw[is_lost].sum()), lost_generation_mw)
+        load_mw = compute_consumer_load(self._network.buses).real
+        lost_generation_mw += float((load_mw - self._network.buses.load_mw)[is_lost].clip(min=0).sum())  # Imports.
+        losses = (int(is_lost.sum()), float(load_mw[is_lost].sum()), lost_generation_mw)
         violation_count, violations = 0, list[OutageViolation]()
         for island in islands:
             if not island.is_energised.any():
@@ -54,6 +57,8 @@ class OutageScreener:
     def _solve_island(self, outage: Outage, island: AffectedIsland) -> PowerFlowSolution | None:
         has_surplus = self._sources.p_mw[island.is_stopped].sum() < self._network.buses.load_mw[island.is_lost].sum()
         reserve_mw = self._sources.reserve_mw[int(has_surplus)] * island.is_running
+        if not reserve_mw.any():  # Only loads and condensers remain, so any slack is reported as a shortage.
+            reserve_mw = island.is_running.astype(float)
         return self._solver.solve_case(self._build_case(outage, island.is_energised, island.is_running, reserve_mw))
 
     def _build_case(
