@@ -91,6 +91,10 @@ def test_release_check_recomputes_the_secondary_cost_from_the_initial_state(grid
 
     wrong_summary = json.dumps(summary | {"secondary_cost": 1.001 * summary["secondary_cost"]}).encode()
     without_state = {name: data for name, data in files.items() if name != "initial_state.parquet"}
+    with pytest.raises(InputError, match="the file is missing"):
+        verify_result(grid, forecast, without_state)
+    earlier_summary = {name: value for name, value in summary.items() if name != "initial_state_digest"}
+    without_state["summary.json"] = json.dumps(earlier_summary).encode()
     zero_summary = json.dumps(summary | {"secondary_cost": 0.0}).encode()
     for changed in (files | {"summary.json": wrong_summary}, files | {"summary.json": zero_summary}, without_state):
         assert [each.limit for each in verify_result(grid, forecast, changed).violations] == ["secondary_cost"]

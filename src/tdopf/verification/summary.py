@@ -1,7 +1,7 @@
 """The checks of a stored result's summary figures and of its prices, on which no equation depends."""
 
 from collections.abc import Mapping
-from math import isclose
+from math import isclose, nan
 from typing import Any
 
 import numpy as np
@@ -28,7 +28,7 @@ def verify_summary(summary: Mapping[str, Any], report: VerificationReport, held_
     exact = {"status": "published", "held_device_count": held_device_count}
     different = {name: value for name, value in exact.items() if summary.get(name, 0) != value}
     for name in _FIGURE_NAMES:
-        if not isclose(summary[name], getattr(report, name), abs_tol=TOLERANCE_PU):
+        if not isclose(summary.get(name, nan), getattr(report, name), abs_tol=TOLERANCE_PU):
             different[name] = getattr(report, name)
     return [
         Violation(None, "summary", name, None, detail=f"stated {summary.get(name)}, expected {value}")

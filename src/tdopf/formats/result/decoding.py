@@ -26,8 +26,14 @@ from tdopf.model.result import (
 )
 from tdopf.model.solution import FeederSolution, TransmissionSolution
 
-_FIGURES = ("objective", "kkt_residual", "max_boundary_mismatch_pu", "max_limit_violation_pu", "max_voltage_error_pu")
-_LATER_FIGURES = ("secondary_cost", "max_kkt_residual")
+_FIGURES = ("objective", "kkt_residual")
+_OTHER_FIGURES = (
+    "secondary_cost",
+    "max_kkt_residual",
+    "max_boundary_mismatch_pu",
+    "max_limit_violation_pu",
+    "max_voltage_error_pu",
+)
 
 
 @contextmanager
@@ -58,9 +64,9 @@ def decode_summary(files: Mapping[str, bytes]) -> dict[str, Any]:
         summary = msgspec.json.decode(data, type=dict[str, Any])
         if summary.get("format_version") != FORMAT_VERSION:
             raise ValueError(f"format_version is {summary.get('format_version')!r}; expected {FORMAT_VERSION}")
-        # Only a result that predates initial_state_digest may lack a later figure.
-        later = [name for name in _LATER_FIGURES if name in summary or "initial_state_digest" in summary]
-        for name in (*_FIGURES, *later):
+        # Only a result that predates initial_state_digest may lack one of these.
+        others = [name for name in _OTHER_FIGURES if name in summary or "initial_state_digest" in summary]
+        for name in (*_FIGURES, *others):
             if type(value := summary.get(name)) not in (int, float) or not abs(summary[name]) <= sys.float_info.max:
                 raise ValueError(f"{name} is {value!r:.40}; expected a finite number")
         return summary
