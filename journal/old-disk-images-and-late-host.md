@@ -15,4 +15,4 @@ moves to `diverged/`, from which nothing is deleted, and the supervisor logs an 
 that set the cluster to it. An ordinary restart no longer adds to `replaced/`.
 
 **Test.** `test_log_with_writes_that_two_disk_images_lost_is_never_resumed_or_deleted` in
-`tests/cluster/etcd/test_etcd_lost_logs.py`.
+`tests/cluster/etcd/test_etcd_lost_logs.py`. `test_write_survives_two_disk_images_and_a_late_host` is expected to fail.

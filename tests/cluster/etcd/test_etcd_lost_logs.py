@@ -1,12 +1,14 @@
 """Recoveries from logs that are missing, unusable or behind, and the return of the members that they left out."""
 
 import shlex
+from contextlib import suppress
 
 import pytest
 
 from tdopf.cluster.etcd.database import read_applied_index
 from tdopf.cluster.etcd.directories import get_database_path, mark_as_original
 from tdopf.cluster.etcd.wal import read_log_state
+from tdopf.cluster.supervisor.status import ClusterError
 from testbed.cluster import start_cluster, wait_until
 from testbed.service import run_tdopf
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value, read_replica
@@ -47,6 +49,31 @@ def test_log_with_writes_that_two_disk_images_lost_is_never_resumed_or_deleted(t
             *(f"etcd-2/replaced/{number}" for number in "234"),
         ]
         assert any(b"lost" in path.read_bytes() for path in node_directory.glob("diverged/1/member/wal/*.wal"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two disk images cannot be told from a power loss when they were taken"
+)
+def test_write_survives_two_disk_images_and_a_late_host(tmp_path):
+    settings = {"etcd": {"absent_member_timeout_seconds": 0}}
+    with start_cluster(tmp_path, roles=["etcd"], replica_count=5, settings=settings) as cluster:
+        put_value(cluster, b"old")
+        wait_until_marked(cluster)
+        for name in ("etcd-3", "etcd-4"):
+            cluster.stop_node(name)
+        images = {name: cluster.copy_disk(name) for name in ("etcd-0", "etcd-1")}
+        put_value(cluster, b"saved")
+        for name in ("etcd-2", *images):
+            cluster.stop_node(name)
+        for name, image in images.items():
+            cluster.restore_disk(name, image)
+            mark_as_original(cluster.directory.get_node_directory(name) / "data")
+        for name in (*images, "etcd-3", "etcd-4"):
+            cluster.start_node(name, wait=False)
+        with suppress(ClusterError):  # A cluster that waits for the late host loses nothing.
+            cluster.wait_until_ready("etcd-0", timeout=60)
+        cluster.start_node("etcd-2")
+        assert get_value(cluster) == b"saved"
 
 
 def test_stopped_member_does_not_resume_a_log_whose_loss_the_operator_has_accepted(tmp_path):
