@@ -12,6 +12,9 @@ not notice.
 `Disable`, `Open`, `Close`, `?`, `Dump` and `BatchEdit`, and refuses a continuation after `Remove`, `Reconductor`, `Save` or a
 `Dump` of everything.
 
+A second comparison, of ten classes and about 55 commands, added `Set Mode`, `Reset` and `Sample`, which leave the last PV system or
+storage unit active, and `Export ElemCurrents`, after which a continuation is refused.
+
 **Cost.** A stored model does not show whether it is affected, and must be added again.
 
 **Test.** `tests/formats/opendss/test_continuations.py`, against the engine on the original file.

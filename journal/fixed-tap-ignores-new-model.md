@@ -11,6 +11,8 @@ of a new model was dropped silently.
 A held, locked or slow device takes the new model's setting if that has changed; otherwise it keeps its position. Each discarded
 setting gets a warning by name, unless the forecast states it.
 
+A device that the last result reports as `held`, such as one of two parallel tap changers, counts as fixed too.
+
 **Cost.** A result of an earlier release lacks the column, so the first case after it carries every setting over.
 
 **Test.** `test_fixed_device_takes_the_setting_of_a_new_model` and the two tests after it.

@@ -54,3 +54,12 @@ def test_continuation_after_a_switching_command_edits_its_element(tmp_path, comm
 def test_continuation_without_a_known_element_is_refused(tmp_path):
     with pytest.raises(InputError, match="line 10: the command names no element"):
         import_in_process(write_model(tmp_path, f"{ELEMENTS}Save Circuit\n~ kw=1500\n"))
+
+
+@pytest.mark.parametrize("command", ["Set Mode=Snap", "Reset"])
+def test_continuation_after_a_reset_edits_the_last_pv_system(tmp_path, command):
+    systems = "New PVSystem.p bus1=a kv=12.47 pmpp=100\nNew PVSystem.q bus1=a kv=12.47 pmpp=400\n"
+    path = write_model(tmp_path, f"{systems}Edit PVSystem.p kva=200\n{command}\n~ irradiance=0.5\n")
+    imported = import_in_process(path)
+    expected = solve_original(path, TIGHT_SOLVE).get_voltage_pu(imported.circuit)
+    np.testing.assert_allclose(imported.voltage_pu, expected, atol=1e-8)

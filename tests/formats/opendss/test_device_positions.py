@@ -13,6 +13,9 @@ New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=0.1 %loadlo
 New Load.b bus1=b kv=12.47 kw=1500 kvar=400 model=2
 New RegControl.t transformer=t winding=2 vreg=122 band=2 ptratio=60
 """
+PARALLEL_REGULATORS = (
+    f"{REGULATOR}New Transformer.u like=t buses=[a b]\nNew RegControl.u like=t transformer=u\nSet ControlMode=off\n"
+)
 CAPACITOR = """\
 Line.main.length=20
 Load.a.kvar=1500
@@ -37,10 +40,7 @@ def test_tap_moves_by_whole_steps_from_that_of_the_engine(tmp_path, properties):
 
 
 def test_tap_that_the_solver_cannot_represent_stays_between_positions(tmp_path):
-    commands = (
-        f"{REGULATOR}New Transformer.u like=t buses=[a b]\nNew RegControl.u like=t transformer=u\n"
-        "BatchEdit Transformer..* wdg=2 tap=1.006\nSet ControlMode=off"
-    )
+    commands = f"{PARALLEL_REGULATORS}BatchEdit Transformer..* wdg=2 tap=1.006"
     assert SolvedModel(tmp_path, commands, **OPTIMIZED).solution.device_setting == pytest.approx([1.006, 1.006])
 
 
@@ -89,17 +89,18 @@ def test_ungrounded_capacitor_switches_on_an_unbalanced_feeder(tmp_path, propert
 @pytest.mark.parametrize(
     ("commands", "change", "element", "expected"),
     [
-        (f"{REGULATOR}~ maxtapchange=0\n", "Edit Transformer.t wdg=2 tap=1.025", "transformer.t", 1.025),
-        (f"{CAPACITOR}~ deadtime=900\n", "Capacitor.c.states=[0]", "capacitor.c", 0),
+        (f"{REGULATOR}~ maxtapchange=0\n", "Edit Transformer.t wdg=2 tap=1.025", "transformer.t", [1.025]),
+        (PARALLEL_REGULATORS, "BatchEdit Transformer..* wdg=2 tap=1.00625", "transformer.t", [1.00625] * 2),
+        (f"{CAPACITOR}~ deadtime=900\n", "Capacitor.c.states=[0]", "capacitor.c", [0]),
     ],
 )
 def test_fixed_device_takes_the_setting_of_a_new_model(tmp_path, commands, change, element, expected):
     first = SolvedModel(tmp_path, commands, **OPTIMIZED)
     second = SolvedModel(tmp_path, commands + change, previous=first, **OPTIMIZED)
-    assert second.solution.device_setting == pytest.approx([expected])
-    assert [element in warning for warning in second.warnings] == [True]
+    assert second.solution.device_setting == pytest.approx(expected)
+    assert len(second.warnings) == len(expected) and element in second.warnings[0]
     third = SolvedModel(tmp_path, commands + change, previous=second, **OPTIMIZED)
-    assert (third.solution.device_setting, third.warnings) == (pytest.approx([expected]), [])
+    assert (third.solution.device_setting, third.warnings) == (pytest.approx(expected), [])
 
 
 def test_device_that_becomes_fixed_keeps_its_last_position(tmp_path):
@@ -117,3 +118,14 @@ def test_lost_origin_is_reported_unless_the_forecast_states_the_setting(tmp_path
     commands += "Edit Transformer.t wdg=2 numtaps=2"
     second = SolvedModel(tmp_path, commands, f"feeder,element,{forecast}", first, **OPTIMIZED)
     assert sum("transformer.t" in warning for warning in second.warnings) == warning_count
+
+
+@pytest.mark.parametrize("scale", [0.02, 0.05, 0.4, 1])
+def test_banks_that_share_a_star_point_switch_on_an_unbalanced_feeder(tmp_path, scale):
+    commands = (
+        f"{CAPACITOR}Edit Capacitor.c bus2=a.4.4.4 kvar=600\nNew Capacitor.d bus1=a bus2=a.4.4.4 kv=12.47 kvar=600\n"
+        "New CapControl.d like=c capacitor=d\nNew Load.u phases=1 bus1=a.1 kv=7.2 kw=300 status=fixed"
+    )
+    solved = SolvedModel(tmp_path, commands, f"feeder,element,scale\nf,load.a,{scale}", **OPTIMIZED)
+    assert solved.solution.device_setting.any() == (scale == 1)
+    assert solved.compute_export_error() < 1e-6

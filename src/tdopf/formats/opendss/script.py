@@ -252,8 +252,11 @@ class _ScriptReader:
             target = target.rpartition(".")[0]
             target = target if "." in target or not target else f"{self._active_class}.{target}"
         class_name, _, name = target.lower().partition(".")
-        if command in ("reconductor", "remove", "save") or (command == "dump" and not name):
-            self._active_name, self._deferred_target = "", None  # They iterate over elements.
+        iterates = (command == "dump" and not name) or (command == "export" and class_name.startswith("elem"))
+        if iterates or command in ("reconductor", "remove", "save"):
+            self._active_name, self._deferred_target = "", None
+        elif command in ("mode", "reset", "sample") and self._active_class in ("pvsystem", "storage"):
+            self._deferred_target = (self._active_class, "*")  # They visit the energy registers of each such DER.
         elif command in _SELECTING_COMMANDS and name and class_name == self._active_class:
             self._deferred_target = (class_name, name)
         elif command in _SELECTING_COMMANDS and name not in ("", "*") and class_name in self._schema.properties:
@@ -319,6 +322,7 @@ class _ScriptReader:
             elif option.name == "seasonrating" and option.value.lower().startswith(("y", "t")):
                 raise InputError("Set SeasonRating=yes is not supported; give the season's ratings as NormAmps")
             elif option.name == "mode":
+                self._track_active_element("mode", "")
                 self.script.ends_in_snapshot_mode = option.value.lower().startswith("s")
                 yield "mode=snapshot"  # Setting any mode resets the hour, switches and protection.
             elif option.name == "datapath":

@@ -15,17 +15,25 @@ from tdopf.model.circuit import GROUND
 
 
 def find_star_points(capacitors: Batch, primitives: Primitives, others: list[Batch]) -> IndexArray:
-    """Return each node that joins all phases of terminal 2 of one of ``capacitors``, and nothing else.
+    """Return each node that joins all phases of terminal 2 of some of ``capacitors``, and nothing else.
 
+    Banks with equal phases on the same nodes give a star point the same voltage, so they may share it.
     ``others`` holds the elements that are not in ``primitives``.
     """
     used_nodes = np.concatenate([primitives.node, *(batch.get_nodes() for batch in others)])
-    points = []
+    banks_by_point: dict[int, list[tuple[tuple[int, ...], bool]]] = {}
     for capacitor in map(capacitors.select_object, range(len(capacitors))):
         (phase_count,), nodes = capacitor.get_integers("phases"), capacitor.get_nodes()
         is_star = phase_count > 1 and nodes[-1] != GROUND and (nodes[-phase_count:] == nodes[-1]).all()
-        if is_star and np.count_nonzero(used_nodes == nodes[-1]) == phase_count:
-            points.append(nodes[-1])
+        if is_star:
+            has_matrix = bool(capacitor.get_edit_order("cmatrix")[0])
+            banks_by_point.setdefault(nodes[-1], []).append((tuple(sorted(nodes[:phase_count])), has_matrix))
+    points = [
+        point
+        for point, banks in banks_by_point.items()
+        if np.count_nonzero(used_nodes == point) == sum(len(phases) for phases, _ in banks)
+        and (len(banks) == 1 or set(banks) == {(banks[0][0], False)})
+    ]
     return np.array(points, np.int32)
 
 
