@@ -228,7 +228,9 @@ def test_verification_refuses_an_excess_that_is_not_stated_exactly(overloaded_ca
         return [violation.limit for violation in verify_result(changed_grid, forecast, changed_files).violations]
 
     assert list_limits(files, set_limits(grid, None)) == ["current_max"]
-    assert list_limits({name: data for name, data in files.items() if name != VIOLATIONS_FILE}) == ["missing_row"]
+    with pytest.raises(InputError, match=r"violations\.parquet: the file is missing"):
+        list_limits({name: data for name, data in files.items() if name != VIOLATIONS_FILE})
+    assert list_limits(files | {VIOLATIONS_FILE: encode_table(table.slice(0, 0))})[0] == "missing_row"
     assert list_limits(replace_column("exceeds_emergency", False)) == ["missing_row"]
     assert list_limits(replace_column("value", 1.0)) == ["violation_value"]
     assert list_limits(replace_column("element", "line.a_b")) == ["missing_row"]

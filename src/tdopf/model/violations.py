@@ -17,3 +17,4 @@ class ViolatedLimits:
     unit: NameArray
     held_devices: tuple[str, ...] = ()  # Those that the case lets move, but that the solver cannot represent.
     is_avoidable: bool = False  # The feeder can meet its limits at another voltage or other prices of its bus.
+    move_limited_devices: tuple[str, ...] = ()  # Those at their move limit that have further positions.

@@ -12,6 +12,7 @@ from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
 
 _SETTING_TOLERANCE = 1e-9
+_MOVE_LIMIT_TOLERANCE = 0.05  # In steps. The barrier keeps a relaxed device at a distance from its bound.
 
 
 class DeviceRange:
@@ -65,6 +66,25 @@ def find_held_devices(devices: Sequence[Device], conditions: FeederConditions, p
     if policy != DevicePolicy.HOLD:
         is_held[[device.device_index for device in devices]] = False
     return is_held
+
+
+def find_move_limited_devices(
+    subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions
+) -> BoolArray:
+    """Return whether each device is at an end of its range in this interval, beyond which it has further positions."""
+    lowest, highest = conditions.device_setting_min, conditions.device_setting_max
+    is_limited = np.zeros(len(lowest), np.bool_)
+    for device, value in zip(devices, subproblem.control[subproblem.first_ratio :], strict=True):
+        index, settings, values = device.device_index, device.settings, convert_to_control(device, device.settings)
+        distances = abs(values - value)
+        position = int(distances.argmin())
+        if lowest[index] < highest[index] and 0 < position < len(settings) - 1:
+            is_at_end = (
+                min(settings[position] - lowest[index], highest[index] - settings[position]) < _SETTING_TOLERANCE
+            )
+            step = abs(values[position + 1] - values[position])
+            is_limited[index] = is_at_end and distances[position] < _MOVE_LIMIT_TOLERANCE * step
+    return is_limited
 
 
 def get_device_settings(subproblem: Subproblem, devices: Sequence[Device], conditions: FeederConditions) -> FloatArray:

@@ -12,7 +12,7 @@ from tdopf.model.emergency_limits import EmergencyLimits
 from tdopf.model.grid import FeederConditions
 from tdopf.model.ratings import describe_rating, get_rated_element, get_rating_amps
 from tdopf.model.violations import ViolatedLimits
-from tdopf.solver.feeder.devices import find_held_devices
+from tdopf.solver.feeder.devices import find_held_devices, find_move_limited_devices
 from tdopf.solver.feeder.kernels.layout import Problem
 from tdopf.solver.feeder.kernels.limits import CURRENT_LIMIT_SCALE
 from tdopf.solver.feeder.limited_phasors import compute_limited_voltages, compute_loadings
@@ -52,8 +52,10 @@ def list_violated_limits(
     else:
         limits = _list_currents(formulation, subproblem, conditions, loadings, rows - len(voltages))
     is_held = find_held_devices(formulation.compiled.devices, conditions, DevicePolicy.OPTIMIZE)
-    held_names = tuple(name.decode() for name in get_device_names(formulation.circuit)[is_held])
-    return replace(limits, held_devices=held_names)
+    is_move_limited = find_move_limited_devices(subproblem, formulation.compiled.devices, conditions)
+    names = get_device_names(formulation.circuit)
+    held_names, limited_names = (tuple(name.decode() for name in names[mask]) for mask in (is_held, is_move_limited))
+    return replace(limits, held_devices=held_names, move_limited_devices=limited_names)
 
 
 def _list_voltages(

@@ -11,7 +11,7 @@ import numpy as np
 from tdopf.model.arrays import FloatArray
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.protocol import Reply
-from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, compute_max_norm
+from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterPoint, compute_max_norm
 from tdopf.solver.units import PRICE_SCALE
 
 
@@ -28,6 +28,14 @@ class Certificate(NamedTuple):
     # What further losses of 1 pu at every bus would remove. Losses are convex in the flows, so if
     # this exceeds the penalty, the first-order evidence says nothing about a distant dispatch.
     loss_gain: float = 0.0
+    # The parts of master_penalty that remain after the next Newton step: of the balances, and of the branch limits.
+    balance_penalty: float = 0.0
+    limit_penalty: float = 0.0
+    # What the generators' residuals could remove beyond the 1 pu of each that ``error`` counts. On a base that is small
+    # for the network, a generator can move by hundreds of pu.
+    redispatch_gain: float = 0.0
+    # Per feeder, what a change of its draw by twice its size and of its voltage by the nominal radius could remove.
+    feeder_gains: FloatArray = np.empty(0)
 
     @property
     def penalty(self) -> float:
@@ -36,6 +44,21 @@ class Certificate(NamedTuple):
     def is_valid(self, margin: float) -> bool:
         """``margin`` multiplies the error, which is only an estimate."""
         return self.penalty > self.gap + margin * self.error
+
+    def is_conclusive(self, margin: float, feeder_gain: float = 0.0) -> bool:
+        """Return whether it is valid over the generators' whole ranges, and after a further gain of the feeders."""
+        return self.penalty - self.redispatch_gain - feeder_gain > self.gap + margin * self.error
+
+
+def _compute_redispatch_gain(point: MasterPoint) -> float:
+    """Each P and Q moves against its residual to its bound, but by no more than the total load."""
+    model, start = point.problem.formulation, point.iterate.y.size
+    residual, value, lower, upper = (
+        each[start:].reshape(-1, 3)[:, :2] for each in (point.stationarity, point.iterate.x, model.lower, model.upper)
+    )
+    total_load = abs(model.load).sum() + abs(model.shunt).sum() + abs(point.draw).sum()
+    distance = np.minimum(np.where(residual > 0, value - lower, upper - value), total_load)
+    return float((abs(residual) * np.maximum(distance - 1, 0.0)).sum())
 
 
 def build_certificate(iterate: CoupledIterate) -> Certificate:
@@ -62,6 +85,7 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
     )
     master_gap = float(master.z @ np.maximum(point.inequality, 0.0))
     feeder_gaps = cost * replies[:, Reply.COMPLEMENTARITY] / base_mva
+    feeder_gains = 2 * size * np.hypot(*master.y[bus_index].T) + NOMINAL_VOLTAGE_RADIUS * abs(gradient)
     return Certificate(
         master_violation=max(compute_max_norm(imbalance), compute_max_norm(excess)),
         master_penalty=float((master.y * imbalance).sum() + master.z @ excess),
@@ -71,4 +95,8 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
         barrier_penalty=master_gap + float(feeder_gaps[replies[:, Reply.DER_COST] == 0].sum()),
         error=float(stationarity.sum() + abs(master.y * point.balance).sum() + feeder_errors.sum() / base_mva),
         loss_gain=-float(master.y.sum()),
+        balance_penalty=point.softness.balance * float(np.square(master.y).sum()),
+        limit_penalty=point.softness.limits * float(np.square(master.z[point.problem.formulation.angle_start :]).sum()),
+        redispatch_gain=_compute_redispatch_gain(point),
+        feeder_gains=feeder_gains / base_mva,
     )

@@ -18,12 +18,13 @@ from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
-from tdopf.solver.transmission.problem import MasterProblem
+from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterProblem
 from tdopf.solver.transmission.report import list_violated_limits
 from tdopf.solver.transmission.start import mirror_dispatch
 
 _QUOTED_COUNT = 3
 _SEARCH_ATTEMPT_LIMIT = 2
+_RESISTING_FEEDER_LIMIT = 20  # Of the feeders without a violation whose devices are examined.
 
 
 class Causes(NamedTuple):
@@ -34,15 +35,27 @@ class Causes(NamedTuple):
     voltage_limited_indices: list[int]  # Those that another bus voltage would relieve, with no such conflict.
 
 
+class Verdict(NamedTuple):
+    """The least violation that a search has found."""
+
+    error: SolveError
+    certificate: Certificate
+    dispatch: FloatArray
+
+
 def _find_certificate(
-    iterate: CoupledIterate, observe: Observer | None, dispatch: FloatArray | None, barrier: float | None = None
+    iterate: CoupledIterate,
+    observe: Observer | None,
+    dispatch: FloatArray | None,
+    barrier: float | None = None,
+    limit_softness_ratio: float = 1.0,
 ) -> Certificate | None:
     """Run ``minimize_violations``, and repeat it from its own dispatch if a branch's angle difference exceeds pi.
 
     Flows are periodic in the angles but angle limits are not, so such a point is a spurious local minimum.
     """
     for _ in range(_SEARCH_ATTEMPT_LIMIT):
-        certificate = minimize_violations(iterate, observe, dispatch, barrier)
+        certificate = minimize_violations(iterate, observe, dispatch, barrier, limit_softness_ratio)
         end_angles = iterate.master.angle[iterate.problem.formulation.terminal_bus].reshape(-1, 2)
         differences = np.ptp(end_angles[iterate.problem.formulation.angle_terminal >> 1], axis=1)
         if not certificate or (differences <= np.pi).all():
@@ -53,14 +66,14 @@ def _find_certificate(
 
 def diagnose_case(
     iterate: CoupledIterate, observe: Observer | None = None, dispatch: FloatArray | None = None
-) -> SolveError | None:
-    """Move ``iterate`` to a feasible point and return None, or return the error that names the causes.
+) -> Verdict | None:
+    """Move ``iterate`` to a feasible point and return None, or return the verdict that names the causes.
 
     The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
     """
     if not (certificate := _find_certificate(iterate, observe, dispatch)):
         return None
-    options, least_penalty, error = iterate.options, certificate.penalty, _explain_infeasibility(iterate, certificate)
+    options, verdict = iterate.options, _build_verdict(iterate, certificate)
     # The first search's barrier could draw the second one back into the same minimum.
     for is_regional, barrier in ((False, options.barrier_ratio * options.cold_barrier), (True, options.cold_barrier)):
         if certificate.loss_gain <= certificate.penalty:
@@ -71,8 +84,37 @@ def diagnose_case(
                 return None
         except ConvergenceError:
             break
-        if certificate.penalty < least_penalty:
-            least_penalty, error = certificate.penalty, _explain_infeasibility(iterate, certificate)
+        if certificate.penalty < verdict.certificate.penalty:
+            verdict = _build_verdict(iterate, certificate)
+    if not verdict.certificate.is_conclusive(options.certificate_margin):
+        raise ConvergenceError("did not converge: the search stopped where a redispatch still lowers the violation")
+    return verdict
+
+
+def _build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict:
+    return Verdict(_explain_infeasibility(iterate, certificate), certificate, iterate.master.generation[:, 0].copy())
+
+
+def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdict: Verdict) -> SolveError:
+    """Return the error of ``verdict``, with the imbalances that remain when the branch limits almost hold.
+
+    The search divides a shortage between a bus's balance and the limits that cause it, in a proportion that depends on
+    the ratings in per unit. If the limits have a significant part, it is repeated with stiffer limits. A violation that
+    no imbalance relieves, such as a circulating flow, keeps the first description.
+    """
+    error, first, fraction = verdict.error, verdict.certificate, iterate.options.significant_error_fraction
+    if not isinstance(error, InfeasibleError) or not (limits := error.violations.get("")):
+        return error
+    if not 0 < first.balance_penalty < first.limit_penalty / fraction:
+        return error
+    ratio = fraction**2 * first.balance_penalty / first.limit_penalty
+    with suppress(ConvergenceError, FeederStateLostError):
+        if not (second := _find_certificate(iterate, observe, verdict.dispatch, limit_softness_ratio=ratio)):
+            return ConvergenceError("did not converge: the first run failed, but the limits can hold")
+        if second.limit_penalty < fraction * second.balance_penalty:
+            corrected = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
+            reason = str(error).replace(limits.description, corrected.description)
+            return InfeasibleError(reason, {**error.violations, "": corrected})
     return error
 
 
@@ -149,7 +191,7 @@ def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) ->
             violations, reasons = {"": limits} | violations, [limits.description, *reasons]
         else:
             violations, reasons = violations | {"": limits}, [*reasons, limits.description]
-    reason = "; ".join(reasons)
+    reason = "; ".join(reasons + _describe_move_limits(iterate, certificate, causes))
     # The certificate says nothing about other settings of a device that the search could not move.
     if by_index and not causes.includes_transmission and all(limits.held_devices for limits in by_index.values()):
         devices = ", ".join(by_index[indices[0]].held_devices)
@@ -158,6 +200,24 @@ def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) ->
             f"setting the limits cannot hold: {reason}"
         )
     return InfeasibleError(f"infeasible: {reason}", violations)
+
+
+def _describe_move_limits(iterate: CoupledIterate, certificate: Certificate, causes: Causes) -> list[str]:
+    """Name the devices at their move limits: of the feeders at fault, and of those that resist the bus voltages."""
+    limits = causes.violations
+    if causes.includes_transmission:
+        gains = NOMINAL_VOLTAGE_RADIUS * abs(iterate.replies[:, Reply.GRADIENT_V]) / iterate.problem.network.base_mva
+        is_resisting = gains > iterate.options.significant_error_fraction * certificate.penalty
+        indices = np.argsort(-gains, kind="stable")[: min(np.count_nonzero(is_resisting), _RESISTING_FEEDER_LIMIT)]
+        limits = limits | _describe_violations(iterate, sorted(set(indices.tolist()) - limits.keys()))
+    names = iterate.attachment.feeder_names
+    devices = [
+        f"{name} of feeder {names[index]}" for index, each in limits.items() for name in each.move_limited_devices
+    ]
+    if not devices:
+        return []
+    remainder = f" and {len(devices) - _QUOTED_COUNT} more" if len(devices) > _QUOTED_COUNT else ""
+    return [f"max_tap_moves or max_capacitor_moves stops {', '.join(devices[:_QUOTED_COUNT])}{remainder}"]
 
 
 def _describe_feeders(iterate: CoupledIterate, causes: Causes) -> list[str]:

@@ -15,6 +15,7 @@ from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import MasterPoint, MasterProblem
 
 _QUOTED_COUNT = 2  # Of each kind of constraint.
+_BINDING_SLACK = 1e-3  # In radians, or as a part of the squared rating.
 
 
 def build_solution(
@@ -56,14 +57,19 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     angle_excess = excess[model.angle_start : model.flow_start]
     flow_excess = (np.sqrt(1 + excess[model.flow_start :]) - 1) / np.sqrt(model.flow_weight)
     # The penalty is on the relative excess, which hides a small branch. This is the imbalance with the same price.
-    flow_amounts = 2 * excess[model.flow_start :] * np.sqrt(model.flow_weight)
+    scale = point.softness.balance * np.append(np.ones(len(angle_excess)), 2 * np.sqrt(model.flow_weight))
+    slack, price = point.iterate.s[model.angle_start :], scale * point.iterate.z[model.angle_start :]
+    # The barrier can hide the whole excess of a stiff limit, whose multiplier is still that of the imbalance.
+    is_binding = (slack < _BINDING_SLACK) & (price > problem.options.significant_error_fraction * abs(balance).max())
+    limit_amounts = np.where(is_binding, price, scale * excess[model.angle_start :] / point.softness.limits)
+    angle_amounts, flow_amounts = np.split(limit_amounts, [len(angle_excess)])
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
         reasons.append(f"the transmission network has an active power {kind} of {total_mw:.4g} MW in total")
     for values, amounts, create_row in (
         (balance.ravel(), abs(balance).ravel(), _create_balance_row),
-        (angle_excess, angle_excess, _create_angle_row),
+        (angle_excess, angle_amounts, _create_angle_row),
         (flow_excess, flow_amounts, _create_flow_row),
     ):
         threshold = max(tolerance, problem.options.significant_error_fraction * amounts.max(initial=0.0))

@@ -1,0 +1,16 @@
+# A feasible case was called infeasible on a base of 1 MVA
+
+**Found by** an independent test of the solver, on four buses with an angle limit. The same network was published on 10 and 100 MVA.
+
+**Cause.** The search stalled at a point that was not stationary: the generators' residuals equalled their prices, and the violation still fell with
+each step. The certificate valued a residual over a move of 1 pu, which was 1 MW, although the generators could move by tens of MW.
+
+**Fix.** A verdict must also hold when each generator's P and Q move against their residuals to their bounds, by at most the total load.
+Otherwise the diagnosis has failed and the other runs follow. The tightened one publishes this case. The test follows all searches, so it changes
+no iterate of a case that was published before. [The comparison with 09ab128](deficit-understated-behind-large-branch.md) lost no verdict.
+
+**Still open.** The iteration itself works in the case's per unit, so its path depends on `baseMVA`. A shortage of 100 MW behind an angle limit
+on 1 MVA ends as `did not converge`. The remedy is an internal base that follows the network's size. It changes every iterate, the stored warm start and the
+relation to the release check's tolerance in per unit, and needs comparisons at full scale.
+
+**Tests.** `tests/solver/test_verdicts.py`; the open part is in `tests/solver/test_known_verdicts.py`.

@@ -1,0 +1,129 @@
+"""A verdict needs evidence on any power base, and its reason gives the size and the cause of the problem."""
+
+from dataclasses import replace
+
+import pytest
+
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.matpower.reader import read_matpower
+from tdopf.local.solve import solve_grid
+from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.transmission_only import solve_transmission
+from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
+from testbed.loads import scale_loads
+from tests.solver.test_degraded_results import create_congested_grid, set_limits
+from tests.support.transmission_networks import convert_to_base, update_rows
+
+NETWORK_DIRECTORY = FIXTURE_DIRECTORY / "networks"
+HEALTHY_FEEDER = """New Circuit.f basekv=12.47 mvasc3=300 mvasc1=250
+New Line.trunk bus1=sourcebus bus2=a r1=0.2 x1=0.4 r0=0.5 x0=1.2 length=1 units=km normamps=400
+New Load.a bus1=a kv=12.47 kw=1500 kvar=400
+Set VoltageBases=[12.47]
+CalcVoltageBases
+"""
+REGULATED_FEEDER = """New Circuit.f basekv=115
+New Transformer.t buses=[sourcebus a] kvs=[115 12.47] kvas=[10000 10000] xhl=7
+New RegControl.t transformer=t winding=2 vreg=120 band=4 ptratio=60
+New Load.a bus1=a kv=12.47 kw=3000 kvar=500 vminpu=0.8
+Set VoltageBases=[115 12.47]
+CalcVoltageBases
+"""
+
+
+def create_radial_network(directory, rating_mva, load_mw):
+    """Return two buses on 100 MVA. The load's bus has a source of reactive power only."""
+    (directory / "radial.m").write_text(f"""mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 345 1 1.06 0.94; 2 2 {load_mw} 0 0 0 1 1 0 345 1 1.06 0.94];
+        mpc.gen = [1 0 0 {rating_mva} {-rating_mva} 1 100 1 {4 * rating_mva} 0;
+            2 0 0 {rating_mva} {-rating_mva} 1 100 1 0 0];
+        mpc.branch = [1 2 {0.2 / rating_mva} {4 / rating_mva} 0 {rating_mva} 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 0 0];
+    """)
+    return read_matpower(directory / "radial.m")
+
+
+def assert_deficit_is_the_shortage(network, expected_limit):
+    with pytest.raises(InfeasibleError) as raised:
+        solve_transmission(network)
+    limits, load_mw = raised.value.violations[""], network.buses.load_mw[1]
+    (deficit_mw,) = limits.value[(limits.element == b"bus.2") & (limits.limit == b"p_balance")]
+    assert f"bus.2: active power balance has a deficit of {deficit_mw:.4g} MW" in str(raised.value)
+    assert expected_limit in limits.limit
+    solve_transmission(update_rows(network, "buses", 1, load_mw=load_mw - 1.1 * deficit_mw))
+    with pytest.raises(InfeasibleError):
+        solve_transmission(update_rows(network, "buses", 1, load_mw=load_mw - 0.9 * deficit_mw))
+
+
+@pytest.mark.parametrize("base_mva", [1, 10, 100, 2000])
+@pytest.mark.parametrize("rating_mva", [20, 150, 1000, 2000])
+def test_deficit_behind_a_rating_is_the_shortage(tmp_path, rating_mva, base_mva):
+    network = convert_to_base(create_radial_network(tmp_path, rating_mva, 1.1 * rating_mva), base_mva)
+    assert_deficit_is_the_shortage(network, b"apparent_power_max")
+
+
+# test_known_verdicts.py has a base of 1 MVA.
+@pytest.mark.parametrize("base_mva", [10, 100, 2000])
+def test_deficit_behind_an_angle_limit_is_the_shortage(tmp_path, base_mva):
+    network = update_rows(create_radial_network(tmp_path, 1000, 600), "branches", 0, angle_max_deg=1.0)
+    assert_deficit_is_the_shortage(convert_to_base(network, base_mva), b"angle_difference_max")
+
+
+@pytest.mark.parametrize("base_mva", [0.5, 1, 2, 10, 1000])
+@pytest.mark.parametrize("load_scale", [0.15, 0.2, 0.25])
+def test_optimum_does_not_depend_on_the_base(load_scale, base_mva):
+    network = scale_loads(read_matpower(NETWORK_DIRECTORY / "small_base.m"), load_scale)
+    objective, expected = (
+        solve_transmission(convert_to_base(network, each)).statistics.objective for each in (base_mva, 100)
+    )
+    assert objective == pytest.approx(expected, rel=1e-6)
+
+
+@pytest.mark.parametrize("load_scale", [0.8, 0.9, 1.0])
+def test_circulating_flow_is_the_cause_with_emergency_limits(tmp_path, load_scale):
+    (tmp_path / "f.dss").write_text(HEALTHY_FEEDER)
+    rows = [{"feeder": "healthy", "bus": 4, "model": "f.dss"}]
+    write_grid_directory(tmp_path, NETWORK_DIRECTORY / "circulating_flow.m", rows)
+    grid = set_limits(read_grid_directory(tmp_path, process_count=1))
+    grid = replace(grid, header=replace(grid.header, transmission=scale_loads(grid.header.transmission, load_scale)))
+    with pytest.raises(InfeasibleError, match=r"branch\.6 .* above the rating") as raised:
+        solve_grid(grid, None, process_count=1)
+    assert "healthy" not in str(raised.value)
+    assert raised.value.violations.keys() == {""}
+
+
+def test_overload_that_a_feeder_could_relieve_is_no_verdict_at_ordinary_prices(tmp_path):
+    grid = create_congested_grid(tmp_path, 10 + 0.3 * 0.8**2, 300)
+    with pytest.raises(ConvergenceError, match=r"within their emergency limits: .*branch\.1"):
+        solve_grid(grid, None, process_count=1, options=SolverOptions(iteration_limit=1))
+
+
+def create_regulated_grid(directory, voltage_max_pu, max_tap_moves):
+    """Return a feeder that needs 1.02 pu behind its tap changer, on a weak bus whose voltage is below 0.98 pu."""
+    (directory / "f.dss").write_text(REGULATED_FEEDER)
+    (directory / "levels.csv").write_text("feeder,min_kv,voltage_min_pu\n*,60,0.9\n")
+    (directory / "weak.m").write_text(f"""mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1 0.9; 2 1 10 5 0 0 1 1 0 115 1 {voltage_max_pu} 0.9];
+        mpc.gen = [1 0 0 500 -500 1 100 1 500 0];
+        mpc.branch = [1 2 0.05 0.4 0 0 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 30 0];
+    """)
+    rows = [{"feeder": "f", "bus": 2, "model": "f.dss", "voltage_min_pu": 1.02}]
+    settings = {"voltage_levels": "levels.csv", "optimize_discrete_controls": True, "max_tap_moves": max_tap_moves}
+    return read_grid_directory(write_grid_directory(directory, "weak.m", rows, **settings), process_count=1)
+
+
+@pytest.mark.parametrize(("voltage_max_pu", "expected_cause"), [(0.96, "f"), (1.1, "")])
+def test_reason_names_the_move_limit(tmp_path, voltage_max_pu, expected_cause):
+    with pytest.raises(InfeasibleError, match=r"max_tap_moves .* stops transformer\.t of feeder f$") as raised:
+        solve_grid(create_regulated_grid(tmp_path, voltage_max_pu, 4), None, process_count=1)
+    assert raised.value.violations.keys() >= {expected_cause}
+    assert solve_grid(create_regulated_grid(tmp_path, voltage_max_pu, 16), None, process_count=1)
+
+
+def test_reason_names_no_move_limit_at_the_last_position(tmp_path):
+    with pytest.raises(InfeasibleError, match="below voltage_min_pu") as raised:
+        solve_grid(create_regulated_grid(tmp_path, 0.91, 16), None, process_count=1)
+    assert "max_tap_moves" not in str(raised.value)
