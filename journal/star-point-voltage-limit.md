@@ -9,3 +9,5 @@ buses, so the class row replaced their limits of 0.5 and 1.5 pu.
 **Fix.** `Buses.is_internal` marks star points and CGMES boundary points. `bus.*` omits them; a row that names one still applies.
 
 **Test.** `tests/formats/raw/test_class_rows.py` compares the class row with one row for each bus of the file.
+
+A stored model of format 3 or earlier gets the mark from its buses' assigned numbers and limits (`tests/formats/raw/test_stored_models.py`).

@@ -48,13 +48,10 @@ def test_per_unit_values_are_converted_to_100_mva():
     assert (branches.charging_pu[3], *branches.end_shunt_pu[3]) == (0.6, 0.02 + 0.04j, 0.06 - 1j)
 
 
-def test_records_with_one_identifier_are_all_imported_with_a_warning():
-    model = convert_raw_case(branch="3,1,'1',0,0.2", load="3,'1',1,1,1,30")
-    assert (len(model.network.branches.in_service), model.network.buses.load_mw[2]) == (4, 230)
-    assert [warning.partition(": an")[0] for warning in model.warnings] == [
-        "line 9: load '3-1'",
-        "line 18: branch '3-1-1'",
-    ]
+def test_branches_with_one_identifier_are_all_imported_with_a_warning():
+    model = convert_raw_case(branch="3,1,'1',0,0.2")
+    assert len(model.network.branches.in_service) == 4
+    assert [warning.partition(": an")[0] for warning in model.warnings] == ["line 17: branch '3-1-1'"]
 
 
 @pytest.mark.parametrize(("flag", "expected"), [(0, (200, 60)), (1, (120, 50))])

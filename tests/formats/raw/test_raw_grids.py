@@ -101,6 +101,7 @@ def test_forecast_cannot_close_a_transformer_with_impedance_correction(tmp_path)
 @pytest.mark.parametrize(("mode", "power_factor"), [(2, 0.98), (3, -0.98)])
 def test_wind_generator_keeps_its_power_factor_at_the_forecast_output(tmp_path, mode, power_factor, p_mw):
     generator = f"3,'W',50,0,9999,-9999,1,0,100,0,1,0,0,1,1,100,50,0,1,1,0,1,0,1,0,1,{mode},{power_factor}"
-    grid = read_raw_grid(tmp_path, format_raw_text(generator=generator), "*,20,0.01\ngen.3,0,", secondary_cost_scale=0)
+    text = format_raw_text(generator=generator).replace("'BUS 3',230,1", "'BUS 3',230,2")
+    grid = read_raw_grid(tmp_path, text, "*,20,0.01\ngen.3,0,", secondary_cost_scale=0)
     output_mva = solve_dispatch(grid, f"element,p_mw\ngen.B3-GW,{p_mw}\n")[2]
     assert output_mva == pytest.approx(p_mw * (1 + 1j * np.tan(np.arccos(power_factor))), abs=1e-3)

@@ -8,7 +8,9 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import expand_counts
+from tdopf.formats.bus_branch.bus_numbers import FIRST_ASSIGNED_NUMBER
+from tdopf.formats.bus_branch.elements import INTERNAL_VOLTAGE_LIMITS_PU
+from tdopf.model.arrays import BoolArray, expand_counts
 from tdopf.model.der_rules import create_neutral_rules
 
 Fields = dict[str, Any]  # A decoded dataclass, with dictionaries for the dataclasses in it.
@@ -42,6 +44,14 @@ def _add_der_conditions(feeder: Fields) -> Fields:
     return feeder["conditions"] | {f"der_{name}": ders[name] for name in names}
 
 
+def _find_internal_buses(buses: Fields) -> BoolArray | None:
+    """Star points and boundary points have an assigned number, and voltage limits that no equipment has."""
+    lowest, highest = INTERNAL_VOLTAGE_LIMITS_PU
+    has_internal_limits = (buses["voltage_min_pu"] == lowest) & (buses["voltage_max_pu"] == highest)
+    is_internal: BoolArray = has_internal_limits & (buses["number"] >= FIRST_ASSIGNED_NUMBER)
+    return is_internal if is_internal.any() else None
+
+
 _VERSION_2_FEEDER_FIELDS: AddedFields = {
     "conditions": _add_der_conditions,
     "circuit.ders.rules": lambda ders: create_neutral_rules(len(ders["name"])),
@@ -57,7 +67,7 @@ _VERSION_3_FEEDER_FIELDS: AddedFields = {
 }
 # By the version that added them.
 ADDED_FEEDER_FIELDS: Mapping[int, AddedFields] = {2: _VERSION_2_FEEDER_FIELDS, 3: _VERSION_3_FEEDER_FIELDS}
-ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {}
+ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {4: {"transmission.buses.is_internal": _find_internal_buses}}
 
 
 def add_fields(fields: Fields, added_fields: AddedFields) -> None:

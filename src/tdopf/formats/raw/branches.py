@@ -9,7 +9,7 @@ SWITCH_STATUSES = (0, 1, 2)  # Open, closed and stuck closed.
 
 def convert_line(record: Record, context: Context) -> Branch:
     """The data is per unit, so a line has no ratio even if the base voltages of its buses differ."""
-    (first, second), circuit = context.find_ends(record, "I", "J"), record.get_text("CKT")
+    (first, second), circuit = context.find_ends(record, "I", "J"), record.get_identifier("CKT")
     scale = context.impedance_scale
     return Branch(
         f"L-{first.number}-{second.number}-{circuit}",

@@ -17,6 +17,8 @@ class Context:
     file: RawFile
     buses: dict[int, Bus] = field(default_factory=dict)  # By the file's number.
     bus_records: dict[Bus, Record] = field(default_factory=dict)
+    # The isolated buses with equipment that is not supported in service.
+    locked_out_buses: set[Bus] = field(default_factory=set)
     problems: list[str] = field(default_factory=list)
     warned_records: dict[str, list[Record]] = field(default_factory=dict)  # By warning.
 
@@ -48,6 +50,11 @@ class Context:
         if len(set(ends)) < len(ends):
             raise record.create_error("two ends are on the same bus")
         return ends
+
+    def refuse_unless_isolated(self, bus: Bus, error: InputError) -> None:
+        if bus.in_service:
+            raise error
+        self.locked_out_buses.add(bus)
 
     def add_warning(self, record: Record, warning: str) -> None:
         self.warned_records.setdefault(warning, []).append(record)

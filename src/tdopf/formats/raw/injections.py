@@ -37,9 +37,8 @@ def add_load(record: Record, context: Context) -> None:
         return
     for name in ("IP", "IQ", "YP", "YQ"):
         if record.parse_number(name):
-            raise record.create_field_error(
-                name, "constant-current and constant-admittance parts are not supported; convert them to PL and QL"
-            )
+            problem = "constant-current and constant-admittance parts are not supported; convert them to PL and QL"
+            context.refuse_unless_isolated(bus, record.create_field_error(name, problem))
     bus.load_mva += record.parse_complex("PL", "QL")
     if context.file.version >= 34 and record.parse_flag("DGENF"):
         bus.load_mva -= record.parse_complex("DGENP", "DGENQ")
@@ -54,23 +53,23 @@ def add_switched_shunt(record: Record, context: Context) -> None:
 
 
 def check_induction_machine(record: Record, context: Context) -> None:
-    if context.find_bus(record, "I").in_service and record.parse_flag("STATUS"):
-        raise record.create_error("induction machines in service are not supported; convert it to a load")
+    bus = context.find_bus(record, "I")
+    if record.parse_flag("STATUS"):
+        error = record.create_error("induction machines in service are not supported; convert it to a load")
+        context.refuse_unless_isolated(bus, error)
 
 
 def convert_generator(record: Record, context: Context) -> Generator:
-    bus = context.find_bus(record, "I")
+    bus, padded_id = context.find_bus(record, "I"), record.get_text("ID")
     generator = Generator(
-        f"{bus.id}-G{record.get_text('ID')}",
-        "",
+        f"{bus.id}-G{record.get_identifier('ID')}",
+        f"{bus.id}-G{padded_id}" if padded_id.startswith(" ") else "",  # Tables may spell it as in the file.
         bus,
         record.parse_flag("STATUS"),
         p_limits_mw=(record.parse_number("PB"), record.parse_number("PT")),
         q_limits_mvar=(record.parse_number("QB"), record.parse_number("QT")),
         line_number=record.line_number,
     )
-    if generator.in_service and context.bus_records[bus].parse_integer("IDE") == 1:
-        context.add_warning(record, "it is dispatched, although its bus has IDE = 1; set its status to 0 to exclude it")
     if (mode := record.parse_code("WMOD", range(4))) in (_POWER_FACTOR_LIMIT, _FIXED_POWER_FACTOR):
         _apply_power_factor(record, generator, mode)
     return generator

@@ -48,11 +48,11 @@ def _list_specifications(version: int) -> dict[str, str]:
     blocks = " ".join(f"{select_fields(f'S{index}', 35)} N{index} B{index}" for index in range(1, 9))
     return {
         "header": "IC=0 SBASE=100 REV [XFRRAT NXFRAT BASFRQ]",
-        "bus": "I NAME BASKV=0 IDE=1 [AREA ZONE OWNER] VM=1 [VA] NVHI=0 NVLO=0 [EVHI EVLO]",
+        "bus": "I NAME BASKV=0 IDE=1 [AREA ZONE OWNER] VM=1 VA=0 NVHI=0 NVLO=0 [EVHI EVLO]",
         "load": "I ID=1 STATUS=1 [AREA ZONE] PL=0 QL=0 IP=0 IQ=0 YP=0 YQ=0 [OWNER SCALE INTRPT] "
         + select_fields("DGENP=0 DGENQ=0 DGENF=0 [LOADTYPE]", 34, 35),
         "fixed shunt": "I ID=1 STATUS=1 GL=0 BL=0",
-        "generator": f"I ID=1 [PG QG] QT=9999 QB=-9999 [VS IREG] {node} [MBASE ZR ZX RT XT GTAP] STATUS=1 [RMPCT] "
+        "generator": f"I ID=1 PG=0 QG=0 QT=9999 QB=-9999 [VS IREG] {node} [MBASE ZR ZX RT XT GTAP] STATUS=1 [RMPCT] "
         f"PT=9999 PB=-9999 {select_fields('[BASLOD]', 35)} {_OWNERS} WMOD=0 WPF=1 {last_node}",
         "branch": f"I J CKT=1 R=0 X B=0 {select_fields('NAME', 34, 35)} {ratings} GI=0 BI=0 GJ=0 BJ=0 STATUS=1 "
         f"[MET LEN] {_OWNERS}",

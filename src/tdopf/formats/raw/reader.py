@@ -9,20 +9,14 @@ from tdopf.formats.raw.branches import convert_line, convert_switching_device
 from tdopf.formats.raw.context import Context
 from tdopf.formats.raw.dc_lines import convert_line_commutated_line, convert_voltage_source_line
 from tdopf.formats.raw.sections import parse_sections
+from tdopf.formats.raw.stored_state import resolve_load_bus_generators
 from tdopf.formats.raw.substations import check_substations
 from tdopf.formats.raw.transformers import convert_transformer
 from tdopf.formats.text import decode_text
 from tdopf.model.errors import InputError
 
-_IDENTIFIED_SECTIONS = (
-    "load",
-    "fixed shunt",
-    "generator",
-    "branch",
-    "switching device",
-    "transformer",
-    "switched shunt",
-)
+_INJECTION_SECTIONS = ("load", "fixed shunt", "generator", "switched shunt")
+_BRANCH_SECTIONS = ("branch", "switching device", "transformer")
 
 
 def convert_raw_file(task: ConversionTask) -> ConvertedModel:
@@ -34,8 +28,11 @@ def convert_raw_file(task: ConversionTask) -> ConvertedModel:
     elements = _convert_equipment(context)
     if not context.problems:
         check_substations(context)
+        _report_repeated_identifiers(context)
+        resolve_load_bus_generators(elements, context)
     if context.problems:
         raise InputError(*context.problems)
+    elements.warnings.extend(context.format_warnings())
     return convert_elements(elements, task.bus_numbers)
 
 
@@ -59,16 +56,27 @@ def _convert_equipment(context: Context) -> Elements:
     dc_lines = context.convert_section("two-terminal DC", convert_line_commutated_line)
     dc_lines += context.convert_section("VSC DC", convert_voltage_source_line)
 
-    _report_repeated_identifiers(context)
-    return Elements([*context.buses.values(), *star_points], generators, branches, dc_lines, context.format_warnings())
+    for generator in generators:
+        generator.can_close &= generator.bus not in context.locked_out_buses
+    for branch in branches:
+        branch.can_close &= context.locked_out_buses.isdisjoint(branch.ends)
+    return Elements([*context.buses.values(), *star_points], generators, branches, dc_lines, [])
 
 
 def _report_repeated_identifiers(context: Context) -> None:
-    """PSS/E writes no such records, but other programs give parallel equipment one identifier."""
-    for kind in _IDENTIFIED_SECTIONS:
-        keys = set()
+    """PSS/E writes no such records. Public solved files give parallel branches one identifier, and count both."""
+    for kind in (*_INJECTION_SECTIONS, *_BRANCH_SECTIONS):
+        line_numbers: dict[tuple[frozenset[str], str], int] = {}
         for record in context.file.sections[kind]:
             buses = frozenset(record.get_text(name).lstrip("-") for name in "IJK")
-            if (key := (buses, (record.get_text("ID") or record.get_text("CKT")).strip().upper())) in keys:
+            key = buses, (record.get_text("ID") or record.get_text("CKT")).strip().upper()
+            if (
+                not record.parse_integer("STATUS")
+                or line_numbers.setdefault(key, record.line_number) == record.line_number
+            ):
+                continue
+            if kind in _BRANCH_SECTIONS:
                 context.add_warning(record, f"an earlier {kind} has the same buses and identifier; both are imported")
-            keys.add(key)
+            else:
+                problem = f"line {line_numbers[key]} has the same bus and identifier; remove, rename or combine them"
+                context.problems.append(record.format_problem(problem))

@@ -41,6 +41,10 @@ class Record:
         text = self.fields[index] if index < len(self.fields) else ""
         return text if text.strip() else self.layout.defaults.get(name, "")
 
+    def get_identifier(self, name: str) -> str:
+        """Return ID or CKT without leading blanks, with which some programs pad it to two characters."""
+        return self.get_text(name).lstrip()
+
     def parse_number(self, name: str) -> float:
         try:
             value = float(self.get_text(name).lower().replace("d", "e"))  # Fortran writes 1.0D-3.

@@ -37,7 +37,7 @@ def _convert_two_windings(record: Record, context: Context) -> Transformer:
     (first, second), (_, first_winding, second_winding) = context.find_ends(record, "I", "J"), record.children
     second_ratio = _compute_ratio(record, second_winding, second)
     branch = Branch(
-        f"T-{first.number}-{second.number}-{record.get_text('CKT')}",
+        f"T-{first.number}-{second.number}-{record.get_identifier('CKT')}",
         record.get_text("NAME"),
         (first, second),
         record.parse_flag("STATUS"),
@@ -52,7 +52,7 @@ def _convert_two_windings(record: Record, context: Context) -> Transformer:
 
 def _convert_three_windings(record: Record, context: Context) -> Transformer:
     ends = context.find_ends(record, "I", "J", "K")
-    identifier = f"T-{'-'.join(str(bus.number) for bus in ends)}-{record.get_text('CKT')}"
+    identifier = f"T-{'-'.join(str(bus.number) for bus in ends)}-{record.get_identifier('CKT')}"
     name = (record.get_text("NAME") or identifier).strip()
     star_point = Bus(
         f"{identifier}-Star-Bus", f"{name}-Star-Bus", ends[0].base_kv, INTERNAL_VOLTAGE_LIMITS_PU, is_internal=True
