@@ -10,7 +10,10 @@ invents a permanent limit from a temporary one, and omits voltage limits that it
 
 **Check.** 23 archives of the CGMES conformity and ReliCapGrid models in PowSyBl's repository, and 95 of its modified or
 smaller models, were imported before and after the changes to this importer, with their load responses removed. No conformity or
-ReliCapGrid archive that was imported before is refused, and none has another rating or voltage limit. One modified model is
+ReliCapGrid archive that was imported before is refused, and none of those has another rating or voltage limit. One modified model is
 now refused, because its TP and SSH profiles disagree on whether a terminal is connected.
+
+**Cost.** All these changes raise the CPU time to import a generated node-breaker model of 1,562 buses, 3,000 breakers and 3,000
+limits from 2.7 to 3.4 s (one run each).
 
 **Test.** `tests/formats/powsybl/test_cgmes_limits.py`.

@@ -9,4 +9,7 @@ setpoints were those of another topology.
 service at the bus beyond them. If there is no such bus, or several, the element has `is_locked_out`, and a forecast that returns
 it is refused. A step-up transformer stays in service behind an open generator breaker, so that its generator has a bus.
 
+pypowsybl also has no bus at a node whose other terminals are all open, so the load or branch there stayed disconnected when
+its neighbour returned. It now keeps its connection.
+
 **Test.** `tests/formats/powsybl/test_cgmes_topology.py`, with node-breaker and bus-branch models.

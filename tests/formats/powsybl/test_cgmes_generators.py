@@ -61,8 +61,10 @@ def test_machine_that_does_not_generate_keeps_its_schedule(powsybl, mode, consum
 def test_reversed_limits_are_refused(identifier, properties):
     model = CgmesModel()
     model.update(identifier, properties, "EQ")
-    with pytest.raises(InputError, match=rf"'{identifier}': \w+\.{next(iter(properties))} = .* exceeds"):
+    with pytest.raises(InputError, match=rf"'G1': \w+\.{next(iter(properties))} = .* exceeds .* in '{identifier}'"):
         model.convert()
+    model.update("G1_T1", {"ACDCTerminal.connected": False})
+    assert model.convert().network.generators.is_locked_out.tolist() == [True, False]
 
 
 def test_single_reactive_limit_is_kept():

@@ -138,6 +138,21 @@ def test_disconnected_terminals_of_a_node_breaker_model_return_to_their_nodes():
     ]
 
 
+@pytest.mark.parametrize("has_load", [False, True])
+def test_returning_line_energises_the_equipment_at_its_node(tmp_path, has_load):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_line("L2", "A", "C1")
+    for terminal in ("L2_T1", "L2_T2"):
+        model.update(terminal, DISCONNECTED)
+    if has_load:
+        model.add_equipment("EnergyConsumer", "RADIAL", ["C1"], {}, {"p": 20, "q": 0})
+    else:
+        model.add_line("L3", "C1", "B", bch=2e-4)
+    assert sum_served_load(apply_forecast(model, tmp_path, "element,in_service\nbranch.L1,true\n")) == 300
+    network = apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,true\n")
+    assert network.branches.in_service.all() and sum_served_load(network) == 300 + 20 * has_load
+
+
 def test_generator_returns_behind_its_step_up_transformer():
     model = CgmesModel(is_node_breaker=True)
     model.add_transformer("T", "A", "C1")

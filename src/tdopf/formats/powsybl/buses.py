@@ -82,19 +82,22 @@ class BusTable:
         graph, imported = self._graph, list(self._list_imported_terminals(network))
         for terminal, _, bus, _ in sorted(imported, key=lambda item: not item[3]):
             self._by_section.setdefault(graph.get_section(terminal), bus)
-        bays, used_sections = {}, set()
+        bays, branch_tables = {}, (*_BRANCH_TABLES, "boundary_lines")
+        used_sections = {graph.get_section(item[0]) for item in imported if item[3] and item[1] != "busbar_sections"}
         for terminal, table, bus, is_connected in imported:
             section = graph.get_section(terminal)
             if table == "busbar_sections":
                 continue
             if not is_connected:
-                self._connections[terminal.id] = self._by_section[section], False
-            else:
-                used_sections.add(section)
+                # pypowsybl has no bus at a node whose other terminals are all open, although one of them may return.
+                is_shared = len(graph.section_terminals[section]) > 1 and section not in used_sections
+                is_attached = is_shared and self._archive.is_connected(terminal)
+                self._connections[terminal.id] = self._by_section[section], is_attached
+                if is_attached and table not in branch_tables:
+                    self._by_section[section].in_service = False
             is_alone = len(graph.section_terminals[section]) == 1 and not (is_connected and self.is_listed(bus))
             if is_alone and (adjacent := graph.list_adjacent_sections(terminal)):
                 bays[section] = terminal, table, adjacent, is_connected
-        branch_tables = (*_BRANCH_TABLES, "boundary_lines")
         for section, (terminal, table, adjacent, is_connected) in list(bays.items()):
             # A step-up transformer stays in service behind an open generator breaker, so that the generator can return.
             tables = {bays[other][1] if other in bays else "" for other in adjacent}

@@ -27,23 +27,9 @@ _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
 
 
 def check_archive(archive: Archive) -> None:
-    """Raise ``InputError`` for a missing profile, a load that depends on its voltage, or a reversed range."""
-    problems = list(_list_missing_profiles(archive))
-    if problems := problems or [*_list_voltage_dependent_loads(archive), *_list_reversed_ranges(archive)]:
+    """Raise ``InputError`` for a missing profile, or for a load that depends on its voltage."""
+    if problems := list(_list_missing_profiles(archive)) or list(_list_voltage_dependent_loads(archive)):
         raise InputError(*problems)
-
-
-def _list_reversed_ranges(archive: Archive) -> Iterator[str]:
-    """pypowsybl swaps the two limits."""
-    for equipment, _ in _list_connected_equipment(archive):
-        unit, class_name = archive.get_target(equipment, "RotatingMachine.GeneratingUnit"), equipment.class_name
-        ranges = [(unit, "GeneratingUnit.{}OperatingP"), (equipment, f"{class_name}.{{}}P")]
-        if not any(name.endswith("ReactiveCapabilityCurve") for name in equipment.properties):
-            ranges.append((equipment, f"{class_name}.{{}}Q"))
-        for item, template in ranges:
-            lower_name, upper_name = template.format("min"), template.format("max")
-            if (lowest := item.parse_number(lower_name)) > (highest := item.parse_number(upper_name)):
-                yield f"{item.format_label()}: {lower_name} = {lowest:g} exceeds {upper_name} = {highest:g}"
 
 
 def _list_missing_profiles(archive: Archive) -> Iterator[str]:

@@ -34,7 +34,7 @@ def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Gen
         _divide_unit_limits(machines, archive)
     for generator in generators:
         item = archive.get_object(generator.id)
-        problem = _describe_mode_conflict(generator, item)
+        problem = _describe_reversed_range(item, archive) or _describe_mode_conflict(generator, item)
         if not problem and generator.id in curves:
             points = curves[generator.id][["p", "min_q", "max_q"]].sort_values("p").to_numpy()
             problem = _apply_capability_curve(generator, points, archive.warnings)
@@ -70,6 +70,19 @@ def _convert_generator(row: Any, item: CimObject, buses: BusTable, has_curve: bo
         generator.p_limits_mw = (row.target_p, row.target_p)
         generator.is_scheduled, generator.requires_cost = True, False
     return generator
+
+
+def _describe_reversed_range(item: CimObject, archive: Archive) -> str:
+    """pypowsybl swaps the two limits."""
+    unit = archive.get_target(item, "RotatingMachine.GeneratingUnit")
+    ranges = [(unit, "GeneratingUnit.{}OperatingP"), (item, f"{item.class_name}.{{}}P")]
+    if not any(name.endswith("ReactiveCapabilityCurve") for name in item.properties):
+        ranges.append((item, f"{item.class_name}.{{}}Q"))
+    for owner, template in ranges:
+        lower_name, upper_name = template.format("min"), template.format("max")
+        if (lowest := owner.parse_number(lower_name)) > (highest := owner.parse_number(upper_name)):
+            return f"{lower_name} = {lowest:g} exceeds {upper_name} = {highest:g} in {owner.id!r}"
+    return ""
 
 
 def _describe_mode_conflict(generator: Generator, item: CimObject) -> str:
