@@ -34,8 +34,8 @@ VOLTAGE_MIN_PU = 0.98
 
 
 class Study:
-    def __init__(self, directory, has_stub="no", names=("f",), cost_per_mwh=80):
-        (model := directory / "feeder.dss").write_text(FEEDER.format(has_stub=has_stub))
+    def __init__(self, directory, has_stub="no", names=("f",), cost_per_mwh=80, commands=""):
+        (model := directory / "feeder.dss").write_text(FEEDER.format(has_stub=has_stub) + commands)
         limits = {"voltage_min_pu": VOLTAGE_MIN_PU, "voltage_max_pu": 1.2}
         rows = [{"feeder": name, "bus": 2, "model": model, **limits} for name in names]
         costs = [{"feeder": "*", "element": "generator.*", "cost_per_mwh": cost_per_mwh, "cost_per_mw2h": 20}]
@@ -116,3 +116,57 @@ def test_feeder_without_controls_has_the_price_of_its_bus_voltage_unless_another
 def test_feeder_out_of_service_has_no_prices(study):
     files = study.solve_case({"feeder": "f", "element": "feeder", "in_service": False})
     assert read_rows(files, "ders").price_per_mwh.isna().tolist() == [True] * 3
+
+
+def compute_one_sided_derivatives(study, create_row, step):
+    rows = [{"feeder": "f"} | create_row(x) for x in (-step, 0.0, step)]
+    return np.diff([decode_summary(study.solve_case(row))["objective"] for row in rows]) / step
+
+
+@pytest.mark.parametrize(("load_kw", "is_unique"), [(300, False), (0.1, True)])
+def test_limit_at_the_edge_of_a_load_model_has_no_price(tmp_path, load_kw, is_unique):
+    load = f"New Load.edge bus1=c.2 phases=1 kv={12.47 / 3**0.5} kw={load_kw} kvar=0 vminpu={VOLTAGE_MIN_PU}"
+    study = Study(tmp_path, commands=f"{load}\nLoad.c.kw={900 - load_kw}\n")
+    saving, cost = compute_one_sided_derivatives(
+        study, lambda step: {"element": "bus.c", "voltage_min_pu": VOLTAGE_MIN_PU + step}, 1e-4
+    )
+    assert (saving == pytest.approx(cost, rel=0.01)) == is_unique
+    limit, expected = read_rows(study.solve_case(), "limits").loc["node.c.2"], cost if is_unique else np.nan
+    assert [limit.shadow_price, limit.feeder_shadow_price] == pytest.approx([expected] * 2, rel=0.01, nan_ok=True)
+
+
+@pytest.mark.parametrize(
+    ("bus", "commands"),
+    [
+        ("stub.2 phases=1 kv=7.2", "Line.stub.enabled=yes"),
+        (
+            "m kv=12.47",
+            "Edit Line.branch bus2=m c1=0 c0=0\n"
+            "New Line.end bus1=m bus2=b r1=0.1 x1=0.1 r0=0.2 x0=0.2 c1=0 c0=0 normamps=60",
+        ),
+    ],
+    ids=["voltages", "currents"],
+)
+def test_idle_der_between_redundant_limits_has_no_price(tmp_path, bus, commands):
+    commands += f"\nNew Generator.idle bus1={bus} kw=0 minkvar=0 maxkvar=0\nNew Load.probe bus1={bus} kw=0 kvar=0"
+    study = Study(tmp_path, commands=f"{commands} vminpu=0.5 vmaxpu=1.5\nCalcVoltageBases\n")
+    saving, cost = compute_one_sided_derivatives(study, lambda step: {"element": "load.probe", "p_mw": step}, 0.005)
+    assert cost > 1.05 * saving
+    prices = read_rows(study.solve_case(), "ders").price_per_mwh
+    assert prices[["generator.b", "generator.c", "generator.idle"]].isna().tolist() == [False, False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit's redundancy with a DER's bound is not detected")
+def test_line_rated_at_the_output_of_its_der_has_no_price(tmp_path):
+    commands = "New Line.tie bus1=c.2 bus2=d.2 phases=1 r1=1 x1=1 r0=1 x0=1 c1=0 c0=0 normamps=100\n"
+    commands += "New Generator.d bus1=d.2 phases=1 kv=7.2 kw=70 minkvar=0 maxkvar=0\nCalcVoltageBases\n"
+    study = Study(tmp_path, commands=commands)
+    # The voltage limit holds bus c, so the current at 70 kW does not depend on the other controls.
+    base_volts, amps = VOLTAGE_MIN_PU * 12470 / 3**0.5, 10.0
+    for _ in range(9):
+        amps = 70e3 / (amps + (base_volts**2 - amps**2) ** 0.5)
+    row = {"feeder": "f", "element": "line.tie", "rating_scale": amps / 100}
+    saving, cost = compute_one_sided_derivatives(study, lambda step: row | {"rating_scale": amps / 100 - step}, 1e-3)
+    if not abs(saving) < 0.01 * cost:
+        pytest.fail(f"the rating is not at the DER's bound: the derivatives are {saving} and {cost}")
+    assert np.isnan(read_rows(study.solve_case(row), "limits").shadow_price["line.tie"])

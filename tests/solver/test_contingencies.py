@@ -226,3 +226,11 @@ def test_exchange_at_a_boundary_point_is_no_lost_load(load_mw, lost_generation_m
     network = replace(network, buses=replace(network.buses, is_internal=np.array([False, False, True])))
     result = screen_all(solve_point(network))["branch.2"]
     assert (result.lost_load_mw, result.lost_generation_mw) == (0, lost_generation_mw)
+
+
+def test_last_regulating_generator_gets_no_reactive_tolerance():
+    generators = [(1, 400, 21, 20), (2, 100, 19, 40), (3, 100, 50, 45)]
+    branches = [(1, 2, 0.2), (1, 4, 0.24), (1, 5, 0.21), (2, 3, 0.24), (2, 4, 0.24), (3, 5, 0.23), (4, 5, 0.08)]
+    point = solve_point(build_case([0, 65, 89, 41, 48], generators, branches))
+    assert solve_outage(point, Outage(True, 1)) is None
+    assert screen_all(point)["gen.2"].status == "not_converged"

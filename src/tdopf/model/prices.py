@@ -27,6 +27,7 @@ class LimitPrice(NamedTuple):
     subject_index: int  # A port of Circuit.voltage_limits, or a rating index of the limited element.
     price: float  # Per pu of a voltage, or per 100% of a rating.
     is_shared: bool  # With a limit on the same voltage or current, so that only their sum is unique.
+    uncertainty: float = 0.0  # The width of the interval of valid prices, where a load's model changes at this voltage.
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,6 +11,9 @@ from tdopf.model.result import LIMIT_PRICE_SCHEMA, Columns
 from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork, find_bus_indices
 from tdopf.verification.findings import Elements
 
+# A voltage limit's price is unique if it is determined to within this fraction, or this many $/h per pu.
+_UNIQUE_FRACTION, _UNIQUE_PRICE_PER_PU = 0.01, 0.1
+
 
 def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: Columns) -> Columns:
     """Return the columns of ``LIMIT_PRICE_SCHEMA`` for a feeder's binding ``limits``."""
@@ -20,7 +23,8 @@ def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: C
     ports, by_row, totals = Elements(circuit.nodes.name, "node.", circuit.voltage_limits.port), {}, {}
     for limit in {row[1] for row in rows}:
         own = [each for each in prices.limits if each.limit == limit]
-        indices, totals[limit] = [each.subject_index for each in own], sum(each.price for each in own)
+        indices = [each.subject_index for each in own]
+        totals[limit] = _keep_unique_price(sum(each.price for each in own), sum(each.uncertainty for each in own))
         is_current = limit == b"current_max"
         names = (
             [get_rated_element(circuit, index).encode() for index in indices]
@@ -28,11 +32,15 @@ def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: C
             else ports.list_names(indices)
         )
         for name, each in zip(names, own, strict=True):
-            by_row[name, limit] = np.nan if each.is_shared else each.price
+            by_row[name, limit] = np.nan if each.is_shared else _keep_unique_price(each.price, each.uncertainty)
     # The ratings of a feeder are relaxed together by a common fraction of each.
     unit = np.where(limits["limit"] == b"current_max", limits["bound"], 1.0)
     columns = np.array([[by_row.get(row, 0.0) for row in rows], [totals[row[1]] for row in rows]]) / unit
     return {"shadow_price": columns[0], "feeder_shadow_price": columns[1]}
+
+
+def _keep_unique_price(price: float, uncertainty: float) -> float:
+    return np.nan if uncertainty > max(_UNIQUE_FRACTION * price, _UNIQUE_PRICE_PER_PU) else price
 
 
 def price_transmission_limits(

@@ -16,6 +16,8 @@ from tdopf.solver.transmission.block_ldl import BlockLDL
 from tdopf.solver.transmission.equations import evaluate_balance
 from tdopf.solver.transmission.formulation import Formulation
 
+_STRICT_TOLERANCE_PU = 2e-6  # Just above the mismatch of a solved power flow.
+
 
 @dataclass(frozen=True, slots=True)
 class PowerFlowCase:
@@ -137,9 +139,15 @@ class _VoltageControls:
         options, buses = self._options, self._buses
         limited = np.clip(demand[buses], self._q_min, self._q_max)
         excess = demand[buses] - limited
-        is_exceeding = (self._side == 0) & (np.abs(excess) > options.reactive_tolerance_pu)
-        is_returning = self._side * (voltage[buses] - self._setpoint) > options.setpoint_tolerance_pu
-        if mismatch_pu >= options.mismatch_tolerance_pu:
+        is_holding, is_solved = self._side == 0, mismatch_pu < options.mismatch_tolerance_pu
+        reactive_tolerance, setpoint_tolerance = options.reactive_tolerance_pu, options.setpoint_tolerance_pu
+        # Unless a bus holds its voltage within its limits, the tolerances can be all that prevents a collapse.
+        if is_solved and (np.abs(excess[is_holding]) > _STRICT_TOLERANCE_PU).all():
+            reactive_tolerance = min(reactive_tolerance, _STRICT_TOLERANCE_PU)
+            setpoint_tolerance = min(setpoint_tolerance, _STRICT_TOLERANCE_PU)
+        is_exceeding = is_holding & (np.abs(excess) > reactive_tolerance)
+        is_returning = self._side * (voltage[buses] - self._setpoint) > setpoint_tolerance
+        if not is_solved:
             is_returning &= self._return_count < options.max_return_count
         self._side[is_exceeding], self._side[is_returning] = np.sign(excess[is_exceeding]), 0
         self._generation[buses[is_exceeding]] = limited[is_exceeding]

@@ -19,11 +19,17 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray, IndexArray
+from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import Loads
-from tdopf.solver.feeder.kernels.layout import MULTIPLIER, VOLTAGE, compute_dot, unpack_arrays
+from tdopf.solver.feeder.kernels.layout import MULTIPLIER, VOLTAGE, RecordArray, compute_dot, unpack_arrays
 from tdopf.solver.feeder.kernels.ports import add_port_current, get_port_value, read_port
-from tdopf.solver.linalg.compilation import compile_inline, compile_subroutine, keep_loop_rolled, prevent_inlining
+from tdopf.solver.linalg.compilation import (
+    compile_inline,
+    compile_kernel,
+    compile_subroutine,
+    keep_loop_rolled,
+    prevent_inlining,
+)
 from tdopf.solver.linalg.packing import PackedArrays
 from tdopf.solver.linalg.primitives import (
     get_complex,
@@ -272,3 +278,28 @@ def assemble_loads(arrays: PackedArrays, start: int, end: int) -> None:
         voltage, multiplier = get_port_value(point, VOLTAGE, port), get_port_value(point, MULTIPLIER, port)
         admittance = get_complex(values, first), get_complex(values, first + 2), get_complex(values, first + 4)
         add_port_current(blocks, port, voltage, multiplier, admittance)
+
+
+@compile_kernel
+def compute_edge_price_gaps(
+    ports: RecordArray, loads: RecordArray, shapes: FloatArray, point: FloatArray, max_distance: float
+) -> tuple[FloatArray, ComplexArray]:
+    """Return, for each port on an edge, the change across it of the Lagrangian's slope by log voltage, and its voltage.
+
+    The change is infinite where the power jumps.
+    """
+    gaps, voltages, count = np.empty(len(ports)), np.empty(len(ports), np.complex128), 0
+    for index in range(len(ports)):
+        port, load = read_port(ports, index), loads[index]
+        voltage = get_port_value(point, VOLTAGE, port)
+        squared = compute_dot(voltage, voltage)
+        u = np.sqrt(squared) * load.inverse_rated_voltage
+        for below in (BELOW_VMIN, IN_BAND):
+            edge = _get_edge(shapes, load["shape"], below)
+            if abs(u - edge) < max_distance and squared > 0:
+                jump, kink = _compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)
+                slope = compute_dot(get_port_value(point, MULTIPLIER, port), kink * voltage) * u / squared
+                gaps[count], voltages[count] = abs(slope) if jump == 0 else np.inf, voltage
+                count += 1
+                break
+    return gaps[:count], voltages[:count]
