@@ -10,4 +10,7 @@
 digest of its impedance in its metadata. The DC lines of only one result count as unmatched. A change to or from null is not
 counted, as the API documents.
 
+`limits.parquet` has the same metadata for its binding branches alone, because `branches.parquet` is not stored. That of every
+branch would add about a megabyte to a large result.
+
 **Test.** `test_inserted_rows_change_no_other_row` in `tests/results/test_derived_values.py`.

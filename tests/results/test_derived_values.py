@@ -51,6 +51,14 @@ def test_inserted_rows_change_no_other_row(tmp_path):
         assert comparison["unmatched_row_counts"] == {"generators": 1, "branches": 1, "dc_lines": 1}
 
 
+def test_branch_limits_match_without_the_branch_table(tmp_path):
+    inserted = TABLES | {"branch": ["1 3 0.03 0.09 0 0 0 0 0 0 0 0 0", *TABLES["branch"]]}
+    base, other = (solve_case(tmp_path, tables) for tables in (TABLES, inserted))
+    del base["branches.parquet"]
+    comparison = compare_results(base, other, 9)
+    assert comparison["added_limits"]["total_count"] == comparison["removed_limits"]["total_count"] == 0
+
+
 def test_edited_rows_are_still_compared(tmp_path):
     tables = TABLES | {"gen": [TABLES["gen"][index] for index in (0, 1, 1)]}
     edited = tables | {"gencost": ["2 0 0 2 10 0", "2 0 0 2 20 0", "2 0 0 2 30 0"], "dcline": []}

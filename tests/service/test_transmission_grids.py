@@ -55,6 +55,22 @@ def test_failed_intervals_do_not_lock_a_ramp_limited_grid_out(client, tmp_path):
     assert get_generation_mw(result) == pytest.approx(measured_mw, abs=2 + 1e-4)
 
 
+def test_renamed_generators_need_one_forecast_with_measurements(client, tmp_path):
+    def add_model(names):
+        write_changed_grid(tmp_path, "renamed", ("mpc.gencost", f"mpc.gen_name = {{{names}}};\nmpc.gencost"))
+        client.add_grid(write_grid_directory(tmp_path, "case.m", name="renamed", generator_ramps="ramps.csv"))
+
+    (tmp_path / "ramps.csv").write_text("element,ramp_mw\ngen.*,2\n")
+    add_model("'a';'b'")
+    first_mw = get_generation_mw(publish_forecast(client, "renamed", 0, b"element,scale\nbus.*,1\n"))
+    add_model("'c';'d'")
+    failed = run_forecast(client, "renamed", 1, b"element,scale\nbus.*,1\n")
+    assert failed.status == "failed" and failed.reason.startswith("the ramp origin of gen.1, gen.2 is unknown")
+    publish_forecast(client, "renamed", 2, "element,measured_p_mw\ngen.c,{}\ngen.d,{}\n".format(*first_mw).encode())
+    last_mw = get_generation_mw(publish_forecast(client, "renamed", 3, b"element,scale\nbus.*,1\n"))
+    assert last_mw == pytest.approx(first_mw, abs=0.1)
+
+
 def test_load_on_an_isolated_bus_gets_a_warning_everywhere(cluster, client, tmp_path):
     write_changed_grid(tmp_path, "isolated", ("  2  1 45", "  2  4 45"))
     warning = "45 MW and 12 Mvar of load are not served, at out-of-service bus 2"

@@ -24,6 +24,16 @@ class GeneratorIdentity(NamedTuple):
     cost_digest: str = ""
 
 
+class BranchIdentity(NamedTuple):
+    """An empty string is unknown."""
+
+    number: int
+    from_bus: int
+    to_bus: int
+    name: str = ""
+    impedance_digest: str = ""  # Distinguishes parallel branches.
+
+
 def list_generator_identities(header: GridHeader) -> list[GeneratorIdentity]:
     generators = header.transmission.generators
     buses = header.transmission.buses.number[generators.bus_index].tolist()
@@ -40,11 +50,14 @@ def list_generator_identities(header: GridHeader) -> list[GeneratorIdentity]:
     ]
 
 
-def list_branch_identities(header: GridHeader) -> list[tuple[str, str]]:
-    """Return each branch's name, and a digest of its impedance, which distinguishes parallel branches."""
-    branches = header.transmission.branches
-    digests = map(_hash_values, np.column_stack([branches.resistance_pu, branches.reactance_pu]))
-    return list(zip(header.branch_names or [""] * len(branches.from_index), digests, strict=True))
+def list_branch_identities(header: GridHeader, rows: IntegerArray) -> list[BranchIdentity]:
+    branches, numbers, names = header.transmission.branches, header.transmission.buses.number, header.branch_names
+    ends = numbers[np.column_stack([branches.from_index[rows], branches.to_index[rows]])].tolist()
+    digests = map(_hash_values, np.column_stack([branches.resistance_pu[rows], branches.reactance_pu[rows]]))
+    return [
+        BranchIdentity(row + 1, from_bus, to_bus, names[row] if names else "", digest)
+        for row, (from_bus, to_bus), digest in zip(rows.tolist(), ends, digests, strict=True)
+    ]
 
 
 def _hash_values(*arrays: FloatArray) -> str:

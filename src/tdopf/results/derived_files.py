@@ -29,7 +29,7 @@ def derive_file(file_name: str, header: GridHeader, network: TransmissionNetwork
     metadata = None
     if file_name == BRANCHES_FILE:
         columns = _build_branch_columns(network, solution, limits)
-        metadata = encode_branch_identities(list_branch_identities(header))
+        metadata = encode_branch_identities(list_branch_identities(header, columns["branch"] - 1))
     else:
         feeder_bus = find_bus_indices(network.buses, header.feeder_bus_numbers)
         load_mw = compute_consumer_load(network.buses).real

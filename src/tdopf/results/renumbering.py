@@ -5,51 +5,63 @@ from collections.abc import Mapping
 import pyarrow as pa
 
 from tdopf.formats.result.decoding import decode_named_table
+from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE
 from tdopf.formats.result.identities import decode_branch_identities, decode_identities
-from tdopf.model.generator_identity import NO_MATCH, GeneratorIdentity, match_generators
+from tdopf.model.generator_identity import NO_MATCH, BranchIdentity, GeneratorIdentity, match_generators
 
 RowNumbers = dict[str, dict[int, int]]  # By key column, then by the row number in the base result.
 
-_FILE_NAMES = {"gen": "generators.parquet", "branch": "branches.parquet", "dcline": "dc_lines.parquet"}
-
 
 def match_row_numbers(base: Mapping[str, bytes], other: Mapping[str, bytes]) -> RowNumbers:
-    """Return the number in ``other`` of each row of the tables that both have. Without a match, it is negative."""
+    """Return the number in ``other`` of each row that both can identify. Without a match, it is negative."""
     numbers: RowNumbers = {}
-    for key, file_name in _FILE_NAMES.items():
-        if file_name in base and file_name in other:
-            columns = [key, "bus"] if key == "gen" else [key, "from_bus", "to_bus"]
-            tables = [decode_named_table(files, file_name, columns) for files in (base, other)]
-            bus_pairs: dict[tuple[int, int], int] = {}
-            before, after = (
-                decode_identities(table) if key == "gen" else _list_link_identities(table, bus_pairs)
-                for table in tables
-            )
-            old, new = (table[key].to_pylist() for table in tables)
-            matches = zip(old, _match_identities(before, after), strict=True)
-            numbers[key] = {number: -number if row == NO_MATCH else new[row] for number, row in matches}
+
+    def decode_tables(file_name: str, *columns: str) -> list[pa.Table]:
+        is_present = file_name in base and file_name in other
+        return [decode_named_table(files, file_name, columns) for files in (base, other) if is_present]
+
+    if tables := decode_tables("generators.parquet", "gen", "bus"):
+        before, after = (dict(zip(table["gen"].to_pylist(), decode_identities(table), strict=True)) for table in tables)
+        numbers["gen"] = _match_identities(before, after)
+    for key, file_name in (("branch", BRANCHES_FILE), ("dcline", "dc_lines.parquet")):
+        if tables := decode_tables(file_name, key, "from_bus", "to_bus"):
+            numbers[key] = _match_links(*(_list_link_identities(table, key) for table in tables))
+    if "branch" not in numbers:
+        old, new = (decode_branch_identities(decode_named_table(files, LIMITS_FILE, ())) for files in (base, other))
+        if old is not None and new is not None:
+            numbers["branch"] = _match_links(old, new, is_complete=False)
     return numbers
 
 
-def _list_link_identities(table: pa.Table, bus_pairs: dict[tuple[int, int], int]) -> list[GeneratorIdentity]:
-    """Return identities whose ``bus`` is the index of the row's buses in ``bus_pairs``, which this extends."""
-    ends = zip(table["from_bus"].to_pylist(), table["to_bus"].to_pylist(), strict=True)
-    return [
-        GeneratorIdentity(bus_pairs.setdefault(pair, len(bus_pairs)), name, digest, digest)
-        for pair, (name, digest) in zip(ends, decode_branch_identities(table), strict=True)
-    ]
+def _list_link_identities(table: pa.Table, key: str) -> list[BranchIdentity]:
+    stored = {identity.number: identity for identity in decode_branch_identities(table) or ()}
+    rows = zip(*(table[name].to_pylist() for name in (key, "from_bus", "to_bus")), strict=True)
+    return [stored.get(row[0]) or BranchIdentity(*row) for row in rows]
 
 
-def _match_identities(before: list[GeneratorIdentity], after: list[GeneratorIdentity]) -> list[int]:
-    """Unnamed rows that are ambiguous count as edited in place if both their row and their bus are unchanged."""
-    matches = match_generators(before, after, assumes_reordering=False).tolist()
-    for row in set(range(min(len(before), len(after)))) - set(matches):
-        if (
-            matches[row] == NO_MATCH
-            and before[row].bus == after[row].bus
-            and not (before[row].name and after[row].name)
-        ):
-            matches[row] = row
+def _match_links(old: list[BranchIdentity], new: list[BranchIdentity], *, is_complete: bool = True) -> dict[int, int]:
+    """Match by the rules for generators, with each pair of buses as one bus.
+
+    Unless the lists have every row, an unnamed one with another impedance may be a parallel branch, and has no match.
+    """
+    groups: dict[tuple[int, int, str], int] = {}
+
+    def convert_identity(link: BranchIdentity) -> GeneratorIdentity:
+        digest = link.impedance_digest
+        group = groups.setdefault((link.from_bus, link.to_bus, "" if is_complete else digest), len(groups))
+        return GeneratorIdentity(group, link.name, digest, digest)
+
+    return _match_identities(*({link.number: convert_identity(link) for link in links} for links in (old, new)))
+
+
+def _match_identities(before: dict[int, GeneratorIdentity], after: dict[int, GeneratorIdentity]) -> dict[int, int]:
+    """Unnamed rows that are ambiguous count as edited in place if both their number and their bus are unchanged."""
+    indices, numbers = match_generators([*before.values()], [*after.values()], assumes_reordering=False), list(after)
+    matches = {old: -old if index == NO_MATCH else numbers[index] for old, index in zip(before, indices, strict=True)}
+    for number in (before.keys() & after.keys()) - set(matches.values()):
+        old, new = before[number], after[number]
+        if matches[number] < 0 and old.bus == new.bus and not (old.name and new.name):
+            matches[number] = number
     return matches
 
 

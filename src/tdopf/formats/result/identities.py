@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import pyarrow as pa
 
-from tdopf.model.generator_identity import GeneratorIdentity
+from tdopf.model.generator_identity import BranchIdentity, GeneratorIdentity
 
 _METADATA_KEY = b"generator_identities/1"
 _BRANCH_METADATA_KEY = b"branch_identities/1"
@@ -23,13 +23,11 @@ def decode_identities(generators: pa.Table) -> list[GeneratorIdentity]:
     return [GeneratorIdentity(bus) for bus in generators["bus"].to_pylist()]
 
 
-def encode_branch_identities(identities: Sequence[tuple[str, str]]) -> dict[bytes, bytes]:
+def encode_branch_identities(identities: Sequence[BranchIdentity]) -> dict[bytes, bytes]:
     return {_BRANCH_METADATA_KEY: msgspec.json.encode(identities)}
 
 
-def decode_branch_identities(table: pa.Table) -> list[tuple[str, str]]:
-    """Return each row's name and impedance digest, which are empty without the metadata."""
-    if data := (table.schema.metadata or {}).get(_BRANCH_METADATA_KEY):
-        identities = msgspec.json.decode(data, type=list[tuple[str, str]])
-        return [identities[number - 1] for number in table["branch"].to_pylist()]
-    return [("", "")] * len(table)
+def decode_branch_identities(table: pa.Table) -> list[BranchIdentity] | None:
+    """Return those of branches.parquet, or of the branches in limits.parquet; None without the metadata."""
+    data = (table.schema.metadata or {}).get(_BRANCH_METADATA_KEY)
+    return msgspec.json.decode(data, type=list[BranchIdentity]) if data else None
