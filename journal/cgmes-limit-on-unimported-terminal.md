@@ -6,8 +6,8 @@
 **Cause.** pypowsybl keeps limits only at the network terminals of branches, and the importer compared only equipment with the archive.
 
 **Fix.** Every permanent limit of the archive goes to the branch that carries its flow. That of a switch goes to the one piece of
-equipment in series with it. A limit that no branch can take is refused by name, unless it is on a generator, load, shunt or
-converter that cannot exceed it.
+equipment in series with it. That of a generator, load, shunt or converter that can exceed it goes to the branch in series,
+such as a step-up transformer. Any other limit that can bind is refused by name.
 
 **Cost.** A model with a permanent limit on a closed bus coupler is refused: the coupler's flow is not a variable of the solver.
 

@@ -104,6 +104,7 @@ def test_limit_of_a_closed_bus_coupler_is_refused():
 @pytest.mark.parametrize("identifier", ["G1", "LOAD"])
 def test_limit_of_an_injection_is_refused_if_it_can_be_exceeded(identifier):
     model = CgmesModel()
+    model.add_line("L2", "A", "B")
     model.add_limit(f"{identifier}_T1", 2000)
     assert get_rating(model) == math.inf
     model.add_limit(f"{identifier}_T1", 300)
@@ -119,3 +120,22 @@ def test_voltage_limit_applies_at_any_terminal(target):
     model.add_limit(target, 187, "VoltageLimit", "Lowest", kind=":LimitKind.lowVoltage")
     buses = model.convert(a=1, b=2).network.buses
     assert [*buses.voltage_min_pu, *buses.voltage_max_pu] == pytest.approx([0.85, 0.9, 1.05, 1.1])
+
+
+@pytest.mark.parametrize(("target", "is_open"), [("G3_T1", False), ("K_T1", False), ("K_T1", True)])
+def test_limit_of_a_generator_goes_to_its_step_up_transformer(target, is_open):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_machine("G3", "C2")
+    model.add_breaker("K", "C2", "C1", is_open=is_open)
+    model.add_transformer("T", "A", "C1")
+    model.add_limit(target, 300)
+    assert get_rating(model, "T") == pytest.approx(RATING_MVA)
+    assert model.convert().network.generators.is_locked_out is None
+
+
+def test_limit_of_a_generating_unit_is_refused_if_it_can_be_exceeded():
+    model = CgmesModel()
+    model.add_line("L2", "A", "B")
+    model.add_limit("UNIT_G1", 300, "ActivePowerLimit")
+    with pytest.raises(InputError, match="'G1' can reach 400 MVA, above this limit of 300 MVA"):
+        model.convert()

@@ -97,3 +97,9 @@ def test_difference_model_is_refused():
     files["changes.xml"] = files["SSH.xml"].replace("md:FullModel", "md:DifferenceModel")
     with pytest.raises(InputError, match=r"changes\.xml: a difference model is not supported"):
         convert_model(ConversionTask(build_archive(files), {}, (0.9, 1.1)))
+
+
+def test_capitalized_boolean_is_read():
+    model = CgmesModel()
+    model.update("G1", {"Equipment.inService": "False"})
+    assert model.convert().network.generators.in_service.tolist() == [False, True]

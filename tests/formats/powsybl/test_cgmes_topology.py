@@ -184,3 +184,20 @@ def test_listed_bus_at_the_end_of_a_line_stays_energised():
     model.add_line("L2", "A", "B1")
     model.add_breaker("K", "B", "B1", is_open=True)
     assert model.convert(b1=7).network.branches.in_service.all()
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_breaker_at_a_boundary_point_switches_the_exchange(is_open):
+    model = CgmesModel()
+    model.add_breaker("K", "A", "X", is_open=is_open)
+    model.add_injection("IMPORT", "X", -100)
+    converted = model.convert()
+    assert converted.network.branches.in_service[find_row(converted, "K")] != is_open
+
+
+def test_plant_that_only_exports_keeps_running(tmp_path):
+    model = CgmesModel()
+    model.add_line("TIE", "A", "X")
+    model.add_injection("EXPORT", "X", 100)
+    network = apply_forecast(model, tmp_path, "element,in_service\nbranch.L1,false\n")
+    assert network.generators.in_service.all() and sum_served_load(network) == 400

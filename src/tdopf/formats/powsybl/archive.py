@@ -19,6 +19,7 @@ _RDF = "{http://www.w3.org/1999/02/22-rdf-syntax-ns#}"
 _ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, RuntimeError, EOFError)  # RuntimeError is for an encrypted member.
 # The prefixes of the properties that the files of one archive need not agree on, because they have no effect.
 _UNCOMPARED_PREFIXES = ("Model.", "IdentifiedObject.", "Sv", "TopologicalIsland.", "Diagram", "Location.", "Position")
+_BOOLEANS = {"True": "true", "TRUE": "true", "False": "false", "FALSE": "false"}
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
@@ -69,7 +70,8 @@ class Archive:
 
     def is_connected(self, terminal: CimObject) -> bool:
         is_in_service = terminal.properties.get("Terminal.ConductingEquipment") not in self.out_of_service_ids
-        return is_in_service and terminal.properties.get("ACDCTerminal.connected") != "false"
+        is_closed = self.get_equipment(terminal).properties.get("Switch.open") != "true"
+        return is_in_service and is_closed and terminal.properties.get("ACDCTerminal.connected") != "false"
 
 
 def read_archive(data: bytes) -> Archive:
@@ -171,7 +173,7 @@ def _parse_objects(file_name: str, file: IO[bytes]) -> tuple[dict[str, CimObject
                 for child in element:
                     target = child.get(f"{_RDF}resource")
                     text = _normalize_id(target) if target else (child.text or "").strip()
-                    item.properties[_get_local_name(child)] = text
+                    item.properties[_get_local_name(child)] = _BOOLEANS.get(text, text)
                 element.clear()
     except ElementTree.ParseError as error:
         raise InputError(f"{file_name}: not valid XML: {error}") from error

@@ -103,11 +103,10 @@ def check_imported_equipment(archive: Archive, network: Any) -> None:
         is_exchange = item.class_name == "EquivalentInjection" and any(
             terminals[0].properties.get(name) in archive.boundary_ids for name in _NODE_PROPERTIES
         )
-        is_without_effect = item.class_name in _CLASSES_WITHOUT_EFFECT or item.properties.get("Switch.open") == "true"
         is_imported = item.id in (
             archive.battery_ids if item.class_name == "PowerElectronicsConnection" else imported_ids
         )
-        if not (is_imported or is_internal_switch or is_exchange or is_without_effect):
+        if not (is_imported or is_internal_switch or is_exchange or item.class_name in _CLASSES_WITHOUT_EFFECT):
             problems.append(f"{item.format_label()}: this class, or its data or connection, is not supported")
     if problems:
         raise InputError(*problems)

@@ -31,11 +31,13 @@ class OperationalLimit:
 
 
 def _list_limits(archive: Archive, class_names: tuple[str, ...]) -> Iterator[OperationalLimit]:
-    """Yield the limits on AC terminals. A limit on equipment, or on a line, applies to all of its terminals."""
+    """Yield the limits on AC terminals. One on equipment, a line or a unit applies to all of its terminals."""
     container_terminals: dict[str | None, list[CimObject]] = defaultdict(list)
     for identifier, terminals in archive.terminals.items():
         if (item := archive.get_object(identifier)).class_name == "ACLineSegment":
             container_terminals[item.properties.get("Equipment.EquipmentContainer")] += terminals
+        elif unit_id := item.properties.get("RotatingMachine.GeneratingUnit"):
+            container_terminals[unit_id] += terminals
     for item in archive.objects.values():
         if item.class_name not in class_names:
             continue
@@ -116,7 +118,8 @@ class FlowLimits:
                     f"{prefix}: a permanent limit on a closed switch is supported only if the switch is in series with "
                     "one piece of equipment; remove the limit, or model the switch as a line with an impedance"
                 )
-            for terminal in terminals or ():
+            branch_terminals = [item for item in terminals or () if self._element_ids.get(item.id) in branch_by_id]
+            for terminal in branch_terminals or terminals or ():
                 element_id, bus = self._element_ids.get(terminal.id, ""), self._buses.get_terminal_bus(terminal)
                 if bus is None:
                     continue
@@ -128,7 +131,9 @@ class FlowLimits:
                 power_mva = _compute_largest_power(generator, limit) if generator else fixed_mva.get(element_id, 0.0)
                 if power_mva <= limit_mva:
                     continue
-                if generator and not generator.in_service:
+                if branch := branch_by_id.get(self._find_series_element(terminal)):
+                    branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
+                elif generator and not generator.in_service:
                     generator.can_close = False
                 else:
                     problems[equipment.id] = (
@@ -137,6 +142,16 @@ class FlowLimits:
                     )
         if problems:
             raise InputError(*problems.values())
+
+    def _find_series_element(self, terminal: CimObject) -> str:
+        """Return the id of the only other equipment at the bus of ``terminal``, or an empty string."""
+        others = [
+            item
+            for item in self._graph.section_terminals[self._graph.get_section(terminal)]
+            if item is not terminal and self._archive.get_equipment(item).class_name != "BusbarSection"
+        ]
+        is_in_series = len(others) == 1 and not self._buses.is_listed(self._buses.get_terminal_bus(terminal))
+        return self._element_ids.get(others[0].id, "") if is_in_series else ""
 
     def _list_limited_terminals(self, limit: OperationalLimit) -> list[CimObject] | None:
         """Return the terminals that carry the flow of ``limit``, or None for a closed switch that several share."""
@@ -152,9 +167,13 @@ class FlowLimits:
             ]
 
         present_sides = list_sides(closes_switches=False)
-        for side in (*list_sides(closes_switches=True), *present_sides):
-            if len(side) == 1 and self._archive.get_equipment(side[0]).class_name != "BusbarSection":
-                return side
+        in_series = {
+            side[0].id: side[0]
+            for side in (*list_sides(closes_switches=True), *present_sides)
+            if len(side) == 1 and self._archive.get_equipment(side[0]).class_name != "BusbarSection"
+        }
+        if in_series:
+            return list(in_series.values())
         if not (self._graph.is_closed[switch_id] and all(present_sides)):
             return []
         for end in self._archive.terminals[switch_id]:
