@@ -190,7 +190,7 @@ def _add_objects(file_name: str, file: IO[bytes], file_index: int, archive: Arch
     for identifier, added in objects.items():
         item = archive.objects.setdefault(identifier, added)
         if item is not added:
-            for name in added.properties.keys() & item.properties.keys():
+            for name in sorted(added.properties.keys() & item.properties.keys()):
                 if not (name.startswith(_UNCOMPARED_PREFIXES) or _is_same_value(item, added, name)):
                     return added, name
             item.properties.update(added.properties)
