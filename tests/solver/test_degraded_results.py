@@ -79,8 +79,9 @@ def test_feasible_case_has_the_ordinary_result(grid):
     assert summary["degraded"] is False
 
 
-def test_feasible_case_has_the_ordinary_setpoints_and_prices(grid):
-    grid = update_conditions(grid, "regulators", voltage_min_pu=0.951)  # At a load's vminpu, its price is not unique.
+@pytest.mark.parametrize("voltage_min_pu", [0.95, 0.951])  # At a load's vminpu of 0.95, the limit's price is null.
+def test_feasible_case_has_the_ordinary_setpoints_and_prices(grid, voltage_min_pu):
+    grid = update_conditions(grid, "regulators", voltage_min_pu=voltage_min_pu)
     tables = assert_results_close(solve_and_verify(set_limits(grid), None), solve_grid(grid, None, process_count=1))
     assert "regulators" in tables["limits.parquet"]["feeder"]
 

@@ -11,7 +11,7 @@ from testbed.secondary_costs import set_secondary_cost_scale
 from tests.support.solving import RecordingPool, select_feeder, update_conditions
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 5])
+@pytest.mark.parametrize("seed", range(6))
 def test_decomposed_optimum_matches_the_monolithic_one(tmp_path, seed):
     comparison = compare_with_oracle(tmp_path, seed)
     assert comparison.passed, comparison
