@@ -11,5 +11,8 @@ battery with 30 kWh, because it also lost the grid's interval.
 batch, or else derives one from `latest` as a study does, and the reply says so. A refusal was rejected, since a forecast that
 missed its deadline in the queue is one that an operator wants to replay. The request for such a case's initial state no longer claims that it needs none.
 
+**Cost.** An independent test of this fix showed that a coordinator of the previous release ignores the new field, and publishes the wrong replay.
+Such a replay is therefore refused until every host is upgraded.
+
 **Tests.** `tests/service/test_replays.py`, and `test_replay_of_a_study_that_never_started_takes_its_batchs_initial_state` in
 `tests/cluster/catalog/test_study_queue.py`.

@@ -11,3 +11,6 @@ resubmission was published.
 or published. Withdrawing that revision instead would let the repetition of an old request end a new forecast.
 
 **Test.** `test_withdrawal_by_time_does_not_confirm_while_a_resubmission_is_pending` in `tests/service/test_resubmission.py`.
+
+An independent test of this fix found that it passed over a resubmission that had failed, which kept `latest` stale. That one is named in the
+refusal too; `tests/service/test_resubmission.py` has both cases.

@@ -6,11 +6,15 @@ from contextlib import suppress
 
 import psutil
 import pytest
+from msgspec import json
+from msgspec.structs import replace
 
 from tdopf.api.errors import ConflictError, ExpiredError, InvalidRequestError, NotFoundError
 from tdopf.client import Client
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.study_keys import StudyName
+from tdopf.cluster.catalog.checksums import create_record_put
+from tdopf.cluster.catalog.records import BatchRecord
+from tdopf.cluster.catalog.study_keys import StudyName, format_batch_key
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.runtime.roles import STUDY_COORDINATOR_PREFIX
 from testbed.cluster import wait_until
@@ -159,6 +163,19 @@ def test_upload_outlasts_a_slow_priority_forecast(cluster, client, grid):
         for name in workers:
             cluster.resume_node(name)
     assert client.wait_for_batch(batch).status_counts == {"published": 2}
+
+
+def test_finished_batch_stays_finished_after_an_upload_past_its_deadline(cluster, client, grid):
+    async def move_deadline_into_the_past(context):
+        key = format_batch_key(grid, "b")
+        record = json.decode((await context.etcd.get(key)).value, type=BatchRecord)
+        await context.etcd.transact([], [create_record_put(key, replace(record, created_at=record.created_at - 1e6))])
+
+    client.wait_for_batch(client.submit_batch(grid, list_tables(1), batch_id="b"))
+    cluster.run(move_deadline_into_the_past)
+    with pytest.raises(ConflictError, match="past its deadline"):
+        client.submit_batch(grid, list_tables(1), batch_id="b")
+    assert client.get_batch(grid, "b").status == "finished"
 
 
 def test_command_solves_a_directory(cluster, grid, tmp_path):

@@ -261,6 +261,14 @@ async def test_tables_get_a_version_that_the_previous_release_reads_until_every_
 
 
 @run_with_grid
+async def test_case_that_never_started_is_not_replayed_until_every_host_is_upgraded(grid):
+    case = await grid.catalog.withdraw_case(grid.id, (await grid.submit_case(0)).case_id)
+    catalog = Catalog(grid.etcd, grid.blobs, are_hosts_upgraded=lambda: False)
+    with pytest.raises(errors.ConflictError, match="once every host is upgraded"):
+        await catalog.accept_replay(grid.id, case.case_id, received_at=time.time(), deadline_seconds=60)
+
+
+@run_with_grid
 async def test_pages_list_every_case_once_newest_first(grid):
     expected = [(await grid.submit_case(minute)).case_id for minute in (0, 0.001, 1, 5, 600, 1e6)][::-1]
     first_page = await grid.catalog.list_cases(grid.name, limit=4)

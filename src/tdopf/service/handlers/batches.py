@@ -187,9 +187,9 @@ async def _find_batch(gateway: Gateway, grid: str, batch_id: str) -> tuple[GridI
 async def _describe_batch(gateway: Gateway, grid: GridId, record: BatchRecord) -> Batch:
     record, counts = await gateway.catalog.batches.read_progress(grid, record)
     finished_count = count_final_statuses(counts)
-    status: BatchStatus = "running"
-    if record.is_closed:
-        status = "cancelled" if record.is_cancelled else "missed_deadline"
+    status: BatchStatus = "missed_deadline" if record.is_expired else "running"
+    if record.is_cancelled:
+        status = "cancelled"
     elif finished_count == record.study_count:
         status = "missed_deadline" if counts[CaseStatus.MISSED_DEADLINE] else "finished"
     return Batch(

@@ -102,7 +102,7 @@ async def withdraw_case(gateway: Gateway, grid: GridName, time: CaseName) -> Cas
 
     A pending case ends as `withdrawn`; any other keeps its status. A withdrawn forecast neither blocks earlier times
     nor makes `latest` stale, and its time can be submitted again. A time without a revision gives 409 if its first case
-    has ended and a later revision is pending or published.
+    has ended and a later revision is not withdrawn.
     """
     grid_id, case_id = await _resolve_case(gateway, grid, time)
     if time != LATEST and not time.startswith(STUDY_ID_PREFIX) and parse_revision(time)[1] is None:
@@ -267,7 +267,11 @@ async def _check_no_later_revision(gateway: Gateway, grid: GridId, case_id: str)
     """A submission turns a bare time into the next revision, so its user may mean that one."""
     first = await gateway.catalog.get_case(grid, case_id)
     current = await gateway.catalog.get_current_revision(grid, first.forecast_time)
-    is_in_effect = current.status is CaseStatus.PUBLISHED or not current.status.is_final
+    record = await gateway.catalog.get_grid(grid)
+    is_newest = record.latest is None or current.sequence_time > record.latest.case.sequence_time
+    is_in_effect = current.status is CaseStatus.PUBLISHED or (
+        is_newest and current.sequence_time not in record.withdrawn_times
+    )
     if first.status.is_final and current.revision and is_in_effect:
         raise ConflictError(
             f"case {case_id} of grid {grid.name!r} is already {first.status}, but its revision {current.case_id} is "
