@@ -1,6 +1,6 @@
 # Journal
 
-One file per key decision, with its options, measurements and failures. A file describes the code at the commits that it
+One file per key decision, with its options, measurements and failures, and one per [bug](#bugs-found-in-09ab128). A file describes the code at the commits that it
 names; [docs/](../docs) describes the present.
 
 ## The solver
@@ -103,3 +103,193 @@ names; [docs/](../docs) describes the present.
 - [Checking the upgrade to directory version 3, and the installation](upgrade-check-version-3.md)
 - [Assumptions about etcd, OpenDSS, MATPOWER, Parquet and fsync](external-assumptions.md)
 - [Review of the installation and the structure](structure-review.md)
+- [The cost of the correctness fixes](cost-of-the-fixes.md)
+
+## Bugs found in 09ab128
+
+Each file says who found the bug, how it showed, its cause, its fix and its test.
+
+### Open or kept
+
+[open-solver-defects](open-solver-defects.md),
+[old-disk-images-and-late-host](old-disk-images-and-late-host.md),
+[marks-of-a-cut-off-group](marks-of-a-cut-off-group.md),
+[single-copy-warm-start](single-copy-warm-start.md),
+[old-gateway-confirms-withdrawal](old-gateway-confirms-withdrawal.md),
+[memory-per-blob](memory-per-blob.md),
+[overload-and-dropped-connections](overload-and-dropped-connections.md),
+[feeder-warnings-reviewed](feeder-warnings-reviewed.md),
+[raw-stored-states](raw-stored-states.md)
+
+### etcd
+
+[rejoin-spreads-corruption](rejoin-spreads-corruption.md),
+[host-loss-during-rejoin](host-loss-during-rejoin.md),
+[log-text-discards-etcd-directory](log-text-discards-etcd-directory.md),
+[replaced-host-evicts-successor](replaced-host-evicts-successor.md),
+[reused-host-name-evicts-member](reused-host-name-evicts-member.md),
+[recovery-chooses-failing-member](recovery-chooses-failing-member.md),
+[resume-from-one-log](resume-from-one-log.md),
+[etcd-maintenance](etcd-maintenance.md),
+[damaged-etcd-records](damaged-etcd-records.md),
+[silent-watch](silent-watch.md),
+[outdated-marks-hid-a-loss](outdated-marks-hid-a-loss.md)
+
+### Storage and garbage collection
+
+[collection-enlarged-a-loss](collection-enlarged-a-loss.md),
+[blobs-outlived-the-grace-period](blobs-outlived-the-grace-period.md),
+[collection-on-a-full-disk](collection-on-a-full-disk.md),
+[studies-never-collected](studies-never-collected.md),
+[packed-segments-not-compacted](packed-segments-not-compacted.md),
+[scrub-read-the-page-cache](scrub-read-the-page-cache.md),
+[refill-paused-by-forecasts](refill-paused-by-forecasts.md),
+[mirrors-after-a-group-returns](mirrors-after-a-group-returns.md)
+
+### Clocks and deadlines
+
+[single-clock-deleted-results](single-clock-deleted-results.md),
+[cluster-time-forgot-its-bounds](cluster-time-forgot-its-bounds.md),
+[unconfirmed-time-was-used](unconfirmed-time-was-used.md),
+[backup-uses-local-clock](backup-uses-local-clock.md),
+[deadline-restarts](deadline-restarts.md),
+[batch-deadline-committed](batch-deadline-committed.md)
+
+### Configuration, backup and upgrades
+
+[refused-edit-is-distributed](refused-edit-is-distributed.md),
+[refused-setting-stops-publication](refused-setting-stops-publication.md),
+[outdated-directory-drops-storage-group](outdated-directory-drops-storage-group.md),
+[move-node-discards-last-copy](move-node-discards-last-copy.md),
+[cluster-command-errors](cluster-command-errors.md),
+[backup-fails-without-a-group](backup-fails-without-a-group.md),
+[restored-latest-looks-fresh](restored-latest-looks-fresh.md),
+[restoration-revives-token](restoration-revives-token.md),
+[interrupted-restoration-queues-studies](interrupted-restoration-queues-studies.md),
+[old-client-backup-omits-data](old-client-backup-omits-data.md),
+[grid-add-during-upgrade](grid-add-during-upgrade.md),
+[upgrade-erased-study-labels](upgrade-erased-study-labels.md),
+[upgrade-strands-coordinators](upgrade-strands-coordinators.md),
+[stored-model-keeps-old-import](stored-model-keeps-old-import.md)
+
+### Gateways and clients
+
+[revoked-tokens](revoked-tokens.md),
+[late-writes](late-writes.md),
+[outdated-replica-reads](outdated-replica-reads.md),
+[truncated-compressed-upload](truncated-compressed-upload.md),
+[stalled-downloads](stalled-downloads.md),
+[gateway-helpers-and-downloads](gateway-helpers-and-downloads.md),
+[unusual-requests](unusual-requests.md),
+[redirect-as-success](redirect-as-success.md),
+[proxy-variables](proxy-variables.md),
+[repeated-correction](repeated-correction.md),
+[withdrawal-missed-a-resubmission](withdrawal-missed-a-resubmission.md),
+[result-after-grid-readded](result-after-grid-readded.md),
+[follow-exits-on-restart](follow-exits-on-restart.md),
+[no-result-exit-status](no-result-exit-status.md),
+[export-keeps-old-files](export-keeps-old-files.md),
+[contingencies-overwrite-violations](contingencies-overwrite-violations.md),
+[piped-forecast-wrong-digest](piped-forecast-wrong-digest.md)
+
+### Cases, studies and batches
+
+[correction-after-model-change](correction-after-model-change.md),
+[lost-latest-result](lost-latest-result.md),
+[replay-without-initial-state](replay-without-initial-state.md),
+[replay-of-invalid-batch-study](replay-of-invalid-batch-study.md),
+[request-id-of-a-study](request-id-of-a-study.md),
+[archived-study-requeued](archived-study-requeued.md),
+[batch-id-reuse](batch-id-reuse.md),
+[batch-studies-start-cold](batch-studies-start-cold.md),
+[batch-upload-times-out](batch-upload-times-out.md),
+[archived-batch-summary-times-out](archived-batch-summary-times-out.md),
+[evicted-study-restarts](evicted-study-restarts.md),
+[continuous-priority-forecasts](continuous-priority-forecasts.md)
+
+### Coordinators and workers
+
+[deleted-grid-settings-inherited](deleted-grid-settings-inherited.md),
+[deleted-grid-stays-loaded](deleted-grid-stays-loaded.md),
+[epoch-after-etcd-rollback](epoch-after-etcd-rollback.md),
+[leader-without-memory](leader-without-memory.md),
+[leader-without-remote-workers](leader-without-remote-workers.md),
+[lease-on-the-event-loop](lease-on-the-event-loop.md),
+[audit-write-errors](audit-write-errors.md),
+[worker-without-storage](worker-without-storage.md),
+[storage-error-logged-as-lost-replica](storage-error-logged-as-lost-replica.md),
+[standby-state-diverges](standby-state-diverges.md),
+[unequal-replicas](unequal-replicas.md),
+[standby-dropped-early](standby-dropped-early.md),
+[standby-metric-ignores-machines](standby-metric-ignores-machines.md),
+[slow-worker-counted-across-grids](slow-worker-counted-across-grids.md),
+[study-cpu-time-postpones-hedging](study-cpu-time-postpones-hedging.md),
+[health-misses-outages](health-misses-outages.md)
+
+### Tables and transmission models
+
+[long-csv-row-shifts-values](long-csv-row-shifts-values.md),
+[unclosed-quote-drops-rows](unclosed-quote-drops-rows.md),
+[zero-q-hides-scale](zero-q-hides-scale.md),
+[uncertain-ramp-origins](uncertain-ramp-origins.md),
+[restored-section-stays-open](restored-section-stays-open.md),
+[unloaded-island-infeasible](unloaded-island-infeasible.md),
+[isolated-converter-infeasible](isolated-converter-infeasible.md),
+[nan-in-unused-row](nan-in-unused-row.md),
+[matpower-warnings](matpower-warnings.md),
+[raw-ambiguous-records](raw-ambiguous-records.md),
+[star-point-voltage-limit](star-point-voltage-limit.md)
+
+### CGMES
+
+[cgmes-exchange-treated-as-load](cgmes-exchange-treated-as-load.md),
+[cgmes-generator-limits](cgmes-generator-limits.md),
+[cgmes-in-service-ignored](cgmes-in-service-ignored.md),
+[cgmes-limit-on-unimported-terminal](cgmes-limit-on-unimported-terminal.md),
+[cgmes-multiple-limit-sets](cgmes-multiple-limit-sets.md),
+[cgmes-operating-mode-ignored](cgmes-operating-mode-ignored.md),
+[cgmes-return-to-service-without-effect](cgmes-return-to-service-without-effect.md),
+[cgmes-same-region-tie-line](cgmes-same-region-tie-line.md),
+[cgmes-several-steady-states](cgmes-several-steady-states.md),
+[cgmes-shared-generating-unit](cgmes-shared-generating-unit.md)
+
+### Feeder models
+
+[continuation-edits-wrong-element](continuation-edits-wrong-element.md),
+[expcontrol-caps-pv](expcontrol-caps-pv.md),
+[generator-above-rated-kw](generator-above-rated-kw.md),
+[storage-without-kw-limit](storage-without-kw-limit.md),
+[der-beside-constant-power-load](der-beside-constant-power-load.md),
+[isolated-capacitor-closed](isolated-capacitor-closed.md),
+[tap-between-positions](tap-between-positions.md),
+[fixed-tap-ignores-new-model](fixed-tap-ignores-new-model.md),
+[neutral-grounded-by-load](neutral-grounded-by-load.md),
+[neutral-reactor-unrated](neutral-reactor-unrated.md),
+[stray-capacitance-of-open-switch](stray-capacitance-of-open-switch.md),
+[engine-case-folding](engine-case-folding.md),
+[bundle-lacks-data-path](bundle-lacks-data-path.md)
+
+### Verdicts and the release check
+
+[false-infeasible-on-small-base](false-infeasible-on-small-base.md),
+[overload-with-emergency-limits-blames-feeder](overload-with-emergency-limits-blames-feeder.md),
+[deficit-understated-behind-large-branch](deficit-understated-behind-large-branch.md),
+[verdict-omits-move-limits](verdict-omits-move-limits.md),
+[feeder-outage-fractional-tap](feeder-outage-fractional-tap.md),
+[ungrounded-capacitor-fails-check](ungrounded-capacitor-fails-check.md),
+[zero-objective-with-piecewise-costs](zero-objective-with-piecewise-costs.md),
+[verify-crashes-on-bad-row](verify-crashes-on-bad-row.md),
+[verify-passes-edited-summary](verify-passes-edited-summary.md),
+[verify-passes-other-inputs](verify-passes-other-inputs.md),
+[verify-passes-without-initial-state](verify-passes-without-initial-state.md)
+
+### Derived results and exports
+
+[n1-false-islanding](n1-false-islanding.md),
+[n1-tolerance-hides-collapse](n1-tolerance-hides-collapse.md),
+[comparison-after-row-insert](comparison-after-row-insert.md),
+[price-components-depend-on-reference](price-components-depend-on-reference.md),
+[non-unique-feeder-prices](non-unique-feeder-prices.md),
+[export-counts-branch-shunts-twice](export-counts-branch-shunts-twice.md),
+[export-omits-engine-state](export-omits-engine-state.md),
+[export-misses-windows-1252-names](export-misses-windows-1252-names.md)

@@ -64,4 +64,4 @@ three storage nodes ended with 819 blobs each.
 
 A member's log is ignored until its supervisor has seen the promotion succeed. A write acknowledged by that member and
 one other in this short interval is lost if all members then crash and that other's disk is damaged. For publications,
-the storage nodes' high-water marks detect the loss.
+the storage nodes' high-water marks detect the loss. This limit was closed when a [rejoin began to keep the log](host-loss-during-rejoin.md).
