@@ -22,6 +22,17 @@ from tests.cluster.catalog.test_catalog import GridDriver
 SAVED_NAMES = ("secrets", "host-name", "cluster.toml")
 
 
+def rebuild_hosts(cluster, host_names):
+    """Kill every host, and start ``host_names`` from their saved files."""
+    for host in cluster.config.hosts:
+        cluster.get_host(host.name).kill_all()
+    for name in host_names:
+        for path in cluster.get_host(name).path.iterdir():
+            if path.name not in SAVED_NAMES:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        cluster.start_host(name)
+
+
 async def create_grid(context):
     grid = GridDriver(context)
     await grid.register_model()
@@ -104,13 +115,7 @@ def test_hosts_that_are_rebuilt_from_saved_files_replace_their_tokens_by_default
 
     with start_deployment(tmp_path, "abc", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster:
         run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
-        for name in "abc":
-            cluster.get_host(name).kill_all()
-        for name in "abc":
-            for path in cluster.get_host(name).path.iterdir():
-                if path.name not in SAVED_NAMES:
-                    shutil.rmtree(path) if path.is_dir() else path.unlink()
-            cluster.start_host(name)
+        rebuild_hosts(cluster, "abc")
 
         run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:], *options)
         cluster.wait_until_ready()
@@ -118,3 +123,17 @@ def test_hosts_that_are_rebuilt_from_saved_files_replace_their_tokens_by_default
         wait_until(lambda: read_status_code(cluster.get_status().token) == 200)
         saved_tokens = (cluster.tokens.read, cluster.tokens.submit, cluster.tokens.admin)
         assert list(map(read_status_code, saved_tokens)) == [200 if options else 401] * 3
+
+
+@pytest.mark.parametrize("command", ["resume", "restore"])
+def test_rebuilt_hosts_use_the_current_formats_while_another_host_is_absent(tmp_path, command):
+    with start_deployment(tmp_path, "abcd", 0, INFRASTRUCTURE_ROLES) as cluster:
+        run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
+        rebuild_hosts(cluster, "abc")
+        wait_until(lambda: cluster.get_status().resume_command)
+        caller = cluster if command == "resume" else cluster.get_host("a")  # A rebuilt directory has no record.
+        run_tdopf("cluster", "resume", "--accept-data-loss", "--keep-tokens", "--data-dir", caller.path)
+        if command == "restore":
+            cluster.wait_until_ready()
+            run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+        wait_until(lambda: all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc"))

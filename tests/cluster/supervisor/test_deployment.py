@@ -3,6 +3,7 @@ import socket
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -100,3 +101,18 @@ async def test_returning_host_does_not_run_the_etcd_member_of_a_successor_with_i
         assert cluster.get_pid("etcd-0") == pid
     finally:
         successor.destroy()
+
+
+async def test_host_runs_its_etcd_member_after_a_change_of_its_address(cluster, context):
+    def change_address(config):
+        nodes = [replace(node, hostname=host.hostname) for node in config.get_host_nodes("c")]
+        return layout.replace_nodes(replace(config, hosts=(*config.hosts[:2], host)), nodes)
+
+    await context.etcd.put("key", b"value")
+    host = create_loopback_host("c")
+    await update_config(context, change_address)
+    cluster.get_host("c").stop()
+    cluster.start_host("c")
+    cluster.wait_until_ready()
+    cluster.get_host("a").kill_all()
+    assert (await context.etcd.get("key", timeout=60)).value == b"value"

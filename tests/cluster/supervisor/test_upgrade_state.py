@@ -1,7 +1,9 @@
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.supervisor.config_exchange import send_config
 from testbed.cluster import wait_until
 from testbed.deployment import start_deployment
 
@@ -45,3 +47,15 @@ def test_storage_refuses_an_earlier_release_only_once_every_host_is_upgraded(tmp
         with pytest.raises(StorageUnavailableError, match="upgrade the caller's tdopf"):
             cluster.run(lambda context: context.blobs.get(ref))
         assert cluster.get_status().ready
+
+
+def test_upgraded_hosts_adopt_no_configuration_from_an_earlier_release(tmp_path, monkeypatch):
+    def send_revision(revision):
+        config = replace(cluster.config, revision=revision)
+        return cluster.run(lambda context: send_config(context, config, config.hosts))
+
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=[Role.STORAGE]) as cluster:
+        assert send_revision(2) == []
+        monkeypatch.setattr("tdopf.cluster.transport.client.PROTOCOL_NAMES", ["tdopf/1"])
+        assert send_revision(3) == ["a", "b", "c"]
+        assert [cluster.get_host(name).config.revision for name in "abc"] == [2] * 3

@@ -26,7 +26,7 @@ from tdopf.cluster.catalog.tokens import apply_revocations
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.runtime.upgrade import confirm_upgrade
+from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
@@ -104,7 +104,7 @@ async def restore_backup(
 
     store = GridStore(context.etcd, context.blobs)
     unused_ids = [await store.find_unused_id(grid.record.name, continues_lost_grid=False) for grid in snapshot.grids]
-    if not await confirm_upgrade(context):
+    if not await announce_upgrade(context):
         raise ConflictError(
             "nothing was restored, because some host is unreachable or runs an earlier tdopf release: "
             "start, upgrade or remove it, or restore with that release"

@@ -69,12 +69,10 @@ def issue_certificate(
     _write_key_pair(target.certificate_path, certificate, target.key_path, key)
 
 
-def check_hostname(directory: ClusterDirectory, hostname: str) -> None:
-    """Raise ``InputError`` unless the host's certificate was issued for ``hostname``."""
+def is_certificate_issued_for(directory: ClusterDirectory, hostname: str) -> bool:
     certificate = x509.load_pem_x509_certificate(directory.certificate_path.read_bytes())
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    if _build_alternative_name(hostname) not in list(names):
-        raise InputError(f"{directory.certificate_path} is not valid for {hostname}: this directory is another host's")
+    return _build_alternative_name(hostname) in list(names)
 
 
 def _build_name(subject: str) -> x509.Name:

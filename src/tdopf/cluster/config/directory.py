@@ -163,7 +163,11 @@ class ClusterDirectory:
         return self._are_hosts_upgraded
 
     def record_hosts_upgraded(self) -> None:
-        write_durably(self.common_format_version_path, f"{DIRECTORY_FORMAT_VERSION}\n".encode())
+        self.raise_common_format_version(DIRECTORY_FORMAT_VERSION)
+
+    def raise_common_format_version(self, version: int) -> None:
+        if version > self.read_common_format_version():
+            write_durably(self.common_format_version_path, f"{version}\n".encode())
 
     def create_tls_context(self, *, server_side: bool) -> ssl.SSLContext:
         """Return a context that presents this host's certificate and accepts only the cluster's own authority.

@@ -11,8 +11,10 @@ from tdopf.cluster.transport.method import Method, RpcError
 
 GET_FORMAT_VERSION = Method("supervisor.get_format_version", NoneType, int)  # Of the host's data directory.
 GET_COMMON_FORMAT_VERSION = Method("supervisor.get_common_format_version", NoneType, int)
+RECORD_UPGRADE = Method("supervisor.record_upgrade", int, NoneType)  # Takes a version that every host has reached.
 
 _TIMEOUT_SECONDS = 2.0
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 10.0
 
 
 async def confirm_upgrade(context: ClusterContext, own_host_name: str | None = None) -> bool:
@@ -36,3 +38,18 @@ async def confirm_upgrade(context: ClusterContext, own_host_name: str | None = N
     if max([min(own_versions, default=DIRECTORY_FORMAT_VERSION), *common_versions]) >= DIRECTORY_FORMAT_VERSION:
         context.directory.record_hosts_upgraded()
     return context.directory.are_hosts_upgraded()
+
+
+async def announce_upgrade(context: ClusterContext) -> bool:
+    """Send the result of ``confirm_upgrade`` to the supervisors; return whether it is true and one has recorded it.
+
+    Hosts that were rebuilt from saved files have lost it, and cannot establish it again while any host is absent.
+    """
+    if not await confirm_upgrade(context):
+        return False
+    addresses = [host.address for host in context.config.hosts]
+    return bool(
+        await context.rpc.gather_replies(
+            addresses, RECORD_UPGRADE, DIRECTORY_FORMAT_VERSION, _ANNOUNCEMENT_TIMEOUT_SECONDS
+        )
+    )

@@ -2,27 +2,31 @@
 
 import asyncio
 import logging
+import uuid
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
 
 from msgspec.structs import replace
 
-from tdopf.cluster.config.certificates import check_hostname
+from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
+from tdopf.cluster.etcd.recovery import CONFIRM_STOP, START_MEMBER, STOP_MEMBER
 from tdopf.cluster.runtime.clock_exchange import GET_CLOCK_STATE, READ_CLOCKS, ClockKeeper
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
-from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, confirm_upgrade
+from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, RECORD_UPGRADE, confirm_upgrade
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_changes import finish_interrupted_change
-from tdopf.cluster.supervisor.config_exchange import adopt_config, adopt_newest_config
+from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, adopt_config, adopt_newest_config
 from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
-from tdopf.cluster.transport.method import RefusedError
+from tdopf.cluster.transport.method import Method, RefusedError, RpcError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks
 from tdopf.filesystem.durability import remove_durably
@@ -32,6 +36,8 @@ logger = logging.getLogger(__name__)
 _RECONCILE_INTERVAL_SECONDS = 1.0
 _CONFIG_PULL_INTERVAL_SECONDS = 15.0
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
+# An earlier release calls these without the vote and the checks that protect a majority's data.
+_UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
 
 
 class Supervisor:
@@ -39,6 +45,7 @@ class Supervisor:
         self._context = context
         self._directory = context.directory
         self._host_name = context.directory.read_host_name()
+        self._instance_id = uuid.uuid4().hex
         self._fork_clients = {roles: ForkClient(context.directory, roles) for roles in FORK_GROUPS}
         self._clock = ClockKeeper(context, self._host_name)
         self._tasks: dict[NodeConfig, asyncio.Task[None]] = {}
@@ -58,7 +65,8 @@ class Supervisor:
         address = Address(host.listen_host or host.hostname, host.port)
         if self._directory.has_unapplied_edit(self._context.config):
             logger.warning("cluster.toml has an edit that is not in effect; see `tdopf cluster apply`")
-        server = RpcServer(address, self._directory.create_tls_context(server_side=True), self._get_handlers())
+        tls_context = self._directory.create_tls_context(server_side=True)
+        server = RpcServer(address, tls_context, self._get_handlers(), self._admits_legacy_call)
         logger.info("supervisor started", extra={"host": host.name, "address": str(address)})
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -83,6 +91,8 @@ class Supervisor:
             messages.START_NODE: lambda name: self._set_stopped(name, is_stopped=False),
             GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
             GET_COMMON_FORMAT_VERSION: lambda _: self._directory.read_common_format_version(),
+            RECORD_UPGRADE: self._directory.raise_common_format_version,
+            messages.GET_INSTANCE_ID: lambda _: self._instance_id,
             messages.GET_CONFIG_REVISION: lambda _: self._context.config.revision,
             messages.GET_CONFIG: lambda _: self._context.config,
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
@@ -92,6 +102,9 @@ class Supervisor:
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
         }
+
+    def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
+        return method not in _UNSAFE_LEGACY_METHODS or not self._directory.are_hosts_upgraded()
 
     def _set_stopped(self, node_name: str, *, is_stopped: bool) -> Awaitable[None]:
         # A node that started from a cached configuration would be restarted a moment after it reports ready.
@@ -141,14 +154,30 @@ class Supervisor:
         while True:
             try:
                 if node.role is Role.ETCD:
-                    # A removed host would evict the member of a later host with its name.
-                    check_hostname(self._directory, node.hostname)
+                    await self._check_host_identity(node)
                     await self._etcd_members.run_member(node, state)
                 else:
                     state.record_exit(await self._get_fork_client(node.role).run_node(state))
             except Exception as error:
                 state.record_failure(f"cannot start: {error}")
             await backoff.wait()
+
+    async def _check_host_identity(self, node: NodeConfig) -> None:
+        """Raise on a removed host, which would evict the etcd member of a later host with its name.
+
+        A host whose address has changed keeps its certificate, but it is the one that answers at the new address.
+        """
+        if is_certificate_issued_for(self._directory, node.hostname):
+            return
+        address = self._context.config.get_host(self._host_name).address
+        with suppress(RpcError):
+            call = self._context.rpc.call(address, messages.GET_INSTANCE_ID, None, timeout=PROBE_TIMEOUT_SECONDS)
+            if await call == self._instance_id:
+                return
+        raise messages.ClusterError(
+            f"{self._directory.certificate_path} is not valid for {node.hostname}, and this supervisor does not answer "
+            f"at {address}: restart it if the host's address has changed; otherwise this directory is another host's"
+        )
 
     def _get_fork_client(self, role: Role) -> ForkClient:
         return next(client for roles, client in self._fork_clients.items() if role in roles)

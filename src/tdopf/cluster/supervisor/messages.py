@@ -44,6 +44,7 @@ GET_PROCESSES = Method("supervisor.get_processes", NoneType, list[ProcessState])
 # Both take a node name. A stopped node stays down until it is started or its supervisor restarts.
 STOP_NODE = Method("supervisor.stop_node", str, NoneType)
 START_NODE = Method("supervisor.start_node", str, NoneType)
+GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, str)  # Random, for each supervisor process.
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.

@@ -19,6 +19,7 @@ from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, R
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, pull_config, validate_successor
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid
@@ -54,6 +55,8 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
         has_history = any(probe.disk.has_entries or probe.disk.may_bootstrap for probe in survey.probes.values())
         try:
             survey.check_feasibility(assurance)
+            if not has_history:
+                await announce_upgrade(context)
             if replaces_tokens := not (has_history or keeps_tokens):
                 await _call_gateway_supervisors(context, STOP_NODE)
             await recover_cluster(context.config, context.rpc, survey.probes, assurance)
