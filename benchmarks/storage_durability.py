@@ -34,7 +34,7 @@ DELETED_FRACTION = 0.3  # Of the saved blobs, in each sweep.
 class GroupLoad:
     def __init__(self, context, number):
         self.number = number
-        self.group = ReplicaGroup(lambda: context.config.get_storage_addresses(number), context.rpc)
+        self.group = ReplicaGroup(lambda: context.config, number, context.rpc)
         self.reader, self.addresses = BlobReader(context.rpc), context.config.get_storage_addresses(number)
         self.saved, self.pending = set(), set()
         self.counts = Counter(lost=0)

@@ -1,12 +1,15 @@
 """A move never leaves a replica's data on less than a majority."""
 
 import os
+import shutil
 
 import pytest
 
+from tdopf.cluster.config import layout
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.storage.messages import WRITE_BLOB, WriteRequest
 from tdopf.cluster.supervisor import operations, replica_moves
+from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.messages import ClusterError
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import create_loopback_host, start_deployment
@@ -71,3 +74,17 @@ async def test_consecutive_moves_keep_the_data(cluster, context):
     cluster.wait_until_ready()
     assert await context.blobs.get(ref) == data
     assert (await context.etcd.get("key", timeout=60)).value == b"value"
+
+
+async def test_full_replicas_use_their_reserve_for_the_blobs_of_a_moving_node(cluster, context):
+    min_free_bytes = int(shutil.disk_usage(cluster.path).free * 1.4)  # Half of this reserve is still free.
+    settings = {"storage": {"min_free_bytes": min_free_bytes}}
+    await update_config(context, lambda config: layout.merge_settings(config, settings))
+    for name in ("storage-1", "storage-2"):
+        cluster.stop_node(name)
+        cluster.start_node(name)
+    request = WriteRequest(compute_blob_ref(data := os.urandom(1000)), memoryview(data))
+    await context.rpc.call(context.config.get_node("storage-0").address, WRITE_BLOB, request, timeout=60)
+    await operations.move_node(context, "storage-0", "d")
+    assert cluster.get_host("b").get_blob_copy("storage-1", request.ref).exists()
+    assert cluster.get_host("c").get_blob_copy("storage-2", request.ref).exists()

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
-from functools import cache, partial
+from functools import cache
 
 from tdopf.cluster.config.schema import Address, ClusterConfig, compute_majority
 from tdopf.cluster.storage import messages
@@ -19,7 +19,7 @@ from tdopf.cluster.storage.messages import (
     StorageUnavailableError,
 )
 from tdopf.cluster.storage.reader import BlobReader
-from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS, ReplicaGroup, gather_majority
+from tdopf.cluster.storage.replica_group import CONCURRENT_TRANSFERS, ReplicaGroup
 from tdopf.cluster.storage.settings import GraceSetting
 from tdopf.cluster.storage.sweep import BlobSweep
 from tdopf.cluster.storage.writer import BlobWriter
@@ -37,7 +37,7 @@ class BlobClient:
     def __init__(self, get_config: Callable[[], ClusterConfig], rpc: RpcClient) -> None:
         self._get_config = get_config
         self._rpc = rpc
-        self._get_group = cache(lambda number: ReplicaGroup(lambda: get_config().get_storage_addresses(number), rpc))
+        self._get_group = cache(lambda number: ReplicaGroup(get_config, number, rpc))
         self._reader = BlobReader(rpc)
         self._writer = BlobWriter(get_config, self._get_group)
         self.keep_connected = self._writer.keep_connected
@@ -215,13 +215,13 @@ class BlobClient:
     ) -> list[asyncio.Future[Reply]]:
         """Return the calls to all storage nodes, once those to a majority of one group have succeeded."""
         groups = map(self._get_group, self._get_config().storage_groups)
-        calls_by_group = [group.call_all(method, request, timeout) for group in groups]
-        attempts = [partial(gather_majority, calls) for calls in calls_by_group]
+        group_calls = [group.call_group(method, request, timeout) for group in groups]
+        attempts = [each.gather_majority for each in group_calls]
         try:
             await run_hedged(attempts, 0.0, (StorageUnavailableError,))
         except AttemptsFailedError as error:
             raise StorageUnavailableError(str(error)) from error
-        return [call for calls in calls_by_group for call in calls]
+        return [call for each in group_calls for call in each.calls.values()]
 
     async def _call_mark_quorum(self, method: Method[Request, Reply], request: Request, timeout: float) -> list[Reply]:
         """Return the replies of a majority of all storage nodes or, without one, of every node that answers in time.

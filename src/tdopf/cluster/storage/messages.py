@@ -6,6 +6,7 @@ from uuid import UUID
 
 import msgspec
 
+from tdopf.cluster.config.schema import Address
 from tdopf.cluster.storage.digest import CHUNK_BYTES, BlobRef
 from tdopf.cluster.transport.method import Method
 
@@ -83,6 +84,9 @@ class ReadReply(msgspec.Struct, frozen=True):
 class LocateReply(msgspec.Struct, frozen=True):
     held_indices: list[int]  # In the request.
     group_count: int  # A reader that knows fewer groups cannot conclude that a blob is lost.
+    # The node's own group, in its configuration. A node of directory version 3 sends neither field.
+    config_revision: int = 0
+    replicas: tuple[Address, ...] = ()
 
 
 class NodeTime(msgspec.Struct, frozen=True):
@@ -107,6 +111,8 @@ COMPLETE_UPLOAD = Method("storage.complete_upload", CompletionRequest, NoneType)
 READ_BLOB = Method("storage.read_blob", ReadRequest, ReadReply)
 LOCATE_BLOBS = Method("storage.locate_blobs", list[BlobRef], LocateReply)
 REPAIR_BLOB = Method("storage.repair_blob", BlobRef, NoneType)
+# Copies the blobs from the peers at once, if all of them fit within a part of the reserve.
+COPY_BLOBS = Method("storage.copy_blobs", list[BlobRef], NoneType)
 RETAIN_BLOBS = Method("storage.retain_blobs", list[BlobRef], list[bool])
 CHECK_WRITABLE = Method("storage.check_writable", NoneType, NoneType)  # Refused while the disk is full.
 GET_BUCKET_CHECKSUMS = Method("storage.get_bucket_checksums", NoneType, list[int])

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from tdopf.cluster.config.schema import Address
+from tdopf.cluster.config.schema import Address, ClusterConfig
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage import messages
 from tdopf.cluster.storage.compaction import run_compaction
@@ -38,15 +38,16 @@ class StorageNode:
         self._start_time = time.monotonic()
         self._pending_write_bytes = 0
 
-    def get_handlers(self, count_groups: Callable[[], int]) -> Handlers:
+    def get_handlers(self, get_config: Callable[[], ClusterConfig], group: int) -> Handlers:
         return {
             messages.WRITE_BLOB: self._write_blob,
             messages.WRITE_RESERVED_BLOB: partial(self._write_blob, reserve_fraction=1.0),
             messages.WRITE_PART: self._write_part,
             messages.COMPLETE_UPLOAD: lambda request: asyncio.to_thread(self._complete_upload, request),
             messages.READ_BLOB: self._read_blob,
-            messages.LOCATE_BLOBS: lambda refs: messages.LocateReply(self._list_held_indices(refs), count_groups()),
+            messages.LOCATE_BLOBS: lambda refs: self._locate_blobs(refs, get_config(), group),
             messages.REPAIR_BLOB: self._repairer.request_repair,
+            messages.COPY_BLOBS: self._repairer.copy_blobs,
             PAUSE_BACKGROUND_WORK: self._repairer.pause_work,
             messages.RETAIN_BLOBS: self._retain_blobs,
             messages.CHECK_WRITABLE: self._check_writable,
@@ -112,8 +113,10 @@ class StorageNode:
             return messages.ReadReply(None, memoryview(b""))
         return messages.ReadReply(hash_list, memoryview(data))
 
-    def _list_held_indices(self, refs: list[BlobRef]) -> list[int]:
-        return [index for index, ref in enumerate(refs) if self._store.has_blob(ref)]
+    def _locate_blobs(self, refs: list[BlobRef], config: ClusterConfig, group: int) -> messages.LocateReply:
+        held_indices = [index for index, ref in enumerate(refs) if self._store.has_blob(ref)]
+        replicas = tuple(config.get_storage_addresses(group))
+        return messages.LocateReply(held_indices, len(config.storage_groups), config.revision, replicas)
 
     async def _retain_blobs(self, refs: list[BlobRef]) -> list[bool]:
         return await asyncio.to_thread(lambda: [self._store.retain_blob(ref) for ref in refs])
@@ -147,7 +150,7 @@ async def run_storage(context: NodeContext) -> None:
     repairer = Repairer(store, committer, marks, context.rpc, get_peers)
     mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config)
     node = StorageNode(store, committer, mark_exchange, repairer)
-    handlers = node.get_handlers(lambda: len(context.directory.get_config(max_age_seconds=0.0).storage_groups))
+    handlers = node.get_handlers(partial(context.directory.get_config, max_age_seconds=0.0), context.node.storage_group)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(context.serve(handlers, get_details=node.get_details))
         tasks.create_task(committer.commit_batches())
@@ -155,5 +158,5 @@ async def run_storage(context: NodeContext) -> None:
             run_compaction(store, repairer.gate, node.is_sweep_finished, settings.repair_interval_seconds)
         )
         tasks.create_task(mark_exchange.exchange_forever(settings.repair_interval_seconds))
-        tasks.create_task(repairer.run_anti_entropy(settings.repair_interval_seconds))
+        tasks.create_task(repairer.run_anti_entropy(settings.repair_interval_seconds, context.node.address))
         tasks.create_task(repairer.run_scrub(settings.scrub_interval_seconds, settings.scrub_bytes_per_second))

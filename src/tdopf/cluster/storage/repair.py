@@ -22,6 +22,7 @@ from tdopf.cluster.storage.messages import (
     BUCKET_COUNT,
     GET_BUCKET_CHECKSUMS,
     LIST_BUCKET,
+    LOCATE_BLOBS,
     PART_BYTES,
     REQUEST_TIMEOUT_SECONDS,
     BlobNotFoundError,
@@ -74,6 +75,12 @@ class Repairer:
             self.suspect_blobs.add(ref)
             self._is_requested.set()
 
+    async def copy_blobs(self, refs: list[BlobRef]) -> None:
+        """Copy the blobs of a peer that is being moved, which is the way out of a group whose disks are all full."""
+        self._store.check_free_space(sum(ref.size for ref in refs), _CATCH_UP_RESERVE_FRACTION)
+        repair_blob = partial(self._repair_blob, reserve_fraction=_CATCH_UP_RESERVE_FRACTION)
+        await map_concurrently(repair_blob, refs, _CONCURRENT_LARGE_COPIES)
+
     def pause_work(self, seconds: float) -> None:
         """Close ``gate``, but let no series of forecasts keep the group a copy short."""
         if seconds and not self.has_copied_blobs:
@@ -83,7 +90,7 @@ class Repairer:
             seconds = min(seconds, max(0.0, self._pause_start_time + _MAX_CATCH_UP_PAUSE_SECONDS - now))
         self.gate.pause_work(seconds)
 
-    async def run_anti_entropy(self, interval_seconds: float) -> None:
+    async def run_anti_entropy(self, interval_seconds: float, own_address: Address) -> None:
         while True:
             await self.gate.wait_until_open()
             self._is_requested.clear()
@@ -92,7 +99,8 @@ class Repairer:
                 await asyncio.to_thread(self._store.remove_abandoned_uploads)
                 await asyncio.to_thread(self._store.log.drop_missing_segments)
                 peers = self._get_peers()
-                reply_count = await self._find_missing_blobs(peers)
+                counted_peers = await self._find_informed_peers(own_address)
+                reply_count = len(counted_peers & await self._find_missing_blobs(peers))
                 required_count = count_required_peers(len(peers) + 1, self._had_own_marks)
                 needs_more_peers = not self.has_copied_blobs and reply_count < required_count
                 outcomes = []
@@ -122,8 +130,15 @@ class Repairer:
                     await asyncio.sleep(ref.size / bytes_per_second)
             await asyncio.sleep(interval_seconds)
 
-    async def _find_missing_blobs(self, peers: list[Address]) -> int:
-        """Add what only ``peers`` hold to ``suspect_blobs``, and return how many of them answered throughout."""
+    async def _find_informed_peers(self, own_address: Address) -> set[Address]:
+        """Return the peers that list this node. Any other could still form a majority with the node's predecessor."""
+        if self.has_copied_blobs or self._had_own_marks:
+            return set(self._get_peers())
+        replies = await self._rpc.gather_replies(self._get_peers(), LOCATE_BLOBS, [], REQUEST_TIMEOUT_SECONDS)
+        return {peer for peer, reply in replies.items() if own_address in reply.replicas or not reply.replicas}
+
+    async def _find_missing_blobs(self, peers: list[Address]) -> set[Address]:
+        """Add what only ``peers`` hold to ``suspect_blobs``, and return those of them that answered throughout."""
         checksums = await self._rpc.gather_replies(peers, GET_BUCKET_CHECKSUMS, None, REQUEST_TIMEOUT_SECONDS)
         for bucket, summary in enumerate(self._store.log.index.get_summaries()):
             differing = {
@@ -142,7 +157,7 @@ class Repairer:
             self.suspect_blobs.update(missing)
             if not missing and len(listings) == len(differing):
                 self._complete_buckets[bucket] = state
-        return len(checksums)
+        return set(checksums)
 
     def _select_missing_blobs(self, bucket: int, listings: Iterable[list[BlobRef]], majority: int) -> list[BlobRef]:
         """A blob with a tombstone is copied only if a majority holds it, as it does after any acknowledged write."""

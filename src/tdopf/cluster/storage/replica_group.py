@@ -2,38 +2,31 @@
 
 import asyncio
 import uuid
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
-from typing import TypeVar
 
-from tdopf.cluster.config.schema import Address, compute_majority
+from tdopf.cluster.config.schema import Address, ClusterConfig, compute_majority
 from tdopf.cluster.storage import messages
 from tdopf.cluster.storage.digest import BlobRef, Buffer, compute_blob_ref
+from tdopf.cluster.storage.group_call import GroupCall
 from tdopf.cluster.storage.messages import (
     BULK_CHANNEL,
     PART_BYTES,
     REQUEST_TIMEOUT_SECONDS,
-    StorageUnavailableError,
     compute_transfer_timeout,
 )
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.cluster.transport.method import EncodedRequest, Method, Reply, Request
-from tdopf.cluster.transport.tasks import (
-    AttemptsFailedError,
-    BackgroundTasks,
-    gather_quorum,
-    map_concurrently,
-)
-
-T = TypeVar("T")
+from tdopf.cluster.transport.tasks import BackgroundTasks, map_concurrently
 
 _MINORITY_TIMEOUT_SECONDS = 1.0  # For the remaining replies, once a majority has answered.
 CONCURRENT_TRANSFERS = 32
 
 
 class ReplicaGroup:
-    def __init__(self, get_addresses: Callable[[], Sequence[Address]], rpc: RpcClient) -> None:
-        self._get_addresses = get_addresses
+    def __init__(self, get_config: Callable[[], ClusterConfig], number: int, rpc: RpcClient) -> None:
+        self._get_config = get_config
+        self._number = number
         self._rpc = rpc
         self._uploads = BackgroundTasks()
 
@@ -43,40 +36,59 @@ class ReplicaGroup:
         if uses_reserve or len(view) <= messages.MAX_WRITE_BYTES:
             ref, method = compute_blob_ref(view), messages.WRITE_RESERVED_BLOB if uses_reserve else messages.WRITE_BLOB
             request = method.encode_bulk_request(messages.WriteRequest(ref, memoryview(b"")), view)
-            await gather_majority(self.call_all(method, request, compute_transfer_timeout(ref.size), BULK_CHANNEL))
+            await self.call_group(method, request, compute_transfer_timeout(ref.size), BULK_CHANNEL).gather_majority()
             return ref
         hashing = self._uploads.start(asyncio.to_thread(compute_blob_ref, view))
-        uploads = [self._upload_parts(address, view, hashing) for address in self._get_addresses()]
-        await gather_majority([self._uploads.start(upload, log_failure=False) for upload in uploads])
+        config = self._get_config()
+        uploads = {
+            address: self._uploads.start(self._upload_parts(address, view, hashing), log_failure=False)
+            for address in config.get_storage_addresses(self._number)
+        }
+        await GroupCall(config.revision, uploads, uploads).gather_majority()
         return await hashing
 
     async def retain(self, refs: Iterable[BlobRef]) -> list[BlobRef]:
         """Restart the garbage collection grace period of ``refs``; return those that must be put again."""
         refs = list(refs)
-        calls = self.call_all(messages.RETAIN_BLOBS, refs, REQUEST_TIMEOUT_SECONDS)
-        replies = await gather_majority(calls)
+        group_call = self.call_group(messages.RETAIN_BLOBS, refs, REQUEST_TIMEOUT_SECONDS)
+        replies = await group_call.gather_majority()
         if not all(map(all, replies)):
-            finished, _ = await asyncio.wait(calls, timeout=_MINORITY_TIMEOUT_SECONDS)
-            replies = [call.result() for call in finished if not call.exception()]
-        majority = compute_majority(len(calls))
+            await asyncio.wait(group_call.list_futures(), timeout=_MINORITY_TIMEOUT_SECONDS)
+            replies = group_call.list_valid_replies()
+        majority = compute_majority(len(group_call.calls))
         return [ref for ref, *is_held in zip(refs, *replies, strict=True) if sum(is_held) < majority]
 
     async def probe_replicas(self) -> list[bool]:
         """Open the connections that writes use, and return whether each replica would accept a write."""
-        calls = self.call_all(messages.CHECK_WRITABLE, None, REQUEST_TIMEOUT_SECONDS, BULK_CHANNEL)
+        calls = [
+            self._rpc.call(
+                address, messages.CHECK_WRITABLE, None, timeout=REQUEST_TIMEOUT_SECONDS, channel=BULK_CHANNEL
+            )
+            for address in self._get_config().get_storage_addresses(self._number)
+        ]
         return [error is None for error in await asyncio.gather(*calls, return_exceptions=True)]
 
-    def call_all(
+    def call_group(
         self,
         method: Method[Request, Reply],
         request: Request | EncodedRequest[Request],
         timeout: float,
         channel: str = "",
-    ) -> list[asyncio.Future[Reply]]:
-        addresses = self._get_addresses()
-        return [self._rpc.call(address, method, request, timeout=timeout, channel=channel) for address in addresses]
+    ) -> GroupCall[Reply]:
+        config = self._get_config()
+        addresses = config.get_storage_addresses(self._number)
+        calls = {
+            address: self._rpc.call(address, method, request, timeout=timeout, channel=channel) for address in addresses
+        }
+        queries = {
+            address: self._rpc.call(address, messages.LOCATE_BLOBS, [], timeout=timeout, channel=channel)
+            for address in addresses
+        }
+        return GroupCall(config.revision, calls, queries)
 
-    async def _upload_parts(self, address: Address, data: memoryview, ref: asyncio.Future[BlobRef]) -> None:
+    async def _upload_parts(
+        self, address: Address, data: memoryview, ref: asyncio.Future[BlobRef]
+    ) -> messages.LocateReply:
         """Upload in parts, so that hashing, encryption and the replica's disk writes overlap."""
         upload_id = uuid.uuid4()
         call = partial(self._rpc.call, address, timeout=compute_transfer_timeout(len(data)), channel=BULK_CHANNEL)
@@ -89,13 +101,6 @@ class ReplicaGroup:
 
         await map_concurrently(write_part, range(0, len(data), PART_BYTES), CONCURRENT_TRANSFERS)
         await call(messages.COMPLETE_UPLOAD, messages.CompletionRequest(upload_id, await ref))
-
-
-async def gather_majority(calls: list[asyncio.Future[T]]) -> list[T]:
-    majority = compute_majority(len(calls))
-    try:
-        return await gather_quorum(calls, majority)
-    except AttemptsFailedError as error:
-        raise StorageUnavailableError(
-            f"fewer than {majority} of {len(calls)} storage nodes succeeded: {error}"
-        ) from error
+        return await self._rpc.call(
+            address, messages.LOCATE_BLOBS, [], timeout=compute_transfer_timeout(len(data)), channel=BULK_CHANNEL
+        )

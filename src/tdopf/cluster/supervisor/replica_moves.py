@@ -8,7 +8,13 @@ from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.recovery_plan import MemberDisk
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.digest import BlobRef
-from tdopf.cluster.storage.messages import GET_BUCKET_CHECKSUMS, LIST_BUCKET, REPAIR_BLOB, REQUEST_TIMEOUT_SECONDS
+from tdopf.cluster.storage.messages import (
+    COPY_BLOBS,
+    GET_BUCKET_CHECKSUMS,
+    LIST_BUCKET,
+    REPAIR_BLOB,
+    REQUEST_TIMEOUT_SECONDS,
+)
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, list_moved_nodes, list_replica_sets
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, ClusterError
 from tdopf.cluster.transport.method import RpcError
@@ -71,7 +77,12 @@ class _ReplicaMove:
             blob_count = await self._replicate_blobs(ready) if self._node.role is Role.STORAGE else 0
         except RpcError as error:
             return f"its blobs cannot be compared with those of the other replicas: {error}"
-        return f"{blob_count} of its blobs are on fewer than {self._majority} other replicas" if blob_count else None
+        if not blob_count:
+            return None
+        return (
+            f"{blob_count} of its blobs are on fewer than {self._majority} other replicas "
+            "(if their disks are full, move the replica with the fewest stored bytes first)"
+        )
 
     async def _probe_replicas(self) -> tuple[set[str], set[str]]:
         """Return the names of the replicas that answer, and of those that have caught up."""
@@ -113,4 +124,13 @@ class _ReplicaMove:
                 for peer, ref in repairs[:_MAX_REPAIR_REQUESTS]
             )
         )
+        if len(repairs) <= _MAX_REPAIR_REQUESTS:
+            # Unlike a repair, this works on a full disk. A failure shows in the next call's count.
+            refs_by_peer = {peer: [ref for target, ref in repairs if target == peer] for peer in peers}
+            copies = [
+                rpc.call(peer.address, COPY_BLOBS, missing_refs, timeout=REQUEST_TIMEOUT_SECONDS)
+                for peer, missing_refs in refs_by_peer.items()
+                if missing_refs
+            ]
+            await asyncio.gather(*copies, return_exceptions=True)
         return sum(map(len, unreplicated.values()))

@@ -1,0 +1,67 @@
+"""A call to every replica of a storage group, in which a node that has been moved does not count for the majority.
+
+The caller's configuration may be outdated. Replicas move one at a time, and a successor is ready only once its peers
+list it, so each majority of an earlier configuration includes a node that knows a later one.
+"""
+
+import asyncio
+from collections.abc import Mapping
+from typing import Any, Generic
+
+from tdopf.cluster.config.schema import Address, compute_majority
+from tdopf.cluster.storage.messages import LocateReply, StorageUnavailableError
+from tdopf.cluster.transport.method import Reply
+from tdopf.cluster.transport.tasks import AttemptsFailedError
+
+
+class GroupCall(Generic[Reply]):
+    """``queries`` has each replica's own view of the group, requested no earlier than its entry of ``calls``."""
+
+    def __init__(
+        self,
+        config_revision: int,
+        calls: Mapping[Address, asyncio.Future[Reply]],
+        queries: Mapping[Address, asyncio.Future[LocateReply]],
+    ) -> None:
+        self._config_revision = config_revision
+        self.calls = calls
+        self._queries = queries
+
+    def list_futures(self) -> list[asyncio.Future[Any]]:
+        return [*self.calls.values(), *self._queries.values()]
+
+    def list_valid_replies(self) -> list[Reply]:
+        """Return the replies so far of the nodes that are replicas in the newest known configuration."""
+        return [self.calls[address].result() for address in self._list_candidates() if self._is_answered(address)]
+
+    async def gather_majority(self) -> list[Reply]:
+        """Return as soon as a majority has a valid reply. The other calls continue."""
+        majority = compute_majority(len(self.calls))
+        while len(replies := self.list_valid_replies()) < majority:
+            if len(self._list_candidates()) < majority:
+                errors = [*filter(None, map(self._get_error, self.calls))]
+                if moved := [str(address) for address in self.calls if address not in self._list_current_replicas()]:
+                    description = f"revision {self._config_revision} of the configuration is outdated"
+                    errors.append(StorageUnavailableError(f"{description}: no replica is at {', '.join(moved)}"))
+                raise StorageUnavailableError(
+                    f"fewer than {majority} of {len(self.calls)} storage nodes succeeded: {AttemptsFailedError(errors)}"
+                )
+            pending = [future for future in self.list_futures() if not future.done()]
+            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        return replies
+
+    def _list_current_replicas(self) -> list[Address]:
+        views = [query.result() for query in self._queries.values() if query.done() and not query.exception()]
+        newest = max(views, key=lambda view: view.config_revision, default=None)
+        return list(newest.replicas if newest and newest.config_revision > self._config_revision else self.calls)
+
+    def _list_candidates(self) -> list[Address]:
+        """Return the replicas whose reply counts, or still may."""
+        return [each for each in self._list_current_replicas() if each in self.calls and not self._get_error(each)]
+
+    def _is_answered(self, address: Address) -> bool:
+        return self.calls[address].done() and self._queries[address].done()
+
+    def _get_error(self, address: Address) -> BaseException | None:
+        futures: list[asyncio.Future[Any]] = [self.calls[address], self._queries[address]]
+        return next((future.exception() for future in futures if future.done() and future.exception()), None)
