@@ -11,6 +11,9 @@ feeders. A table that `curl -d` had joined into one line was accepted as empty.
 match the rest of its row and the start of a later one, is refused. The strict mode of Python's parser was rejected, because it also refuses a space after a closing mark.
 A table without any line break is refused if it has unknown columns.
 
-**Cost.** A note of several lines with that many delimiters is refused too.
+An independent test of this fix got past it with short rows, and with `echo $table`, which ends the joined line. A delimiter without a following
+space now marks a row too, and so does an unknown column that looks like a number or an element in a table without rows.
+
+**Cost.** A note of several lines with such delimiters is refused too.
 
 **Test.** `test_bad_table_names_the_cause` in `tests/formats/tables/test_table.py`.

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import subprocess
 import sys
 from dataclasses import replace
@@ -123,6 +124,9 @@ def test_command_reports_a_missing_row_and_leaves_no_earlier_violations(tmp_path
     assert violations.exists()
     run_tdopf(*solve, "--time", format_interval(1))
     assert not violations.exists()
+    os.mkfifo(violations)
+    run_tdopf(*solve, "--time", format_interval(1))
+    assert violations.is_fifo()
     assert "cannot ramp" in run_tdopf(
         *solve, "--time", format_interval(0), "--initial-state", result, expected_status=2
     )

@@ -74,6 +74,12 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
     return scale_ramp_limits(settings, derive_initial_state(settings, files), origin, end)
 
 
+def _remove_regular_file(path: Path) -> None:
+    """Keep a pipe, a device, and a link such as /dev/stdout."""
+    if path.is_file() and not path.is_symlink():
+        path.unlink()
+
+
 @click.command("solve")
 @grid_directory_argument
 @forecast_option
@@ -160,7 +166,7 @@ def solve_locally(
             violations_path.parent.mkdir(parents=True, exist_ok=True)
             violations_path.write_bytes(encode_violations(violations))
         elif violations_path:
-            violations_path.unlink(missing_ok=True)
+            _remove_regular_file(violations_path)
         if as_json:
             print_json(
                 {
@@ -175,7 +181,7 @@ def solve_locally(
         click.echo(f"Error: {error}", err=True)
         sys.exit(ExitStatus.FAILED)
     if violations_path:
-        violations_path.unlink(missing_ok=True)
+        _remove_regular_file(violations_path)
     network = (forecast or grid.header).transmission
     derived = {
         name: derive_file(name, grid.header, network, files) for name in DERIVED_FILES if is_explained or csv_directory

@@ -57,7 +57,9 @@ def test_parquet_column_types_give_the_same_records(types):
     assert parse_records(pd.DataFrame(RECORDS, index=[5, 3]).astype(types).to_parquet(row_group_size=1)) == RECORDS
 
 
-@pytest.mark.parametrize("text", ["feeder,bus", "feeder,bus\n", "feeder,bus\n\n", "feeder,bus\n , \n"])
+@pytest.mark.parametrize(
+    "text", ["feeder,bus", "feeder,bus\n", "feeder,bus\n\n", "feeder,bus\n , \n", "feeder,bus,Note 2.\n"]
+)
 def test_header_alone_is_an_empty_table(text):
     assert parse_records(text) == []
 
@@ -76,6 +78,9 @@ def test_header_alone_is_an_empty_table(text):
         ('feeder,bus,note\na,1,\nb,2,"peak\nc,3,\n', "data row 2: a quoted cell is not closed"),
         ('feeder;bus;\r\na;1;"\r\nb;2;"\r\nc;3;\r\n', "data row 1: a quoted cell is not closed"),
         ('note,feeder,bus\r",a,1\r",b,2\r', "data row 1: a quoted cell is not closed"),
+        ('note,feeder,bus,source_ratio,hold\n",a,1\n",b,2\n', "data row 1: a quoted cell is not closed"),
+        ('feeder,bus,note,hold\na,1,"storm\nb,2,snow 6"\n', "data row 1: a quoted cell is not closed"),
+        ("feeder,bus,note a,1,x b,2,y\n", "the table is one line"),
         ('feeder,note,bus\na,"peak,1', "data row 1: a quoted cell is not closed"),
         ("feeder,bus,source_ratio,a,1,1.02b,2,1.03", "the table is one line, with the unknown columns ['a', '1',"),
         ('feeder,bus,source_ratio\na,1,"1,025"', "'1,025'; its separator could mark decimals or thousands"),

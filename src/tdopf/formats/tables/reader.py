@@ -39,6 +39,7 @@ _CSV_BLOCK_BYTES = 4 << 20
 _MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
 _HEADER_SEARCH_BYTES = 1 << 16
 _THREE_DECIMALS = re.compile(rb"\.\d\d\d(?![\deE])")
+_DATA_CELL = re.compile(r"\.\S|\*|^\W*\d")  # An element's name or a number.
 # Files that people send in place of a table, by their first bytes.
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "encoded as UTF-16",
@@ -110,15 +111,8 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenie
             cells, is_regular = _read_csv(data, header, delimiter, body_offset, source, columns)
             if not is_lenient and not is_regular:
                 check_rows(data[body_offset:].decode(errors="replace"), delimiter, len(header), source)
-            if (
-                not is_lenient
-                and not data[:body_offset].endswith((b"\n", b"\r"))
-                and (ignored := _list_ignored_columns(header, columns))
-            ):
-                raise InputError(
-                    f"{source}: the table is one line, with the unknown columns {abbreviate_cells(ignored)}; its line "
-                    "breaks may have been removed, as by curl -d instead of --data-binary"
-                )
+            if not is_lenient and not len(cells):
+                _check_not_joined(_list_ignored_columns(header, columns), data.endswith((b"\n", b"\r")), source)
         numbers, ratios = (
             [cells[column.name] for column in columns if column.kind in kinds and column.name in cells.column_names]
             for kinds in (_NUMERIC_KINDS, (ColumnKind.RATIO,))
@@ -202,6 +196,15 @@ def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[l
         expected = ", ".join(sorted(required or known))
         raise InputError(f"{source}: no header row with the columns {expected}; expected UTF-8 CSV or Parquet")
     return best_candidate  # _match_header reports its missing columns.
+
+
+def _check_not_joined(ignored: list[str], has_line_break: bool, source: str) -> None:
+    """Refuse a table without rows whose ``ignored`` columns are probably its rows' cells."""
+    if ignored and (not has_line_break or any(map(_DATA_CELL.search, ignored))):
+        raise InputError(
+            f"{source}: the table is one line, with the unknown columns {abbreviate_cells(ignored)}; its line "
+            "breaks may have been removed, as by curl -d instead of --data-binary"
+        )
 
 
 def _normalize_name(name: str) -> str:

@@ -52,4 +52,5 @@ def _holds_rows(cell: str, column_index: int, delimiter: str, width: int) -> boo
     if not other_lines or other_lines[-1] == _END_MARKER:
         return bool(other_lines)
     is_whole_row = cell.count(delimiter) >= width - 1 > 0
-    return other_lines[-1].count(delimiter) >= column_index and (is_whole_row or cell.endswith(delimiter))
+    is_prose = cell.count(delimiter) == cell.count(f"{delimiter} ")
+    return other_lines[-1].count(delimiter) >= column_index and (is_whole_row or not is_prose)
