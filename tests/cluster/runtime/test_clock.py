@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog.case_sweep import expire_case
 from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord
-from tdopf.cluster.catalog.transitions import Change, record_finish_bound
+from tdopf.cluster.catalog.transitions import Change, get_stale_reason, record_finish_bound
 from tdopf.cluster.runtime.clock import ClockSample, ClusterClock, TimeRange, compute_bounds, update_clock_state
 from tdopf.cluster.runtime.clock_history import ClockHistory, count_gap_seconds
 from tdopf.model.case_status import CaseKind, CaseStatus
@@ -155,3 +155,32 @@ def test_record_of_directory_version_1_expires_only_if_all_its_clocks_agree():
     assert expire_case(GRID, old, now).result_expired
     for case in (replace(old, received_at=START), create_finished_case(old.finished_at, forecast_time=START)):
         assert expire_case(GRID, case, now) == case
+
+
+def test_upper_bound_of_a_resumed_host_whose_clocks_both_stopped_follows_a_later_confirmed_time():
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    samples = {"a": ClockSample(create_reading(0.0), 0.0), "b": ClockSample(create_reading(DAY), DAY)}
+    assert get_cluster_bounds(update_clock_state(states["a"], samples, 3)).latest >= DAY
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="after a reboot of every remaining host, nothing tells which clock is right",
+)
+def test_new_result_is_fresh_after_the_remaining_hosts_rebooted_without_an_agreement():
+    states, errors = dict.fromkeys("ab"), {"a": DAY, "b": 0.0, "c": 0.0}
+    exchange_clocks(states, errors)
+    case = create_finished_case(START + states["b"].offset)
+    states["c"] = None
+    exchange_clocks(states, errors)
+    assert get_stale_reason(GRID, case, START + states["b"].offset) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebooted host's right clock looks like a fast one")
+def test_upper_bound_of_a_resumed_host_holds_while_the_only_other_host_remembers_no_time():
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    samples = {"a": ClockSample(create_reading(0.0), 0.0), "b": ClockSample(create_reading(DAY), None)}
+    assert get_cluster_bounds(update_clock_state(states["a"], samples, 3)).latest >= DAY

@@ -40,18 +40,27 @@ _CASES_PER_REWRITE = 300
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
 
-def expire_case(grid: GridRecord, case: CaseRecord, now: TimeRange, clock_gaps: Sequence[TimeRange] = ()) -> CaseRecord:
+def expire_case(
+    grid: GridRecord,
+    case: CaseRecord,
+    now: TimeRange,
+    clock_gaps: Sequence[TimeRange] = (),
+    *,
+    has_single_clock: bool = False,
+) -> CaseRecord:
     """Return ``case``, which was read before ``now.latest``, with the expiry that a majority of clocks supports.
 
-    The wall time in ``clock_gaps`` does not count towards its age.
+    The wall time in ``clock_gaps`` does not count towards its age. With ``has_single_clock``, ``now`` may be behind,
+    so it does not move the start of the retention period before ``case.finished_at``.
     """
     if not case.status.is_final:
         return case
     # A case that ended while the clocks disagreed has a bound in the future, and gets a closer one.
     start = get_retention_start(case)
-    bounded = replace(case, finished_before=min(start, now.latest))
+    latest_start = max(now.latest, case.finished_at or start) if has_single_clock else now.latest
+    bounded = replace(case, finished_before=min(start, latest_start))
     expired = apply_retention(grid, bounded, now.earliest - count_gap_seconds(clock_gaps, start, now.earliest))
-    return case if expired == bounded and start <= now.latest else expired
+    return case if expired == bounded and start <= latest_start else expired
 
 
 class CaseSweep:
@@ -73,6 +82,7 @@ class CaseSweep:
         self._store = store
         self._grid, self._grid_revision = grid.record, grid.revision
         self._get_bounds, self._clock_gaps = get_bounds, clock_gaps
+        self._has_single_clock = len(context.config.hosts) == 1
         self._has_index = False
         self.storage_error: StorageUnavailableError | None = None  # Why a part of the archive was not updated.
         self._root_key = keys.ARCHIVES + grid.record.name
@@ -130,7 +140,10 @@ class CaseSweep:
 
     def _expire_cases(self, cases: list[CaseRecord]) -> list[CaseRecord]:
         now = self._get_bounds()
-        return [expire_case(self._grid, case, now, self._clock_gaps) for case in cases]
+        return [
+            expire_case(self._grid, case, now, self._clock_gaps, has_single_clock=self._has_single_clock)
+            for case in cases
+        ]
 
     @contextmanager
     def _tolerate_storage_error(self) -> Iterator[None]:

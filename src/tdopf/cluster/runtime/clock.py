@@ -83,15 +83,16 @@ def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockS
     """
     readings = [sample.wall_offset for sample in samples.values()]
     bounds = compute_bounds(readings, host_count)
-    remembered = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
-    if previous and previous.is_confirmed:
-        remembered = [previous.offset]
+    confirmed_offsets = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
+    remembered = [previous.offset] if previous and previous.is_confirmed else confirmed_offsets
     offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
     errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
     earliest, latest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS, UNBOUNDED_SECONDS
     # A monotonic clock stops in a suspended host, so a remembered time is an upper bound only if a wall clock agrees.
+    # That wall clock may have stopped too, so the bound is the latest time that any host remembers.
     if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:
-        earliest, latest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS), offset + CLOCK_TOLERANCE_SECONDS
+        earliest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS)
+        latest = max([offset, *confirmed_offsets]) + CLOCK_TOLERANCE_SECONDS
     known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.clamp_time(max(earliest, latest)))
     state = ClockState(offset, bounds, bool(remembered), errors, known_bounds)
     return msgspec.structs.replace(state, is_confirmed=True) if state.has_agreement else state
