@@ -12,7 +12,15 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.evidence import format_token_counter, read_current_marks
-from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, read_current_tokens, read_revocations
+from tdopf.cluster.catalog.tokens import (
+    apply_revocations,
+    compute_token_digest,
+    decode_rotations,
+    read_current_tokens,
+    read_revocations,
+    rotate_token,
+    write_rotation,
+)
 from tdopf.cluster.config.directory import generate_tokens
 from tdopf.cluster.etcd.messages import Delete, EtcdUnavailableError, get_prefix_end
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -189,3 +197,17 @@ async def test_restoration_replaces_a_revoked_token_that_a_gateway_has_recorded(
         assert await apply_revocations(gateway.context, revocations) == ()
         tokens = await read_current_tokens(gateway.context)
         assert await get_statuses(gateway, tokens.read, cluster.tokens.read, cluster.tokens.submit) == [200, 401, 200]
+
+
+async def test_storage_counters_confirm_no_token_until_every_host_is_upgraded(cluster):
+    """A gateway of directory version 3 writes a rotation to etcd alone."""
+    async with run_access_control(cluster, "restarted") as gateway:
+        item = await gateway.context.etcd.get(keys.TOKENS + "read")
+    async with run_access_control(cluster, "restarted", is_paused=True) as gateway:
+        rotation = rotate_token(decode_rotations([item])["read"], generate_tokens().read, 0, 0)
+        assert await write_rotation(gateway.context.etcd, "read", rotation, item.mod_revision)
+        restarted = SimpleNamespace(access=AccessControl(gateway.context))
+        with patch.object(gateway.context.directory, "are_hosts_upgraded", return_value=False):
+            with disconnect_etcd(gateway):
+                assert await get_statuses(restarted, cluster.tokens.read) == [503]
+            assert await get_statuses(restarted, cluster.tokens.read, rotation.token) == [401, 200]

@@ -107,3 +107,16 @@ async def test_result_expires_once_it_is_no_longer_the_latest_and_is_refused_wit
             pytest.raises(EtcdUnavailableError),
         ):
             await finder.find_case(grid.name, case.case_id)
+
+
+@run_with_grid
+async def test_replica_is_not_used_while_a_gateway_may_change_a_retention_period_without_its_counter(grid):
+    case, _ = await publish_forecast(grid, 0), await publish_forecast(grid, 5)
+    revision = await read_applied_revision(grid)
+    await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    with (
+        patch.object(grid.context.directory, "are_hosts_upgraded", return_value=False),
+        isolate_finder(grid, revision) as finder,
+        pytest.raises(EtcdUnavailableError),
+    ):
+        await finder.find_case(grid.name, case.case_id)

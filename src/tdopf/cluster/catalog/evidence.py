@@ -30,7 +30,12 @@ async def advance_counter(blobs: BlobClient, name: str, value: int) -> None:
 
 
 async def read_current_marks(context: ClusterContext) -> dict[str, Mark]:
-    """Return the marks of a majority of every group. A write needs only one group's majority, which may be any."""
+    """Return the marks of a majority of every group. A write needs only one group's majority, which may be any.
+
+    Gateways of directory version 3 advance no counter, so the marks prove nothing until every host is upgraded.
+    """
+    if not context.directory.are_hosts_upgraded():
+        raise StorageUnavailableError("the counters on the storage nodes are incomplete until every host is upgraded")
     tasks = BackgroundTasks()
 
     async def read_group(nodes: list[NodeConfig]) -> dict[str, int]:
