@@ -20,6 +20,7 @@ from tdopf.api import batches, types
 from tdopf.api.batch_upload import upload_studies
 from tdopf.api.errors import (
     AccessDeniedError,
+    ConflictError,
     ExpiredError,
     InvalidRequestError,
     NotFoundError,
@@ -146,15 +147,12 @@ class Client:
             while True:
                 corrections.append(self.get_case(grid, format_revision(forecast_time, len(corrections) + 1)))
         next_id = format_revision(forecast_time, len(corrections) + 1)
-        for case in reversed(corrections):
-            with suppress(ExpiredError):
-                if self.read_forecast(grid, case.case_id) != table:
-                    continue
-                if case is corrections[-1] and self._needs_new_solve(case):
-                    break
-                warning = f"this table is already case {case.case_id}; to solve it again, submit it for {next_id}"
-                return msgspec.structs.replace(case, warnings=(warning,))
-        return self.submit_forecast(grid, forecast, next_id, deadline=deadline)
+        case = next((case for case in reversed(corrections) if self._has_table(case, table)), None)
+        if case and not (case is corrections[-1] and self._needs_new_solve(case)):
+            warning = f"this table is already case {case.case_id}; to solve it again, submit it for {next_id}"
+            return msgspec.structs.replace(case, warnings=(warning,))
+        query: dict[str, object] = {"deadline": deadline, "file_name": _get_file_name(forecast)}
+        return self._send_table("PUT", format_path("grids", grid, "forecasts", next_id), table, query)
 
     def withdraw_case(self, grid: str, case_id: CaseId) -> types.Case:
         """End an unpublished case, so that it neither blocks earlier forecast times nor makes ``latest`` stale."""
@@ -371,6 +369,15 @@ class Client:
             raise UnavailableError(message, error.status_code) from error
         return token
 
+    def _has_table(self, correction: types.Case, table: bytes) -> bool:
+        with suppress(ExpiredError):
+            return self.read_forecast(correction.grid, correction.case_id) == table
+        try:  # A submission for an existing revision changes nothing, and is compared with the digest in its record.
+            self.submit_forecast(correction.grid, table, correction.case_id)
+        except ConflictError:
+            return False
+        return True
+
     def _needs_new_solve(self, case: types.Case) -> bool:
         has_failed = case.status in (
             types.CaseStatus.FAILED,
@@ -380,7 +387,7 @@ class Client:
         return has_failed or case.model_number != self.get_grid(case.grid).model.number
 
     def _send_table(self, method: str, path: str, forecast: ForecastTable, query: dict[str, object]) -> types.Case:
-        body, query = _read_table(forecast), query | {"file_name": _get_file_name(forecast)}
+        body, query = _read_table(forecast), {"file_name": _get_file_name(forecast)} | query
         headers = {"Content-Type": types.detect_table_media_type(body)}
         return self._gateways.request_json(method, path, types.Case, query=query, headers=headers, body=body)
 

@@ -1,11 +1,13 @@
 """The client's objects stay bound to their cases, and a repeated correction applies once."""
 
+import os
 from functools import partial
 
 import msgspec
 import pytest
 
 from tdopf.api.errors import NotFoundError
+from testbed.cluster import wait_until
 from testbed.service import (
     FEEDER_ROWS,
     INFEASIBLE_FORECAST,
@@ -53,3 +55,25 @@ def test_repeated_correction_applies_once_but_can_be_solved_again(client, grid, 
     assert correct_forecast(encode_forecast()).revision == 5
     client.add_grid(write_grid(tmp_path / "changed", grid, FEEDER_ROWS[:1]))
     assert [correct_forecast(encode_forecast()).revision for _ in range(2)] == [6, 6]
+
+
+def test_repeated_correction_applies_once_after_its_table_has_expired(client, http, grid):
+    client.update_policy(grid, result_retention_seconds=0.001)
+    publish_forecast(client, grid, 0)
+    for scale in (0.7, 0.9):
+        client.wait_for_case(client.correct_forecast(grid, encode_forecast(scale), format_interval(0)))
+
+    wait_until(lambda: http.get(f"/v1/grids/{grid}/forecasts/{format_interval(0)}-r1/table").status_code == 410)
+    assert client.correct_forecast(grid, encode_forecast(0.7), format_interval(0)).revision == 1
+
+
+def test_correction_is_read_from_a_pipe(client, grid):
+    publish_forecast(client, grid, 0)
+    read_descriptor, write_descriptor = os.pipe()
+    os.write(write_descriptor, table := encode_forecast(0.7))
+    os.close(write_descriptor)
+    try:
+        case = client.correct_forecast(grid, f"/dev/fd/{read_descriptor}", format_interval(0))
+    finally:
+        os.close(read_descriptor)
+    assert client.read_forecast(grid, case.case_id) == table
