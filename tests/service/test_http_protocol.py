@@ -1,16 +1,21 @@
 """Encoded bodies, unusual names and malformed requests, and clients that stop reading."""
 
 import asyncio
+import fcntl
 import gzip
 import io
 import socket
+import sys
+import termios
 import zlib
 from contextlib import ExitStack
-from unittest.mock import AsyncMock, MagicMock
+from unittest.mock import AsyncMock, MagicMock, patch
 
 import msgspec
 import pandas
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from tdopf.api.errors import InvalidRequestError
 from tdopf.cluster.transport.method import RpcError
@@ -136,3 +141,24 @@ def test_grid_is_not_imported_while_a_host_runs_an_earlier_release(tmp_path):
 def test_gateway_setting_outside_its_range_is_refused(settings):
     with pytest.raises(msgspec.ValidationError):
         msgspec.convert(settings, GatewaySettings)
+
+
+@pytest.mark.anyio
+async def test_send_buffer_holds_less_than_the_bytes_that_one_write_timeout_covers(monkeypatch):
+    """Otherwise a write waits for the client to read a part of that buffer, and a steady reader exceeds the timeout."""
+
+    async def serve_download(request):
+        response = web.StreamResponse()
+        with patch.object(request.transport, "abort"), pytest.raises(HttpError):
+            await responses.write_body(request, response, bytes(20 << 20))
+        descriptor = request.transport.get_extra_info("socket").fileno()
+        queued_bytes.set_result(int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder))
+        request.transport.abort()
+        return response
+
+    monkeypatch.setattr(responses, "_WRITE_TIMEOUT_SECONDS", 1.0)
+    queued_bytes = asyncio.get_running_loop().create_future()
+    async with RawTestServer(serve_download) as server:
+        with socket.create_connection((server.host, server.port)) as connection:
+            connection.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            assert await asyncio.wait_for(queued_bytes, 60) < responses._CHUNK_BYTES

@@ -1,6 +1,7 @@
 """JSON and file responses."""
 
 import asyncio
+import socket
 
 import msgspec
 from aiohttp import web
@@ -11,6 +12,8 @@ from tdopf.service.errors import HttpError
 
 _CHUNK_BYTES = 1 << 19
 _WRITE_TIMEOUT_SECONDS = 30.0
+# Without this limit, a write waits until the client has read a third of the send buffer, which grows to megabytes.
+_MAX_UNSENT_BYTES = _CHUNK_BYTES // 4
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
@@ -31,6 +34,8 @@ async def write_body(request: web.Request, response: web.StreamResponse, data: b
     """
     view = memoryview(data)
     try:
+        if request.transport and (connection := request.transport.get_extra_info("socket")):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
         for start in range(0, len(view) or 1, _CHUNK_BYTES):
             await reauthorize_request(needs_new_evidence=not response.prepared)
             async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
