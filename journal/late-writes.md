@@ -8,7 +8,8 @@ A handler read the present state, so its compare-and-swap could not tell that th
 
 `service/write_fence.py` adds conditions to every etcd write of a request.
 
-- Each write stores its attempt's ID under a hash of its path and of its grid. It requires that the keys of conflicting writes
+- Each write stores its attempt's ID under a hash of its path and of its grid. Each route has its own buckets, and all
+  spellings and revisions of a forecast time are one path. It requires that the keys of conflicting writes
   are no newer than a revision from within 0.3 s of its arrival. Slow uploads are therefore unaffected, unless they conflict.
 - A submission conflicts with the deletion of its grid and the withdrawal of its path. Any other write conflicts with every
   write of its path, also one that changed nothing. A grid's deletion conflicts with every write to that grid.
@@ -33,6 +34,6 @@ code until its host is upgraded: that of 2ed56e9 ignores cancellations, and neit
 ## Costs
 
 One more etcd read for each write, and one more commit for each that is no submission. A slow write that overlaps a conflicting
-one gets 503. At most 3,072 small keys remain in etcd.
+one gets 503. At most 1,024 small keys for each route and kind of write remain in etcd.
 
 Tests: `tests/service/test_delayed_requests.py`.

@@ -1,11 +1,15 @@
 """A paused gateway holds a write that the client completes on another one. Resuming it must not undo a later write."""
 
+import itertools
 import time
+import zlib
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection
 
+import pytest
 from msgspec import json
 
+from tdopf.api.errors import NotFoundError
 from tdopf.api.types import REQUEST_ID_HEADER, TokenUpdate
 from tdopf.client import Client
 from tdopf.cluster.config.directory import generate_tokens
@@ -179,3 +183,43 @@ def test_long_poll_returns_nothing_after_its_token_is_revoked(cluster, client, g
         client.rotate_token("read", overlap_seconds=0)
         publish_forecast(client, grid, 0)
         assert connection.getresponse().status == 401
+
+
+@pytest.mark.parametrize("time_suffix", ["T12:10:00+02:00", "T10:10:00Z-r0"])
+def test_delayed_forecast_yields_to_a_withdrawal_that_spells_its_time_differently(cluster, client, grid, time_suffix):
+    path = f"grids/{grid}/forecasts/2025-06-21{time_suffix}"
+    with delay_plain_write(cluster, "PUT", path, encode_forecast()) as other_client, pytest.raises(NotFoundError):
+        other_client.withdraw_case(grid, "2025-06-21T10:10:00Z")
+    assert client.list_cases(grid) == []
+
+
+def test_batch_study_does_not_conflict_with_the_upload_of_another_grid(cluster, client, http, grid, tmp_path):
+    study_path = f"/v1/grids/{grid}/batches/a/studies/0"
+    names = (f"other-{index}" for index in itertools.count())
+    name = next(
+        name
+        for name in names
+        if zlib.crc32(f"/v1/grids/{name}".encode()) % 1024 == zlib.crc32(study_path.encode()) % 1024
+    )
+    pack_grid_bundle(write_grid(tmp_path / "other", name), tmp_path / "bundle")
+    bundle = (tmp_path / "bundle").read_bytes()
+    with send_head(cluster, "PUT", f"grids/{name}", len(bundle)) as connection:
+        wait_until(lambda: any((cluster.directory.get_node_directory("gateway-0") / "uploads").iterdir()))
+        time.sleep(0.5)  # Writes within 0.3 s count as concurrent.
+        client.submit_batch(grid, [encode_forecast()], batch_id="a")
+        connection.send(bundle)
+        assert connection.getresponse().status == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a gateway cannot tell a request that a proxy has held from a new one"
+)
+def test_write_that_a_proxy_holds_on_an_open_connection_does_not_undo_a_later_one(cluster, client, grid):
+    body, headers = b'{"result_retention_seconds": 60}', {"Authorization": f"Bearer {cluster.tokens.admin}"}
+    with closing(HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120)) as proxy_connection:
+        proxy_connection.connect()
+        time.sleep(0.5)  # The timeout of its client.
+        client.update_policy(grid, result_retention_seconds=None)
+        proxy_connection.request("PATCH", f"/v1/grids/{grid}/policy", body, headers)
+        proxy_connection.getresponse().read()
+    assert client.get_grid(grid).policy.result_retention_seconds is None

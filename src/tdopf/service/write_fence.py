@@ -10,6 +10,7 @@ import time
 import uuid
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ from aiohttp import web
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient, Transact
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, TransactionResult, WriteCancelledError
+from tdopf.model.errors import InputError
+from tdopf.model.forecast_time import format_time, parse_revision
 from tdopf.service.access import AccessControl, reauthorize_request
 from tdopf.service.errors import HttpError
 
@@ -77,7 +80,9 @@ class ConflictKeys:
 def list_conflict_keys(request: web.Request, *, overwrites: bool) -> ConflictKeys:
     """A write that ``overwrites`` conflicts with any other of its path, and a submission only with a deletion."""
     grid, scope = request.match_info.get("grid"), request.match_info.get("scope")
-    any_write, deletion = (_format_key(kind, request.path) for kind in ("any", "deletion"))
+    # Each route has its own buckets, so that frequent submissions collide with no write of another route.
+    route = "-".join(request.rel_url.parts[2::2])
+    any_write, deletion = (_format_key(f"{kind}-{route}", _format_resource(request)) for kind in ("any", "deletion"))
     written = [any_write, deletion] if request.method == "DELETE" else [any_write]
     checked = [any_write if overwrites else deletion]
     if scope:  # Gateways of directory version 3 write only this key, and the tombstone.
@@ -88,6 +93,14 @@ def list_conflict_keys(request: web.Request, *, overwrites: bool) -> ConflictKey
         if request.method == "DELETE" and len(request.match_info) == 1:
             checked.append(_format_key("grid", grid))
     return ConflictKeys(tuple(written), tuple(checked))
+
+
+def _format_resource(request: web.Request) -> str:
+    """All spellings and revisions of a forecast time are one resource: a bare time may become any revision."""
+    parameters = dict(request.match_info)
+    with suppress(KeyError, InputError):
+        parameters["time"] = format_time(parse_revision(parameters["time"])[0])
+    return "/".join(parameters.values())
 
 
 def _format_key(kind: str, resource: str) -> str:
