@@ -1,28 +1,46 @@
+import pytest
+
 from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.operations import add_storage_group
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
 
 
+async def publish_results(context):
+    grid = GridDriver(context)
+    await grid.register_model()
+    await grid.elect_leader()
+    await publish_history(grid, range(4))
+    with use_small_archive_pages():
+        await collect_garbage(context, 0.0)
+
+
+async def is_new_garbage_deleted(context):
+    ref = await context.blobs.put(b"unreferenced")
+    assert (await collect_garbage(context, 0.0)).lost_blob_counts == {}
+    return await context.blobs.retain([ref]) == [ref]
+
+
 def test_collection_continues_without_the_group_that_stored_the_older_results(tmp_path):
-    async def publish_results(context):
-        grid = GridDriver(context)
-        await grid.register_model()
-        await grid.elect_leader()
-        await publish_history(grid, range(4))
-        with use_small_archive_pages():
-            await collect_garbage(context, 0.0)
-
-    async def is_new_garbage_deleted(context):
-        ref = await context.blobs.put(b"unreferenced")
-        assert (await collect_garbage(context, 0.0)).lost_blob_counts == {}
-        return await context.blobs.retain([ref]) == [ref]
-
     with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
         first_group = cluster.get_node_names("storage")
         cluster.run(publish_results)
         cluster.run(add_storage_group)
         cluster.run(lambda context: collect_garbage(context, 0.0))
+        for name in first_group:
+            cluster.stop_node(name)
+        assert cluster.run(is_new_garbage_deleted)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StorageUnavailableError, reason="only a collection mirrors the manifests of earlier results"
+)
+def test_first_collection_after_a_groups_addition_continues_without_the_earlier_group(tmp_path):
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        first_group = cluster.get_node_names("storage")
+        cluster.run(publish_results)
+        cluster.run(add_storage_group)
         for name in first_group:
             cluster.stop_node(name)
         assert cluster.run(is_new_garbage_deleted)
