@@ -1,5 +1,6 @@
 """A gateway's helper processes, its cache of imports, and the memory of its downloads."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
@@ -48,3 +49,15 @@ def test_every_download_counts_against_the_limit(cluster, client, grid):
     ):
         for path in ("forecasts/latest/table", "forecasts/latest/violations.parquet", "results/latest/matpower"):
             assert http.get(f"/v1/grids/{grid}/{path}").status_code == 429
+
+
+def test_upload_repeats_the_import_warnings_of_its_unchanged_feeders(client, tmp_path):
+    model_directory = shutil.copytree(FEEDER_ROWS[0]["model"].parent, tmp_path / "models")
+    (model_directory / "warned.dss").write_text("Redirect radial.dss\nOpen Load.a 1\n")
+    directory = write_grid(tmp_path / "grid", "reused", [FEEDER_ROWS[0] | {"model": model_directory / "warned.dss"}])
+    first = client.add_grid(directory)
+    with (directory / "grid.toml").open("a") as settings_file:
+        settings_file.write("# A comment.\n")
+    second = client.add_grid(directory)
+    assert any(warning.startswith("feeder radial: ") for warning in first.warnings)
+    assert (second.imported_feeder_count, second.warnings) == (0, first.warnings)

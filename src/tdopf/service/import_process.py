@@ -72,7 +72,7 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
     feeders = await _read_reusable_feeders(context, grid)
     source_digests = {name: entry.source_digest for name, (entry, _) in feeders.items()}
     feeder_blobs = stream_feeder_blobs(definition, known_source_digests=source_digests)
-    imported, warnings = await _store_changed_feeders(context.blobs, feeder_blobs, len(header.feeder_names))
+    imported = await _store_changed_feeders(context.blobs, feeder_blobs, len(header.feeder_names))
     feeders |= {entry.name: (entry, index) for entry, index in imported}
 
     entries = tuple(feeders[name][0] for name in header.feeder_names)
@@ -83,6 +83,9 @@ async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> 
     model_digest = compute_model_digest(hashlib.sha256(header_blob).hexdigest(), (entry.digest for entry in entries))
     bus_count = len(header.transmission.buses.number)
     manifest = ModelManifest(grid, model_digest, header_ref, index_ref, bus_count, entries, MODEL_FORMAT_VERSION)
+    warnings = [f"feeder {entry.name}: {warning}" for entry in entries for warning in entry.warnings]
+    if len(warnings) > _MAX_WARNING_COUNT:
+        warnings[_MAX_WARNING_COUNT:] = [f"and {len(warnings) - _MAX_WARNING_COUNT} more"]
     return StoredModel(manifest, len(imported), (*definition.warnings, *warnings))
 
 
@@ -105,25 +108,23 @@ async def _read_reusable_feeders(context: ClusterContext, grid: str) -> dict[str
 
 async def _store_changed_feeders(
     blobs: BlobClient, feeder_blobs: Iterator[FeederBlob], feeder_count: int
-) -> tuple[list[StoredFeeder], list[str]]:
-    """Store each feeder while later ones are still being imported. Also return the importer's warnings."""
+) -> list[StoredFeeder]:
+    """Store each feeder while later ones are still being imported."""
     writes: list[asyncio.Task[StoredFeeder]] = []
-    warnings: list[str] = []
     while blob := await asyncio.to_thread(next, feeder_blobs, None):
         if blob.data is not None:
             writes.append(asyncio.create_task(_store_feeder(blobs, blob, blob.data)))
-            warnings += [f"feeder {blob.name}: {warning}" for warning in blob.warnings]
         if len(writes) >= _CONCURRENT_WRITES:
             await writes[-_CONCURRENT_WRITES]
         _print_event(ImportProgress(blob.index + 1, feeder_count))
-    if len(warnings) > _MAX_WARNING_COUNT:
-        warnings[_MAX_WARNING_COUNT:] = [f"and {len(warnings) - _MAX_WARNING_COUNT} more"]
-    return await asyncio.gather(*writes), warnings
+    return await asyncio.gather(*writes)
 
 
 async def _store_feeder(blobs: BlobClient, blob: FeederBlob, data: bytes) -> StoredFeeder:
     ref = await blobs.put(data)
-    entry = FeederEntry(blob.name, ref, blob.digest, blob.circuit_digest, blob.source_digest, blob.node_count)
+    entry = FeederEntry(
+        blob.name, ref, blob.digest, blob.circuit_digest, blob.source_digest, blob.node_count, blob.warnings
+    )
     return entry, build_feeder_index(decode_feeder(data))
 
 

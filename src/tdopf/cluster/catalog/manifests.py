@@ -8,13 +8,14 @@ from tdopf.cluster.catalog.records import IterationRecord
 from tdopf.cluster.storage.digest import BlobRef
 
 
-class FeederEntry(Struct, frozen=True):
+class FeederEntry(Struct, frozen=True, omit_defaults=True):
     name: str
     blob: BlobRef  # The output of encode_feeder.
     digest: str  # The blob's SHA-256, an input of the model digest.
     circuit_digest: str  # A warm start stays valid for as long as this does not change.
     source_digest: str  # Identifies the source files, so that an unchanged feeder is not imported again.
     node_count: int
+    warnings: tuple[str, ...] = ()  # Of its import, for a later one that reuses it. Recorded since directory version 4.
 
 
 class ModelManifest(Struct, frozen=True, tag_field="format", tag="model/1"):
