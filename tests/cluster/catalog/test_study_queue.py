@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.records import BatchRecord
 from tdopf.cluster.catalog.study_claims import claim_study, is_claim_current, release_claim, select_candidates
 from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.coordinator.cases.inputs import must_start_cold
 from tdopf.cluster.etcd.messages import KeyValue
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_SECONDS, TimeRange
 from tests.cluster.catalog.test_catalog import run_with_grid
@@ -297,3 +298,32 @@ def test_order_of_claims(entries, claims, expected):
     items = [KeyValue(StudyName(*name.split("/")).entry_key, b"", index, 0, 1, 0) for index, name in enumerate(entries)]
     items += [KeyValue(StudyName(*name.split("/")).claim_key, b"", 9, 9, 1, lease) for name, lease in claims.items()]
     assert ["/".join(study) for study in select_candidates(items, 1, {"a", "b"})] == expected
+
+
+@run_with_grid
+async def test_summary_lists_the_archived_studies_that_follow_a_dropped_one(grid):
+    batch, cases = await submit_batch(grid)
+    _, *expected = [await grid.publish_case(case) for case in cases]
+    await archive_studies(grid)
+    # As after a restoration without that page: the status key remains, and the archive has no record.
+    archive, dropped_key = grid.catalog.store.archive, keys.format_case_key(grid.name, cases[0].case_id)
+    read_page = archive._read_page
+
+    async def read_remaining_records(ref):
+        dropped_keys = (dropped_key, keys.format_list_key(cases[0]))
+        return {key: record for key, record in (await read_page(ref)).items() if key not in dropped_keys}
+
+    with patch.object(archive, "_read_page", read_remaining_records):
+        assert await grid.catalog.batches.list_studies(grid.id, batch) == expected
+
+
+@run_with_grid
+async def test_replay_of_a_replay_starts_cold_only_for_a_batch_study(grid):
+    _, (batch_study,) = await submit_batch(grid, study_count=1)
+    for case, expected in ((batch_study, True), (await submit_study(grid), False)):
+        for _ in range(3):
+            await grid.publish_case(case)
+            case = await grid.catalog.accept_replay(
+                grid.id, case.case_id, received_at=time.time(), deadline_seconds=600
+            )
+            assert must_start_cold(case) == expected

@@ -140,11 +140,9 @@ class BatchStore:
             item.key: json.decode(item.value, type=CaseRecord) for item in await read_checked_prefix(self._etcd, prefix)
         }
         case_keys = sorted(statuses)
-        archived_key = next((key for key in case_keys if key not in cases), None)
-        if archived_key and (first := await self._store.archive.read_case(grid.name, archived_key)):
-            start = keys.format_list_key(first)  # A batch's studies share their time, so their list keys are adjacent.
-            end = get_prefix_end(start.removesuffix(first.case_id) + format_batch_study_prefix(batch.batch_id))
-            archived = await self._store.archive.read_cases(grid.name, start, end, batch.study_count)
+        if statuses.keys() - cases.keys():  # A batch's studies share their time, so their list keys are adjacent.
+            start = keys.format_study_list_key(grid.name, batch.created_at, format_batch_study_prefix(batch.batch_id))
+            archived = await self._store.archive.read_cases(grid.name, start, get_prefix_end(start), batch.study_count)
             cases = {keys.format_case_key(grid.name, case.case_id): case for case in archived.values()} | cases
         await self._store.check_exists(grid)
         return [_restore_label(cases[key], statuses[key].value) for key in case_keys if key in cases]

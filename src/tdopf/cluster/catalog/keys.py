@@ -63,8 +63,12 @@ def format_list_key(case: CaseRecord) -> str:
     """Return the key at which ``case`` is listed: its case key for a forecast, a second key for a study."""
     if case.kind is CaseKind.FORECAST:
         return format_case_key(case.grid, case.case_id)
-    order = _format_descending(datetime.fromtimestamp(case.received_at, UTC))
-    return f"{format_list_prefix(case.grid, studies=True)}{order}/{case.case_id}"
+    return format_study_list_key(case.grid, case.received_at, case.case_id)
+
+
+def format_study_list_key(grid: str, received_at: float, case_id: str) -> str:
+    order = _format_descending(datetime.fromtimestamp(received_at, UTC))
+    return f"{format_list_prefix(grid, studies=True)}{order}/{case_id}"
 
 
 def list_grid_ranges(grid: str) -> list[tuple[str, str]]:

@@ -70,6 +70,7 @@ class CaseRecord(Struct, frozen=True, omit_defaults=True):
     received_before: float | None = None
     # Set for a replay whose original never got an initial state. It derives one when it starts, as a study does.
     derives_initial_state: bool = False
+    starts_cold: bool = False  # Set for a replay of a replay that descends from a batch's study.
 
     @property
     def sequence_time(self) -> datetime:
