@@ -6,7 +6,7 @@
 |---|---|---|
 | A generator at a bus of type 1 | Dispatched | Decided by the stored state, or refused |
 | A repeated load, generator or shunt | Added up | Refused if both are in service |
-| An identifier with a leading blank | `B10-G 1` | `B10-G1`. A generator keeps the old spelling as its name |
+| An identifier with a leading blank | `B10-G 1` | A generator also has the name `B10-G1`. A branch's identifier omits the blank |
 | An unsupported load at an isolated bus | Refused the file | Imported. A forecast cannot energise that bus, nor one with an induction machine, which it used to omit |
 
 **Type 1.** Neither fixed rule is right. PSS/E gives such a bus no generation, but the stored states of three public files

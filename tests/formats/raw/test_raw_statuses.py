@@ -5,6 +5,7 @@ import pytest
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
+from tdopf.model.generator_identity import list_generator_identities, match_generators
 from tests.formats.raw.test_raw_grids import read_raw_grid
 from tests.support.raw_files import convert_raw_case, format_raw_text
 
@@ -62,3 +63,13 @@ def test_unsupported_equipment_at_an_isolated_bus_only_keeps_it_isolated(tmp_pat
     assert not grid.header.transmission.buses.in_service[3]
     with pytest.raises(InputError, match=r"branch\.4 cannot return to service"):
         parse_forecast(b"element,in_service\nbranch.4,true\n", index_grid(grid))
+
+
+def test_padded_generator_keeps_the_identity_that_stored_results_have(tmp_path):
+    grid = read_raw_grid(tmp_path, format_raw_text(generator="1,' 2',0,0,50,-50"))
+    present = list_generator_identities(grid.header)
+    stored = [*present[:2], present[2]._replace(name="b1-g 2")]
+    assert match_generators(present, stored).tolist() == [0, 1, 2]
+    for spelling in ("B1-G2", "B1-G 2"):
+        forecast = parse_forecast(f"element,in_service\ngen.{spelling},false\n".encode(), index_grid(grid))
+        assert forecast.transmission.generators.in_service.tolist() == [True, True, False]

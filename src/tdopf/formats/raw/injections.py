@@ -62,8 +62,8 @@ def check_induction_machine(record: Record, context: Context) -> None:
 def convert_generator(record: Record, context: Context) -> Generator:
     bus, padded_id = context.find_bus(record, "I"), record.get_text("ID")
     generator = Generator(
-        f"{bus.id}-G{record.get_identifier('ID')}",
-        f"{bus.id}-G{padded_id}" if padded_id.startswith(" ") else "",  # Tables may spell it as in the file.
+        f"{bus.id}-G{padded_id}",  # Stored results match their generators by this spelling.
+        f"{bus.id}-G{record.get_identifier('ID')}" if padded_id.startswith(" ") else "",
         bus,
         record.parse_flag("STATUS"),
         p_limits_mw=(record.parse_number("PB"), record.parse_number("PT")),
