@@ -71,6 +71,7 @@ class DcLine(Element):
     taken_mw: float = 0.0
     delivered_mw: float = 0.0
     q_limits_mvar: tuple[Interval, Interval] = ((0.0, 0.0), (0.0, 0.0))
+    converter_ids: tuple[str, ...] = ()  # By end, if the model identifies them.
 
 
 @dataclass(frozen=True, slots=True)

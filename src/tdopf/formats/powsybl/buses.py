@@ -126,6 +126,11 @@ class BusTable:
     def get_terminal_bus(self, terminal: CimObject) -> Bus | None:
         return self._by_section.get(self._graph.get_section(terminal))
 
+    def get_return_bus(self, terminal: CimObject) -> Bus | None:
+        """Return the bus to which a forecast would connect ``terminal``; None if it is connected or locked out."""
+        bus, is_connected = self._connections.get(terminal.id, (None, True))
+        return None if is_connected or terminal.id in self._locked_out_ids else bus
+
     def is_connected(self, element: Any, side: str = "") -> bool:
         if element.Index in self._archive.out_of_service_ids:
             return False
@@ -137,6 +142,11 @@ class BusTable:
         """Return whether ``bus_numbers`` lists ``bus``, so that a feeder or a forecast may give it load."""
         names = bus.list_names() if bus else []
         return any(normalize_name(text) in self._bus_numbers for pair in names for text in pair)
+
+    def is_node_listed(self, node: str) -> bool:
+        """Return whether ``bus_numbers`` lists this node of the archive, and not just another part of its bus."""
+        names = (node, self._archive.get_object(node).properties.get("IdentifiedObject.name", ""))
+        return any(normalize_name(text) in self._bus_numbers for text in names)
 
     def can_close(self, element: Any) -> bool:
         terminals = filter(None, (self.get_terminal(element, side) for side in "12"))

@@ -62,15 +62,8 @@ def list_dc_lines(network: Any, buses: BusTable, archive: Archive) -> Iterator[D
             taken_mw=line.target_p,
             delivered_mw=delivered_mw,
             q_limits_mvar=(_get_reactive_range(rectifier, line.target_p), _get_reactive_range(inverter, delivered_mw)),
+            converter_ids=(rectifier.Index, inverter.Index),
         )
-
-
-def compute_converter_power(network: Any, buses: BusTable) -> dict[str, float]:
-    """Return the scheduled MW of each converter in service."""
-    lines = network.get_hvdc_lines()["target_p"]
-    tables = (network.get_vsc_converter_stations, network.get_lcc_converter_stations)
-    stations = (item for get_table in tables for item in get_table(all_attributes=True).itertuples())
-    return {item.Index: lines.get(item.hvdc_line_id, 0.0) for item in stations if buses.is_connected(item)}
 
 
 def _get_reactive_range(station: Any, power_mw: float) -> Interval:

@@ -2,12 +2,12 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
-from tdopf.formats.bus_branch.elements import Branch, Generator
+from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.boundaries import get_boundary_kv
 from tdopf.formats.powsybl.buses import BusTable
@@ -86,8 +86,11 @@ def apply_voltage_limits(archive: Archive, buses: BusTable) -> None:
 class FlowLimits:
     """Gives each permanent limit to the branch whose flow it limits, or refuses it unless it cannot be exceeded."""
 
-    def __init__(self, archive: Archive, network: Any, buses: BusTable) -> None:
-        self._archive, self._buses = archive, buses
+    def __init__(
+        self, archive: Archive, network: Any, buses: BusTable, elements: Elements, fixed_mva: dict[str, float]
+    ) -> None:
+        """``fixed_mva`` is the apparent power of loads and shunts, by identifier."""
+        self._archive, self._buses, self._fixed_mva = archive, buses, fixed_mva
         self._graph = SwitchGraph(archive, network, prefers_connectivity_nodes=True)
         self._element_ids = {terminal.id: element_id for (element_id, _), terminal in buses.terminals.items()}
         self._boundary_kv = {
@@ -95,95 +98,214 @@ class FlowLimits:
             for line in network.get_boundary_lines(all_attributes=True).itertuples()
             if (terminal := buses.get_terminal(line, "_Boundary"))
         }
+        self._branches = {branch.id: branch for branch in elements.branches}
+        self._generators = {generator.id: generator for generator in elements.generators}
+        self._converters = {
+            converter_id: (line, end)
+            for line in elements.dc_lines
+            for end, converter_id in enumerate(line.converter_ids)
+        }
+        self._problems: dict[str, str] = {}  # By the id of the equipment with the limit.
+        # A closed switch's limit, the terminals that it feeds, and those that a forecast could add to them.
+        self._shared_limits: list[tuple[OperationalLimit, list[CimObject], list[CimObject]]] = []
 
-    def apply_limits(self, branches: list[Branch], generators: list[Generator], fixed_mva: dict[str, float]) -> None:
-        """Set the ratings of ``branches``. ``fixed_mva`` is the apparent power of other equipment, by identifier."""
-        branch_by_id, problems = {branch.id: branch for branch in branches}, {}
-        generator_by_id = {generator.id: generator for generator in generators}
+    def apply_limits(self) -> None:
+        """Set the ratings of the branches and the reactive ranges of the converters."""
+        bay_limits: dict[str, list[OperationalLimit]] = defaultdict(list)  # By terminal id.
         for limit in _list_limits(self._archive, _FLOW_LIMIT_CLASSES):
             if limit.kind != "patl":
                 continue
             equipment = self._archive.get_equipment(limit.terminals[0])
-            prefix = f"{limit.item.format_label()} of {equipment.format_label()}"
             is_current = limit.item.class_name == "CurrentLimit"
             if is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
                 if all(map(self._archive.is_connected, limit.terminals)):
-                    problems[equipment.id] = (
-                        f"{prefix}: a transformer's current limit needs OperationalLimitSet.Terminal"
-                    )
+                    self._add_problem(limit, "a transformer's current limit needs OperationalLimitSet.Terminal")
+            elif equipment.id not in self._graph.is_closed:
+                self._apply_limit(limit, limit.terminals)
+            elif self._graph.is_closed[equipment.id] and self._can_carry_flow(limit.terminals[0]):
+                self._apply_limit(limit, self._list_limited_terminals(limit))
+            else:
+                for terminal in self._list_bays_across(equipment.id):
+                    bay_limits[terminal.id].append(limit)
+        for terminal_id, limits in bay_limits.items():
+            self._apply_bay_limits(self._archive.objects[terminal_id], limits)
+        for limit, present, returning in self._shared_limits:
+            loadings = (self._compute_largest_loading(limit, terminal) for terminal in (*present, *returning))
+            for terminal in returning if sum(loadings) > 1 else ():
+                element_id = self._element_ids[terminal.id]
+                (self._branches.get(element_id) or self._generators[element_id]).can_close = False
+        if self._problems:
+            raise InputError(*self._problems.values())
+
+    def _add_problem(self, limit: OperationalLimit, problem: str) -> None:
+        equipment = self._archive.get_equipment(limit.terminals[0])
+        self._problems[equipment.id] = f"{limit.item.format_label()} of {equipment.format_label()}: {problem}"
+
+    def _convert_to_mva(self, limit: OperationalLimit, terminal: CimObject) -> float:
+        bus = self._buses.get_terminal_bus(terminal)
+        return limit.convert_to_mva(self._boundary_kv.get(terminal.id, bus.base_kv)) if bus else math.inf
+
+    def _compute_largest_mva(self, limit: OperationalLimit, element_id: str) -> float:
+        if branch := self._branches.get(element_id):
+            return branch.rating_mva or math.inf
+        if generator := self._generators.get(element_id):
+            return _compute_largest_power(generator.p_limits_mw, generator.q_limits_mvar, limit)
+        line, end = self._converters.get(element_id, (None, 0))
+        if line and line.in_service:
+            return _compute_largest_power([_get_converter_mw(line, end)], line.q_limits_mvar[end], limit)
+        return self._fixed_mva.get(element_id, 0.0)
+
+    def _compute_largest_loading(self, limit: OperationalLimit, terminal: CimObject) -> float:
+        power_mva = self._compute_largest_mva(limit, self._element_ids.get(terminal.id, ""))
+        return power_mva / self._convert_to_mva(limit, terminal)
+
+    def _apply_limit(self, limit: OperationalLimit, terminals: list[CimObject]) -> None:
+        branch_terminals = [item for item in terminals if self._element_ids.get(item.id) in self._branches]
+        for terminal in branch_terminals or terminals:
+            element_id, limit_mva = self._element_ids.get(terminal.id, ""), self._convert_to_mva(limit, terminal)
+            if (power_mva := self._compute_largest_mva(limit, element_id)) <= limit_mva:
                 continue
-            terminals = self._list_limited_terminals(limit)
-            if terminals is None:
-                problems[equipment.id] = (
-                    f"{prefix}: a permanent limit on a closed switch is supported only if the switch is in series with "
-                    "one piece of equipment; remove the limit, or model the switch as a line with an impedance"
+            if element_id in self._converters and _narrow_reactive_range(*self._converters[element_id], limit_mva):
+                continue
+            generator = self._generators.get(element_id)
+            if branch := self._branches.get(element_id) or self._branches.get(self._find_series_element(terminal)):
+                branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
+            elif generator and not generator.in_service:
+                generator.can_close = False
+            else:
+                self._add_problem(
+                    limit,
+                    f"{element_id!r} can reach {power_mva:g} MVA, above this limit of {limit_mva:g} MVA; "
+                    "a limit that can bind is supported only on a branch",
                 )
-            branch_terminals = [item for item in terminals or () if self._element_ids.get(item.id) in branch_by_id]
-            for terminal in branch_terminals or terminals or ():
-                element_id, bus = self._element_ids.get(terminal.id, ""), self._buses.get_terminal_bus(terminal)
-                if bus is None:
-                    continue
-                limit_mva = limit.convert_to_mva(self._boundary_kv.get(terminal.id, bus.base_kv))
-                if branch := branch_by_id.get(element_id):
-                    branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
-                    continue
-                generator = generator_by_id.get(element_id)
-                power_mva = _compute_largest_power(generator, limit) if generator else fixed_mva.get(element_id, 0.0)
-                if power_mva <= limit_mva:
-                    continue
-                if branch := branch_by_id.get(self._find_series_element(terminal)):
-                    branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
-                elif generator and not generator.in_service:
-                    generator.can_close = False
-                else:
-                    problems[equipment.id] = (
-                        f"{prefix}: {element_id!r} can reach {power_mva:g} MVA, above this limit of {limit_mva:g} MVA; "
-                        "a limit that can bind is supported only on a branch"
-                    )
-        if problems:
-            raise InputError(*problems.values())
+
+    def _omit_busbars(self, terminals: Iterable[CimObject]) -> Iterator[CimObject]:
+        return (item for item in terminals if self._archive.get_equipment(item).class_name != "BusbarSection")
 
     def _find_series_element(self, terminal: CimObject) -> str:
         """Return the id of the only other equipment at the bus of ``terminal``, or an empty string."""
-        others = [
-            item
-            for item in self._graph.section_terminals[self._graph.get_section(terminal)]
-            if item is not terminal and self._archive.get_equipment(item).class_name != "BusbarSection"
-        ]
-        is_in_series = len(others) == 1 and not self._buses.is_listed(self._buses.get_terminal_bus(terminal))
-        return self._element_ids.get(others[0].id, "") if is_in_series else ""
+        node = self._graph.get_node(terminal)
+        if self._find_bay(node) and (exits := self._list_return_nodes(terminal)):
+            node = exits[0]
+        others = [item for item in self._omit_busbars(self._graph.get_section_terminals(node)) if item is not terminal]
+        if len(others) != 1 or self._buses.is_listed(self._buses.get_terminal_bus(others[0])):
+            return ""
+        if any(self._find_bay(other) not in (None, terminal) for other in self._graph.list_bay_exits(others[0])):
+            return ""
+        return self._element_ids.get(others[0].id, "")
 
-    def _list_limited_terminals(self, limit: OperationalLimit) -> list[CimObject] | None:
-        """Return the terminals that carry the flow of ``limit``, or None for a closed switch that several share."""
-        switch_id = limit.terminals[0].properties["Terminal.ConductingEquipment"]
-        if switch_id not in self._graph.is_closed:
-            return limit.terminals
+    def _can_carry_flow(self, terminal: CimObject) -> bool:
+        """Return whether the section of ``terminal`` has equipment other than a bay."""
+        node = self._graph.get_node(terminal)
+        return bool(self._graph.get_section_terminals(node)) and not self._find_bay(node)
 
-        def list_sides(closes_switches: bool) -> list[list[CimObject]]:
-            """Return up to two terminals for each side of the switch."""
-            return [
-                list(islice(self._graph.list_terminals_behind(end, closes_switches=closes_switches), 2))
-                for end in self._archive.terminals[switch_id]
-            ]
+    def _get_node_bus(self, entry_node: str) -> Bus | None:
+        return next(
+            filter(None, map(self._buses.get_terminal_bus, self._graph.get_section_terminals(entry_node))), None
+        )
 
-        present_sides = list_sides(closes_switches=False)
-        in_series = {
-            side[0].id: side[0]
-            for side in (*list_sides(closes_switches=True), *present_sides)
-            if len(side) == 1 and self._archive.get_equipment(side[0]).class_name != "BusbarSection"
-        }
-        if in_series:
-            return list(in_series.values())
-        if not (self._graph.is_closed[switch_id] and all(present_sides)):
+    def _can_return(self, terminal: CimObject) -> bool:
+        element_id = self._element_ids.get(terminal.id)
+        is_switchable = element_id in self._branches or element_id in self._generators
+        return is_switchable and self._buses.get_return_bus(terminal) is not None
+
+    def _find_bay(self, node: str) -> CimObject | None:
+        """Return the only terminal in the section of ``node``, if a forecast can return it to service."""
+        terminals = self._graph.get_section_terminals(node)
+        return terminals[0] if len(terminals) == 1 and self._can_return(terminals[0]) else None
+
+    def _list_return_nodes(self, bay: CimObject, blocked_ids: Iterable[str] = ()) -> list[str]:
+        """Return the nodes at which ``bay`` can enter its bus without closing a switch of ``blocked_ids``."""
+        bus = self._buses.get_return_bus(bay)
+        return [node for node in self._graph.list_bay_exits(bay, set(blocked_ids)) if self._get_node_bus(node) is bus]
+
+    def _list_bays_across(self, switch_id: str) -> Iterator[CimObject]:
+        """Yield the bays that can return across a switch that carries no flow now."""
+        ends = self._archive.terminals[switch_id]
+        for near_end, far_end in (ends, ends[::-1]):
+            for node in self._graph.list_entry_nodes(self._graph.get_node(near_end), {switch_id}):
+                if not (bay := self._find_bay(node)):
+                    continue
+                # A path may continue through the bay's section only from a switch within it, and away from the bay.
+                source_nodes = set(self._graph.list_nodes_behind(far_end))
+                if self._graph.get_node(bay) in source_nodes:
+                    continue
+                source_nodes &= self._graph.get_section_nodes(node)
+                far_nodes = self._graph.list_entry_nodes(self._graph.get_node(far_end), {switch_id}, source_nodes)
+                if not set(far_nodes).isdisjoint(self._list_return_nodes(bay)):
+                    yield bay
+
+    def _apply_bay_limits(self, bay: CimObject, limits: list[OperationalLimit]) -> None:
+        """Of parallel paths of open switches, ``bay`` returns by the one with the highest stated limit."""
+        switch_ids = [self._archive.get_equipment(limit.terminals[0]).id for limit in limits]
+        values_mva = [self._convert_to_mva(limit, bay) for limit in limits]
+        for limit, value_mva in sorted(zip(limits, values_mva, strict=True), key=lambda pair: -pair[1]):
+            lower_ids = {item for item, other in zip(switch_ids, values_mva, strict=True) if other < value_mva}
+            is_lowest_of_switch = self._archive.get_equipment(limit.terminals[0]).id not in lower_ids
+            if is_lowest_of_switch and self._list_return_nodes(bay, lower_ids):
+                self._apply_limit(limit, [bay])
+                return
+
+    def _list_returning_terminals(self, end: CimObject) -> list[CimObject]:
+        """Return the terminals that can return to service only behind ``end`` of a closed switch."""
+        nodes = set(self._graph.list_nodes_behind(end))
+        terminals = {item.id: item for item in self._graph.list_node_terminals(nodes) if self._can_return(item)}
+        switch_ids = {self._archive.get_equipment(end).id}
+        for node in self._graph.list_entry_nodes(self._graph.get_node(end), switch_ids, nodes):
+            if (bay := self._find_bay(node)) and (exits := self._list_return_nodes(bay)) and nodes.issuperset(exits):
+                terminals[bay.id] = bay
+        return list(terminals.values())
+
+    def _list_limited_terminals(self, limit: OperationalLimit) -> list[CimObject]:
+        """Return the terminals that carry the flow of a closed switch; record any that can join them."""
+        in_series, sides = [], []
+        for end in self._archive.terminals[self._archive.get_equipment(limit.terminals[0]).id]:
+            present = list(islice(self._omit_busbars(self._graph.list_terminals_behind(end)), 2))
+            if len(present) > 1:
+                continue
+            if len(list(self._graph.list_terminals_behind(end))) > len(present):  # It has a busbar.
+                if self._buses.is_listed(self._buses.get_terminal_bus(end)):
+                    continue
+            elif not present and any(map(self._buses.is_node_listed, self._graph.list_nodes_behind(end))):
+                continue
+            else:
+                in_series += present
+            sides.append((present, [item for item in self._list_returning_terminals(end) if item not in present]))
+        if not sides:
+            self._add_problem(
+                limit,
+                "a permanent limit on a closed switch is supported only if the switch is in series with "
+                "one piece of equipment; remove the limit, or model the switch as a line with an impedance",
+            )
             return []
-        for end in self._archive.terminals[switch_id]:
-            terminals = self._graph.list_terminals_behind(end, closes_switches=False)
-            others = [item for item in terminals if self._archive.get_equipment(item).class_name != "BusbarSection"]
-            if len(others) <= 1 and not self._buses.is_listed(self._buses.get_terminal_bus(end)):
-                return others
-        return None
+        if self._buses.is_listed(self._buses.get_terminal_bus(limit.terminals[0])):
+            # A feeder or forecast can load the present terminal without any flow through the switch.
+            sides = [side for side in sides if not side[0]] or sides
+        present, returning = min(sides, key=lambda side: (len(side[0]) + len(side[1]), len(side[0])))
+        if len(present) + len(returning) > 1:
+            self._shared_limits.append((limit, present, returning))
+            returning = []
+        return [*in_series, *present] if present else returning
 
 
-def _compute_largest_power(generator: Generator, limit: OperationalLimit) -> float:
-    p_mw, q_mvar = (max(map(abs, limits)) for limits in (generator.p_limits_mw, generator.q_limits_mvar))
+def _get_converter_mw(line: DcLine, end: int) -> float:
+    return (line.taken_mw, line.delivered_mw)[end]
+
+
+def _narrow_reactive_range(line: DcLine, end: int, limit_mva: float) -> bool:
+    """Keep a converter within ``limit_mva`` at its scheduled power; return False if no reactive power does."""
+    if (squared_mvar := limit_mva**2 - _get_converter_mw(line, end) ** 2) < 0:
+        return False
+    ranges, largest_mvar = list(line.q_limits_mvar), math.sqrt(squared_mvar)
+    lowest, highest = ranges[end] = max(ranges[end][0], -largest_mvar), min(ranges[end][1], largest_mvar)
+    if lowest > highest:
+        return False
+    line.q_limits_mvar = ranges[0], ranges[1]
+    return True
+
+
+def _compute_largest_power(
+    p_limits_mw: Iterable[float], q_limits_mvar: Iterable[float], limit: OperationalLimit
+) -> float:
+    p_mw, q_mvar = (max(map(abs, limits)) for limits in (p_limits_mw, q_limits_mvar))
     return p_mw if limit.item.class_name == "ActivePowerLimit" else math.hypot(p_mw, q_mvar)

@@ -1,7 +1,7 @@
 """The nodes and switches of a CGMES archive, which pypowsybl's buses do not show."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
 
 from scipy.cluster.hierarchy import DisjointSet
@@ -61,17 +61,42 @@ class SwitchGraph:
         nodes = self._traverse(self.get_node(terminal), lambda node, _: not is_adjacent(node))
         return {self._sections[node] for node in nodes if is_adjacent(node)}
 
-    def list_terminals_behind(self, terminal: CimObject, *, closes_switches: bool) -> Iterator[CimObject]:
-        """Yield the terminals behind a switch's ``terminal``; with ``closes_switches``, also disconnected ones."""
+    def list_terminals_behind(self, terminal: CimObject) -> Iterator[CimObject]:
+        """Yield the connected terminals at ``list_nodes_behind(terminal)``."""
+        return filter(self._archive.is_connected, self.list_node_terminals(self.list_nodes_behind(terminal)))
+
+    def list_nodes_behind(self, terminal: CimObject) -> Iterator[str]:
+        """Yield the nodes that other closed switches join to a switch's ``terminal``."""
         switch_id = terminal.properties["Terminal.ConductingEquipment"]
+        return self._traverse(self.get_node(terminal), lambda _, other: other != switch_id and self.is_closed[other])
 
-        def can_cross(_: str, other_id: str) -> bool:
-            return other_id != switch_id and (closes_switches or self.is_closed[other_id])
+    def list_node_terminals(self, nodes: Iterable[str]) -> Iterator[CimObject]:
+        return (terminal for node in nodes for terminal in self._terminals.get(node, ()))
 
-        for node in self._traverse(self.get_node(terminal), can_cross):
-            yield from (
-                item for item in self._terminals.get(node, ()) if closes_switches or self._archive.is_connected(item)
-            )
+    def get_section_nodes(self, node: str) -> set[str]:
+        return set(self._sections.subset(node))
+
+    def get_section_terminals(self, node: str) -> list[CimObject]:
+        return self.section_terminals.get(self._sections[node], [])
+
+    def list_entry_nodes(
+        self, start_node: str, blocked_ids: Container[str] = (), source_nodes: Container[str] = ()
+    ) -> list[str]:
+        """Return the first node with equipment in its section on each path from ``start_node``.
+
+        A path crosses any switch that is not in ``blocked_ids``, and does not end at one of ``source_nodes``.
+        """
+
+        def is_entry(node: str) -> bool:
+            return node not in source_nodes and bool(self.get_section_terminals(node))
+
+        nodes = self._traverse(start_node, lambda node, switch_id: switch_id not in blocked_ids and not is_entry(node))
+        return list(filter(is_entry, nodes))
+
+    def list_bay_exits(self, terminal: CimObject, blocked_ids: Container[str] = ()) -> list[str]:
+        """Return the entry nodes of the sections that open switches separate from that of ``terminal``."""
+        node = self.get_node(terminal)
+        return self.list_entry_nodes(node, blocked_ids, self.get_section_nodes(node))
 
     def _traverse(self, start_node: str, can_cross: Callable[[str, str], bool]) -> Iterator[str]:
         """Yield the nodes that are reached over each switch for which ``can_cross(node, switch_id)`` is true."""
