@@ -6,10 +6,12 @@ resumed while another was down. The results that it then published were deleted 
 **Cause.** A host took its own wall clock as the witness of its remembered time, although both clocks had stopped. That time
 became the upper bound from which a retention period runs.
 
-**Fix.** The upper bound is the latest time that any answering host remembers from an agreement.
+**Failed attempt.** Taking the latest time that any answering host remembers still deleted results early if the only other host had rebooted. The
+resumed host then has the same readings as a correct one beside a fast clock, so no rule can tell them apart.
 
-**Remaining.** If the only other answering host has rebooted too, it remembers nothing. The resumed host then looks like a
-correct one beside a fast clock, and its bound is still early. An expected failure in the same file shows this.
+**Fix.** The upper bound is again the time that a majority of clocks has not passed, without any remembered time.
 
-**Test.** `test_upper_bound_of_a_resumed_host_whose_clocks_both_stopped_follows_a_later_confirmed_time` in
-`tests/cluster/runtime/test_clock.py`.
+**Cost.** A case that ends while one host is down and another's clock is ahead is kept too long: its period starts at the first collection
+after a majority agrees. That is the lesser fault, and `test_upper_bound_stays_close_with_one_host_down_and_another_wrong` is its expected failure.
+
+**Tests.** The two `test_upper_bound_of_a_resumed_host` tests in `tests/cluster/runtime/test_clock.py`.

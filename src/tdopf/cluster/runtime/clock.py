@@ -44,7 +44,7 @@ class ClockState(msgspec.Struct, frozen=True):
     bounds: TimeRange  # Holds the true offset if at most a minority of all hosts has a wrong clock.
     is_confirmed: bool  # A majority has agreed on ``offset``, now or earlier.
     host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
-    known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, narrowed by what earlier majorities have established.
+    known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
 
     @property
     def has_agreement(self) -> bool:
@@ -87,13 +87,11 @@ def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockS
     remembered = [previous.offset] if previous and previous.is_confirmed else confirmed_offsets
     offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
     errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
-    earliest, latest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS, UNBOUNDED_SECONDS
-    # A monotonic clock stops in a suspended host, so a remembered time is an upper bound only if a wall clock agrees.
-    # That wall clock may have stopped too, so the bound is the latest time that any host remembers.
+    earliest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS
     if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:
         earliest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS)
-        latest = max([offset, *confirmed_offsets]) + CLOCK_TOLERANCE_SECONDS
-    known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.clamp_time(max(earliest, latest)))
+    # Both clocks of a suspended host can stop, so a remembered time is never an upper bound.
+    known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.latest)
     state = ClockState(offset, bounds, bool(remembered), errors, known_bounds)
     return msgspec.structs.replace(state, is_confirmed=True) if state.has_agreement else state
 
