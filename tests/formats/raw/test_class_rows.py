@@ -48,3 +48,11 @@ def test_scheduled_generator_follows_only_a_row_that_names_it(tmp_path, row, exp
     grid = replace_rows(grid, "generators", p_min_mw=[0.0, 40], p_max_mw=[400.0, 40], is_scheduled=[False, True])
     generators = apply_forecast(grid, f"element,scale,p_mw\n{row}\n").generators
     assert (generators.p_min_mw[1], generators.p_max_mw[1]) == (expected_mw, expected_mw)
+
+
+@pytest.mark.parametrize("table_version", [1, 2])
+def test_stored_table_applies_its_class_row_to_an_internal_bus(tmp_path, table_version):
+    grid = read_raw_grid(tmp_path, format_raw_text())
+    grid = replace_rows(grid, "buses", load_mw=[0.0, 20, 100], is_internal=[False, False, True])
+    forecast = parse_forecast(b"element,scale\nbus.*,1.5\n", index_grid(grid), table_version=table_version)
+    assert forecast.transmission.buses.load_mw.tolist() == [0, 30, 150]

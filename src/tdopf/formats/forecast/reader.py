@@ -172,7 +172,8 @@ def _resolve_values(
         f"{source}: {text}" for text in check_feeder_values(feeder_values, selected_rows, rows, index, problems)
     ]
     values, selected_rows = gather_values(names, targets[index.transmission_start :])
-    clear_class_values(values, selected_rows, rows, index)
+    if not is_lenient:
+        clear_class_values(values, selected_rows, rows, index)
     if "rating_scale" in values:
         check_rating_scales(values["rating_scale"], selected_rows["rating"], rows, index, problems)
     problems.raise_if_any()

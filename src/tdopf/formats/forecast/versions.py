@@ -2,7 +2,8 @@
 
 TABLE_VERSION = 3
 # The newest that directory version 3 reads. It accepts rows that a stray comma or quote has damaged, and a source's
-# q_mvar of 0 hides the power of less specific rows. It also has the earlier rules for islands and ramp origins.
+# q_mvar of 0 hides the power of less specific rows. It also has the earlier rules for islands and ramp origins,
+# and its bus.* and gen.* apply to every bus and generator.
 LENIENT_TABLE_VERSION = 2
 
 # Version 1 ignored every other column.

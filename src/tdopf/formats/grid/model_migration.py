@@ -18,6 +18,8 @@ Fields = dict[str, Any]  # A decoded dataclass, with dictionaries for the datacl
 # dataclass that holds it to its value.
 AddedFields = Mapping[str, Callable[[Fields], object]]
 
+_LEG_SUFFIXES = ("-leg1", "-leg2", "-leg3")  # Of the normalized names of the branches that end at a star point.
+
 
 def _add_rated_currents(circuit: Fields) -> Fields:
     """Version 1 limited the current into each node of the lines among the admittance elements, and nothing else."""
@@ -44,12 +46,29 @@ def _add_der_conditions(feeder: Fields) -> Fields:
     return feeder["conditions"] | {f"der_{name}": ders[name] for name in names}
 
 
-def _find_internal_buses(buses: Fields) -> BoolArray | None:
-    """Star points and boundary points have an assigned number, and voltage limits that no equipment has."""
-    lowest, highest = INTERNAL_VOLTAGE_LIMITS_PU
-    has_internal_limits = (buses["voltage_min_pu"] == lowest) & (buses["voltage_max_pu"] == highest)
-    is_internal: BoolArray = has_internal_limits & (buses["number"] >= FIRST_ASSIGNED_NUMBER)
-    return is_internal if is_internal.any() else None
+def _add_internal_buses(header: Fields) -> Fields:
+    """Mark only the buses that are provably star points or boundary points.
+
+    Both have an assigned number and the internal voltage limits, but so has a line tap, whose load is a consumer's.
+    """
+    network = header["transmission"]
+    buses, branches, (lowest, highest) = network["buses"], network["branches"], INTERNAL_VOLTAGE_LIMITS_PU
+    legs = [row for row, name in enumerate(header.get("branch_names", ())) if name.endswith(_LEG_SUFFIXES)]
+    is_internal = np.zeros(len(buses["number"]), np.bool_)
+    is_internal[branches["to_index"][legs]] = True
+    is_internal[branches["to_index"][_find_boundary_lines(buses, branches)]] = True
+    is_internal &= (buses["voltage_min_pu"] == lowest) & (buses["voltage_max_pu"] == highest)
+    is_internal &= buses["number"] >= FIRST_ASSIGNED_NUMBER
+    return network | {"buses": buses | {"is_internal": is_internal if is_internal.any() else None}}
+
+
+def _find_boundary_lines(buses: Fields, branches: Fields) -> BoolArray:
+    """A line to a boundary point has its whole shunt admittance at the from end; any other line is symmetric."""
+    if (end_shunts := branches.get("end_shunt_pu")) is None:
+        return np.zeros(len(branches["to_index"]), np.bool_)
+    is_line = (branches["tap_ratio"] == 1) & (branches["shift_deg"] == 0)
+    is_line &= buses["base_kv"][branches["from_index"]] == buses["base_kv"][branches["to_index"]]
+    return is_line & (end_shunts[:, 0] != 0) & (end_shunts[:, 1] == 0) & (branches["charging_pu"] == 0)
 
 
 _VERSION_2_FEEDER_FIELDS: AddedFields = {
@@ -67,7 +86,7 @@ _VERSION_3_FEEDER_FIELDS: AddedFields = {
 }
 # By the version that added them.
 ADDED_FEEDER_FIELDS: Mapping[int, AddedFields] = {2: _VERSION_2_FEEDER_FIELDS, 3: _VERSION_3_FEEDER_FIELDS}
-ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {4: {"transmission.buses.is_internal": _find_internal_buses}}
+ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {4: {"transmission": _add_internal_buses}}
 
 
 def add_fields(fields: Fields, added_fields: AddedFields) -> None:
