@@ -16,7 +16,10 @@ from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.results.derived_files import derive_file
 from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.interface import InfeasibleError
 from testbed.grids import RAW_TRANSMISSION, write_grid_directory
+from tests.formats.powsybl.test_powsybl import write_grid
+from tests.support.cgmes_files import CgmesModel
 
 # Buses 3 and 4 are a plant, which branch 2 connects to the load. Branch 3 is its cable.
 CASE = """mpc.version = '2';
@@ -121,11 +124,10 @@ def test_returned_branch_without_supply_gets_a_warning(tmp_path):
         ("mpc.gen(2, [QMIN QMAX]) = 0;", OUTAGE),
         ("mpc.gen(2, PMIN) = -80;", "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,80\n"),
         ("mpc.gen(2, PMIN) = 30; mpc.bus(4, GS) = 0.05;", OUTAGE),
-        ("mpc.gen(2, PMIN) = 30; mpc.bus(4, GS) = 5;", OUTAGE),
         ("mpc.branch(2, BR_STATUS) = 0;", "element,p_mw\ngen.2,0\n"),
         ("mpc.branch(2, BR_STATUS) = 0; mpc.gen(2, PMAX) = 0;", None),
     ],
-    ids=["idle", "no_reactive_range", "storage", "no_load_loss", "small_shunt", "open_in_model", "without_forecast"],
+    ids=["idle", "no_reactive_range", "storage", "no_load_loss", "open_in_model", "without_forecast"],
 )
 def test_island_without_load_is_shut_down(tmp_path, changes, table):
     outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
@@ -138,11 +140,77 @@ def test_island_with_a_constant_admittance_load_is_supplied(tmp_path):
     assert outputs_mw[1] == pytest.approx(30 * 0.95**2, abs=0.1)
 
 
+def test_shunt_load_absorbs_a_minimum_output_at_a_higher_voltage(tmp_path):
+    changes = "mpc.bus(4, GS) = 40; mpc.bus([3 4], VMAX) = 1.1; mpc.gen(2, PMIN) = 46;"
+    outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), OUTAGE)
+    assert outputs_mw[1] == pytest.approx(46, abs=1e-3) and not warnings
+
+
+@pytest.mark.parametrize("changes", ["mpc.gen(2, PMIN) = 30;", "mpc.gen(2, PMAX) = 0;"])
+def test_shutdown_reports_the_unserved_shunt_load(tmp_path, changes):
+    outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes + "mpc.bus(4, GS) = 5;"), OUTAGE)
+    assert outputs_mw == pytest.approx([200, 0, 0], abs=1e-4)
+    assert sorted(warnings) == [
+        "5 MW of shunt conductance are not served, at out-of-service bus 4",
+        "gen.2 is shut down, because its island has no load",
+    ]
+
+
+def test_shutdown_reports_the_unserved_consumption_of_a_generator_row(tmp_path):
+    _, warnings = solve_table(read_changed_grid(tmp_path, "mpc.gen(2, [PMIN PMAX]) = -40;"), OUTAGE)
+    assert warnings == ["gen.2 is shut down, because its island cannot balance: its consumption of 40 MW is not served"]
+
+
+@pytest.mark.parametrize(("export_mw", "expected_mw", "warning_count"), [(-50, 0, 1), (50, 50, 0)])
+def test_island_with_only_an_exchange_runs_only_for_an_export(tmp_path, export_mw, expected_mw, warning_count):
+    model = CgmesModel()
+    model.add_machine("G3", "C")
+    model.add_line("L2", "B", "C")
+    model.add_line("TIE", "C", "X1")
+    model.add_injection("EXCHANGE", "X1", export_mw)
+    (tmp_path / "model.zip").write_bytes(model.build_archive())
+    grid = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
+    outputs_mw, warnings = solve_table(grid, "element,in_service\nbranch.L2,false\n")
+    assert outputs_mw[2] == pytest.approx(expected_mw, abs=0.2)
+    assert sum("gen.3 is shut down" in warning for warning in warnings) == warning_count
+
+
+LOSSLESS_CABLE = "mpc.branch(3, BR_B) = 0;"
+CALM_OUTAGE = "element,in_service,p_mw\nbranch.2,false,\ngen.2,,0\n"
+
+
+@pytest.mark.parametrize(
+    ("ends", "p_min_mw", "changes", "table", "expected"),
+    [
+        ("3 2", 0, LOSSLESS_CABLE, CALM_OUTAGE, []),
+        ("3 2", -80, "", CALM_OUTAGE, []),
+        ("3 2", -80, "mpc.gen(2, GEN_STATUS) = 0;", OUTAGE, []),
+        ("3 2", -80, "mpc.branch(3, BR_B) = 0.5;", CALM_OUTAGE, []),
+        ("2 3", 0, "", "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,80\n", ["gen.2"]),
+        ("3 2", 0, "", CALM_OUTAGE, ["dcline.1", "gen.2"]),
+        ("3 2", -80, "mpc.branch(3, BR_B) = 0.9;", CALM_OUTAGE, ["dcline.1", "gen.2"]),
+    ],
+    ids=["lossless", "reversible", "no_generator", "condenser", "inverter", "unsupplied_losses", "excess_charging"],
+)
+def test_dc_line_of_an_idle_plant_runs_if_the_island_can_balance(tmp_path, ends, p_min_mw, changes, table, expected):
+    changes += f"mpc.dcline = [{ends} 1 0 0 0 0 1 1 {p_min_mw} 80 -30 30 -30 30 0 0];"
+    outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
+    assert outputs_mw == pytest.approx([200, 0, 0], abs=0.1)
+    assert [warning.split()[0] for warning in warnings if not warning.startswith("price_per_mwh")] == expected
+
+
 @pytest.mark.parametrize(("measured_mw", "expected_mw"), [((80, 80), [80, -80]), ((20, -20), [30, -30])])
 def test_isolated_storage_units_keep_only_ramp_limits_that_balance(tmp_path, measured_mw, expected_mw):
     grid = read_changed_grid(tmp_path, "mpc.gen(3, GEN_STATUS) = 1; mpc.gen([2 3], PMIN) = -80;")
     table = "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,{}\ngen.3,,{}\n".format(*measured_mw)
     assert solve_table(grid, table)[0][1:] == pytest.approx(expected_mw, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="the ramp exemption ignores branch losses")
+def test_isolated_storage_units_may_exceed_their_ramp_to_supply_losses(tmp_path):
+    changes = "mpc.gen(3, GEN_STATUS) = 1; mpc.gen([2 3], PMIN) = -80; mpc.branch(3, BR_B) = 0.5;"
+    table = "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,-9.995\ngen.3,,-9.995\n"
+    assert sum(solve_table(read_changed_grid(tmp_path, changes), table)[0][1:]) > 0.05
 
 
 @pytest.mark.parametrize(

@@ -7,9 +7,9 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
-from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import TransmissionNetwork, compute_consumer_load, get_statuses
+from tdopf.model.transmission import Buses, TransmissionNetwork, compute_consumer_load, get_statuses
 
 _LISTED_BUS_COUNT = 8
 _SHUNT_LOAD_MIN_MW = 1.0  # An island's smaller shunt conductance is a no-load loss, and a larger one a consumer.
@@ -96,8 +96,12 @@ def shut_down_unloaded_islands(
     """
     warnings: list[str] = []
     while network.buses.is_reference.sum() > 1:  # A DC line that stops can unload the island at its other end.
-        is_idle, lines = _find_idle_buses(network, feeder_bus_numbers), network.dc_lines
-        if not is_idle.any():
+        is_idle, generators, lines = _find_idle_buses(network, feeder_bus_numbers), network.generators, network.dc_lines
+        is_standby = is_idle & _find_standby_buses(network, feeder_bus_numbers)
+        is_shut_down = generators.in_service & is_idle[generators.bus_index]
+        is_shut_down &= ~(is_standby[generators.bus_index] & _find_condensers(network))
+        is_idle &= ~is_standby
+        if not (is_idle.any() or is_shut_down.any()):
             break
         if lines is not None:
             is_stopped = lines.in_service & (is_idle[lines.from_index] | is_idle[lines.to_index])
@@ -106,9 +110,82 @@ def shut_down_unloaded_islands(
                 for row in np.flatnonzero(is_stopped)
             ]
             network = replace(network, dc_lines=replace(lines, in_service=lines.in_service & ~is_stopped))
-        network, generator_warnings = _stop_generators(network, is_idle, source, feeder_bus_numbers)
+        network, generator_warnings = _stop_generators(network, is_shut_down, source, feeder_bus_numbers)
         warnings += generator_warnings
     return network, warnings
+
+
+def _find_consumer_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
+    """Like ``_find_loaded_buses``, without the buses whose load is a scheduled exchange."""
+    buses = network.buses
+    return buses.in_service & ((compute_consumer_load(buses) != 0) | np.isin(buses.number, feeder_bus_numbers))
+
+
+def _find_condensers(network: TransmissionNetwork) -> BoolArray:
+    """Return the generators in service whose active power is fixed at 0."""
+    generators = network.generators
+    return generators.in_service & (generators.p_min_mw == 0) & (generators.p_max_mw == 0)
+
+
+def _find_standby_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
+    """Return the buses of each AC island that its DC lines and condensers can keep energised without a transfer.
+
+    Each of its DC lines must lead to an island with load, to which that line's converter can then supply Q.
+    """
+    buses, generators, lines = network.buses, network.generators, network.dc_lines
+    if lines is None:
+        return np.zeros(len(buses.number), bool)
+    island = label_islands(replace(network, dc_lines=None))
+
+    def sum_by_bus(index: np.ndarray, values: np.ndarray) -> FloatArray:
+        return np.bincount(island[index], values, len(island)).astype(float)[island]
+
+    is_tie = lines.in_service & (island[lines.from_index] != island[lines.to_index])
+    ends = np.column_stack([lines.from_index, lines.to_index])[is_tie]
+    p_min_mw, p_max_mw, near_bus = lines.p_min_mw[is_tie], lines.p_max_mw[is_tie], ends.ravel()
+    is_loaded = np.isin(island, island[_find_consumer_buses(network, feeder_bus_numbers)])
+    can_idle = ((p_min_mw <= 0) & (p_max_mw >= 0))[:, None] & is_loaded[ends[:, ::-1]]
+    is_standby = np.isin(island, island[near_bus]) & (sum_by_bus(near_bus, ~can_idle.ravel()) == 0)
+    is_standby &= ~np.isin(island, island[buses.in_service & (buses.load_mw != 0)])
+
+    shunt_mva, branches = _compute_shunt_power(network), network.branches
+    resistive_bus = branches.from_index[branches.in_service & (branches.resistance_pu != 0)]
+    has_losses = (shunt_mva.real != 0) | ((shunt_mva.imag != 0) & np.isin(island, island[resistive_bus]))
+    can_supply = sum_by_bus(near_bus, np.column_stack([p_min_mw < 0, p_max_mw > 0]).ravel()) > 0
+    is_standby &= can_supply | ~np.isin(island, island[has_losses])
+
+    is_condenser, all_buses = _find_condensers(network), np.arange(len(island))
+    unit_bus = np.concatenate([near_bus, generators.bus_index[is_condenser], all_buses])
+    lowest, highest = (
+        sum_by_bus(unit_bus, np.concatenate([converter[is_tie].ravel(), condenser[is_condenser], shunt]))
+        for converter, condenser, shunt in zip(
+            (lines.q_min_mvar, lines.q_max_mvar),
+            (generators.q_min_mvar, generators.q_max_mvar),
+            _compute_shunt_range(buses, shunt_mva.imag),
+            strict=True,
+        )
+    )
+    return is_standby & (lowest <= 0) & (highest >= 0)
+
+
+def _compute_shunt_power(network: TransmissionNetwork) -> ComplexArray:
+    """Return each bus's Gs + jBs in MVA at 1 pu, including the shunt admittances of its branches in service."""
+    buses, branches = network.buses, network.branches
+    shunt_mva, rows = np.where(buses.in_service, buses.shunt_mw + 1j * buses.shunt_mvar, 0), branches.in_service
+    for end, index in enumerate((branches.from_index, branches.to_index)):
+        end_shunt_pu = 0 if branches.end_shunt_pu is None else branches.end_shunt_pu[rows, end]
+        np.add.at(shunt_mva, index[rows], (0.5j * branches.charging_pu[rows] + end_shunt_pu) * network.base_mva)
+    return shunt_mva
+
+
+def _compute_shunt_range(buses: Buses, nominal_power: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return each bus's least and most shunt power within its voltage limits; ``nominal_power`` is that at 1 pu."""
+    has_shunt = buses.in_service & (nominal_power != 0)
+    first, second = (
+        np.where(has_shunt, nominal_power, 0) * np.where(has_shunt, limit_pu, 0) ** 2
+        for limit_pu in (buses.voltage_min_pu, buses.voltage_max_pu)
+    )
+    return np.minimum(first, second), np.maximum(first, second)
 
 
 def _find_idle_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
@@ -123,7 +200,7 @@ def _find_idle_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[
     is_used = (sum_by_island(can_absorb) > 0) & (sum_by_island(can_supply) > 0)
     is_used &= sum_by_island(can_absorb | can_supply) > 1
     is_used &= sum_by_island(lowest.clip(min=0)) <= (1 + _LOSS_FRACTION_MAX) * sum_by_island(-lowest.clip(max=0))
-    is_loaded = _find_loaded_buses(network, feeder_bus_numbers)
+    is_loaded = _find_consumer_buses(network, feeder_bus_numbers)
     is_used[island[is_loaded]] = True
     if not is_loaded.any():
         generator_bus = network.generators.bus_index[network.generators.in_service]
@@ -132,11 +209,15 @@ def _find_idle_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[
 
 
 def _list_injection_ranges(network: TransmissionNetwork, island: IntegerArray) -> tuple[np.ndarray, ...]:
-    """Return the AC island and the least and most MW of each generator, shunt load and converter to another island."""
-    generators, lines, shunt_mw = network.generators, network.dc_lines, np.bincount(island, network.buses.shunt_mw)
+    """Return the AC island and the least and most MW of each generator, shunt load, exchange and tie converter."""
+    buses, generators, lines = network.buses, network.generators, network.dc_lines
+    shunt_mw = np.bincount(island, buses.shunt_mw)
+    lowest_mw, highest_mw = (np.bincount(island, power) for power in _compute_shunt_range(buses, buses.shunt_mw))
+    exchange_mw = compute_consumer_load(buses).real - buses.load_mw
     units = [
         (generators.in_service, island[generators.bus_index], generators.p_min_mw, generators.p_max_mw),
-        (shunt_mw >= _SHUNT_LOAD_MIN_MW, np.arange(len(shunt_mw)), -shunt_mw, -shunt_mw),
+        (shunt_mw >= _SHUNT_LOAD_MIN_MW, np.arange(len(shunt_mw)), -highest_mw, -lowest_mw),
+        (buses.in_service & (exchange_mw != 0), island, exchange_mw, exchange_mw),
     ]
     if lines is not None:
         is_tie = lines.in_service & (island[lines.from_index] != island[lines.to_index])
@@ -157,29 +238,42 @@ def shut_down_surplus_islands(
     is_idle = np.isin(island, island[must_run_bus]) & ~np.isin(island, island[can_consume])
     if buses.is_reference.sum() == 1 or not is_idle.any():
         return network, []
-    return _stop_generators(network, is_idle, source, feeder_bus_numbers)
+    return _stop_generators(network, generators.in_service & is_idle[generators.bus_index], source, feeder_bus_numbers)
 
 
 def _stop_generators(
-    network: TransmissionNetwork, is_idle_bus: BoolArray, source: str, feeder_bus_numbers: Sequence[int]
+    network: TransmissionNetwork, is_stopped: BoolArray, source: str, feeder_bus_numbers: Sequence[int]
 ) -> tuple[TransmissionNetwork, list[str]]:
     generators = network.generators
-    is_stopped = generators.in_service & is_idle_bus[generators.bus_index]
-    warnings = [f"gen.{row + 1} is shut down, because its island has no load" for row in np.flatnonzero(is_stopped)]
+    warnings = [
+        f"gen.{row + 1} is shut down, because its island {_describe_shutdown_cause(network, row)}"
+        for row in np.flatnonzero(is_stopped).tolist()
+    ]
     network = replace(network, generators=replace(generators, in_service=generators.in_service & ~is_stopped))
     return resolve_islands(network, source, feeder_bus_numbers), warnings
 
 
+def _describe_shutdown_cause(network: TransmissionNetwork, generator_index: int) -> str:
+    if (p_max_mw := network.generators.p_max_mw[generator_index]) < 0:
+        return f"cannot balance: its consumption of {-p_max_mw:g} MW is not served"
+    return "has no load"
+
+
 def describe_unserved_load(network: TransmissionNetwork) -> list[str]:
-    """Return a warning if any bus that is out of service has load."""
-    buses = network.buses
-    rows = ~buses.in_service & (compute_consumer_load(buses) != 0)
-    if not rows.any():
-        return []
-    return [
-        f"{buses.load_mw[rows].sum():g} MW and {buses.load_mvar[rows].sum():g} Mvar of load are not served, "
-        f"at out-of-service bus {format_bus_numbers(buses.number[rows])}"
-    ]
+    """Return a warning if any bus that is out of service has load, and another if such buses have a shunt load."""
+    buses, warnings = network.buses, []
+    if (rows := ~buses.in_service & (compute_consumer_load(buses) != 0)).any():
+        warnings.append(
+            f"{buses.load_mw[rows].sum():g} MW and {buses.load_mvar[rows].sum():g} Mvar of load are not served, "
+            f"at out-of-service bus {format_bus_numbers(buses.number[rows])}"
+        )
+    rows = ~buses.in_service & (buses.shunt_mw > 0)
+    if (shunt_mw := buses.shunt_mw[rows].sum()) >= _SHUNT_LOAD_MIN_MW:
+        warnings.append(
+            f"{shunt_mw:g} MW of shunt conductance are not served, "
+            f"at out-of-service bus {format_bus_numbers(buses.number[rows])}"
+        )
+    return warnings
 
 
 def format_bus_numbers(numbers: IntegerArray) -> str:
