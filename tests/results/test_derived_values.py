@@ -11,6 +11,8 @@ from tdopf.local.solve import solve_grid
 from tdopf.results.comparison import compare_results
 from tdopf.results.derived_files import derive_file
 from testbed.grids import RAW_TRANSMISSION, write_grid_directory
+from tests.formats.powsybl.test_powsybl import write_grid
+from tests.support.cgmes_files import CgmesModel
 
 BUSES = [
     "1 3 0 0 0 0 1 1 0 115 1 1.05 0.95",
@@ -29,7 +31,11 @@ TABLES = {
 def solve_case(directory, tables):
     text = "".join(f"mpc.{name} = [{';'.join(rows)}];\n" for name, rows in tables.items() if rows)
     (directory / "case.m").write_text(f"mpc.version = '2';\nmpc.baseMVA = 100;\n{text}")
-    grid = read_grid_directory(write_grid_directory(directory, "case.m"), process_count=1)
+    return solve_directory(write_grid_directory(directory, "case.m"))
+
+
+def solve_directory(directory):
+    grid = read_grid_directory(directory, process_count=1)
     files = solve_grid(grid, None, process_count=1)
     names = ("branches.parquet", "prices.parquet")
     return files | {name: derive_file(name, grid.header, grid.header.transmission, files) for name in names}
@@ -49,6 +55,22 @@ def test_inserted_rows_change_no_other_row(tmp_path):
         assert not any(column["changed_count"] for column in comparison["columns"])
         assert comparison["added_limits"]["total_count"] == comparison["removed_limits"]["total_count"] == 0
         assert comparison["unmatched_row_counts"] == {"generators": 1, "branches": 1, "dc_lines": 1}
+
+
+@pytest.mark.parametrize("has_branch_table", [True, False])
+def test_inserted_bus_changes_no_bus_with_an_assigned_number(tmp_path, has_branch_table):
+    model, results = CgmesModel(), []
+    model.add_equipment("EnergyConsumer", "REMOTE", ["D"], {}, {"p": 60, "q": 20})
+    for name, node in (("L2", "D"), ("STUB", "AA")):
+        model.add_line(name, "B", node)
+        (tmp_path / "model.zip").write_bytes(model.build_archive())
+        results.append(solve_directory(write_grid(tmp_path, "model.zip")))
+        if not has_branch_table:
+            del results[-1]["branches.parquet"]
+    for comparison in (compare_results(*results, 9), compare_results(*reversed(results), 9)):
+        assert not any(column["changed_count"] for column in comparison["columns"])
+        assert comparison["added_limits"]["total_count"] == comparison["removed_limits"]["total_count"] == 0
+        assert comparison["unmatched_row_counts"] == {"buses": 1} | ({"branches": 1} if has_branch_table else {})
 
 
 def test_branch_limits_match_without_the_branch_table(tmp_path):

@@ -1,15 +1,18 @@
-"""Gives the generators, branches and DC lines of one result the row numbers of another model version."""
+"""Gives the buses, generators, branches and DC lines of one result the numbers of another model version."""
 
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import pyarrow as pa
 
+from tdopf.formats.bus_branch.bus_numbers import FIRST_ASSIGNED_NUMBER
 from tdopf.formats.result.decoding import decode_named_table
 from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE
 from tdopf.formats.result.identities import decode_branch_identities, decode_identities
 from tdopf.model.generator_identity import NO_MATCH, BranchIdentity, GeneratorIdentity, match_generators
 
 RowNumbers = dict[str, dict[int, int]]  # By key column, then by the row number in the base result.
+Terminals = dict[tuple[str, str], int]  # The bus number by ("gen", "from" or "to", the element's name).
 
 
 def match_row_numbers(base: Mapping[str, bytes], other: Mapping[str, bytes]) -> RowNumbers:
@@ -20,17 +23,68 @@ def match_row_numbers(base: Mapping[str, bytes], other: Mapping[str, bytes]) -> 
         is_present = file_name in base and file_name in other
         return [decode_named_table(files, file_name, columns) for files in (base, other) if is_present]
 
-    if tables := decode_tables("generators.parquet", "gen", "bus"):
-        before, after = (dict(zip(table["gen"].to_pylist(), decode_identities(table), strict=True)) for table in tables)
-        numbers["gen"] = _match_identities(before, after)
-    for key, file_name in (("branch", BRANCHES_FILE), ("dcline", "dc_lines.parquet")):
-        if tables := decode_tables(file_name, key, "from_bus", "to_bus"):
-            numbers[key] = _match_links(*(_list_link_identities(table, key) for table in tables))
-    if "branch" not in numbers:
+    generators = [
+        dict(zip(table["gen"].to_pylist(), decode_identities(table), strict=True))
+        for table in decode_tables("generators.parquet", "gen", "bus")
+    ]
+    links = {
+        key: [_list_link_identities(table, key) for table in tables]
+        for key, file_name in (("branch", BRANCHES_FILE), ("dcline", "dc_lines.parquet"))
+        if (tables := decode_tables(file_name, key, "from_bus", "to_bus"))
+    }
+    if not (has_all_branches := "branch" in links):
         old, new = (decode_branch_identities(decode_named_table(files, LIMITS_FILE, ())) for files in (base, other))
         if old is not None and new is not None:
-            numbers["branch"] = _match_links(old, new, is_complete=False)
+            links["branch"] = [old, new]
+    buses: dict[int, int] = {}
+    if tables := decode_tables("buses.parquet", "bus"):
+        branches = [
+            listed + (decode_branch_identities(table) or [])
+            for listed, table in zip(links.get("branch", [[], []]), tables, strict=True)
+        ]
+        old_terminals, new_terminals = map(_list_terminals, generators or [{}, {}], branches)
+        old_buses, new_buses = (set(table["bus"].to_pylist()) for table in tables)
+        if buses := _match_assigned_buses(old_buses, new_buses, old_terminals, new_terminals):
+            numbers["bus"] = buses
+
+    def renumber_bus(number: int) -> int:
+        return buses.get(number, number)
+
+    if generators:
+        before = {number: item._replace(bus=renumber_bus(item.bus)) for number, item in generators[0].items()}
+        numbers["gen"] = _match_identities(before, generators[1])
+    for key, (old, new) in links.items():
+        old = [link._replace(from_bus=renumber_bus(link.from_bus), to_bus=renumber_bus(link.to_bus)) for link in old]
+        numbers[key] = _match_links(old, new, is_complete=has_all_branches or key != "branch")
     return numbers
+
+
+def _list_terminals(generators: dict[int, GeneratorIdentity], branches: list[BranchIdentity]) -> Terminals:
+    terminals = {("gen", item.name): item.bus for item in generators.values()}
+    terminals |= {("from", item.name): item.from_bus for item in branches}
+    terminals |= {("to", item.name): item.to_bus for item in branches}
+    return {key: bus for key, bus in terminals.items() if key[1]}
+
+
+def _match_assigned_buses(old_buses: set[int], new_buses: set[int], old: Terminals, new: Terminals) -> dict[int, int]:
+    """Return the new number, negative without a match, of each bus whose number can depend on the other buses.
+
+    Two buses match if they share more named terminals than either does with a third, or as many and their number.
+    """
+    stable = {number for number in old_buses & new_buses if number < FIRST_ASSIGNED_NUMBER}
+    shared_counts = Counter((old[key], new[key]) for key in old.keys() & new.keys())
+    scores = {pair: (count, pair[0] == pair[1]) for pair, count in shared_counts.items() if stable.isdisjoint(pair)}
+    scores_by_bus = defaultdict(list)
+    for pair, score in scores.items():
+        for key in enumerate(pair):
+            scores_by_bus[key].append(score)
+    unnamed = (old_buses & new_buses) - {*old.values(), *new.values()}
+    matches = {number: -number for number in old_buses - unnamed if number >= FIRST_ASSIGNED_NUMBER}
+    for pair, score in scores.items():
+        is_best = all(sum(rival >= score for rival in scores_by_bus[key]) == 1 for key in enumerate(pair))
+        if is_best and max(pair) >= FIRST_ASSIGNED_NUMBER:
+            matches[pair[0]] = pair[1]
+    return matches
 
 
 def _list_link_identities(table: pa.Table, key: str) -> list[BranchIdentity]:
@@ -72,7 +126,7 @@ def renumber_rows(table: pa.Table, numbers: RowNumbers) -> pa.Table:
         rows = zip(table["feeder"].to_pylist(), table["element"].to_pylist(), strict=True)
         return _replace_column(table, "element", [name if feeder else names.get(name, name) for feeder, name in rows])
     for key in numbers.keys() & set(table.column_names):
-        table = _replace_column(table, key, [numbers[key][number] for number in table[key].to_pylist()])
+        table = _replace_column(table, key, [numbers[key].get(number, number) for number in table[key].to_pylist()])
     return table
 
 

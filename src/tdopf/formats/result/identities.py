@@ -28,6 +28,8 @@ def encode_branch_identities(identities: Sequence[BranchIdentity]) -> dict[bytes
 
 
 def decode_branch_identities(table: pa.Table) -> list[BranchIdentity] | None:
-    """Return those of branches.parquet, or of the branches in limits.parquet; None without the metadata."""
+    """Return those of branches.parquet, of the branches in limits.parquet, or of those at assigned numbers in
+    buses.parquet; None without the metadata.
+    """
     data = (table.schema.metadata or {}).get(_BRANCH_METADATA_KEY)
     return msgspec.json.decode(data, type=list[BranchIdentity]) if data else None
