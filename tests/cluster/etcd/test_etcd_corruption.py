@@ -3,12 +3,13 @@
 import os
 import re
 import shlex
+from contextlib import suppress
 
 import msgspec
 import pytest
 
 from tdopf.cluster.catalog.checksums import create_record_put
-from tdopf.cluster.etcd.messages import Put, decode_items, encode_key_range
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Put, decode_items, encode_key_range, encode_transaction
 from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.repair_plan import StoreHash, StoreSample, find_corrupt_members, find_sources, is_store_verified
 from tdopf.cluster.transport.tasks import map_concurrently
@@ -178,3 +179,56 @@ def test_verdicts_of_a_comparison(text, member_count, corrupt, sources, is_first
     assert find_corrupt_members(samples, member_count) == set(corrupt)
     assert find_sources(samples, member_count) == set(sources)
     assert is_store_verified("a", samples, member_count) == is_first_verified
+
+
+def corrupt_revision(cluster, name):
+    """Lower the ``mod_revision`` of ``key`` in the running member's database; return the wrong value."""
+    path, address = get_database_path(cluster, name), cluster.config.get_node(name).address
+    revision = cluster.run(lambda context: context.etcd.get("key", timeout=60)).mod_revision
+    assert revision < 128  # It is stored in one byte.
+
+    def overwrite_revision():
+        with path.open("r+b", buffering=0) as database:
+            for match in re.finditer(rb"\x0a\x03key\x10.\x18(.)", database.read(), re.DOTALL):
+                os.pwrite(database.fileno(), bytes([revision - 1]), match.start(1))
+        write_record(cluster, Put("other", b""))
+        body = encode_key_range("key", None)
+        response = cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "kv/range", body))
+        return decode_items(response)[0].mod_revision != revision
+
+    wait_until(overwrite_revision)
+    return revision - 1
+
+
+def test_write_that_only_a_corrupt_member_would_apply_is_not_acknowledged(tmp_path):
+    async def update_key(context):
+        context.etcd.endpoints.prefer_member(cluster.config.get_node("etcd-0").address)
+        for _ in range(100):
+            condition = Compare.mod_revision("key", (await context.etcd.get("key", timeout=60)).mod_revision)
+            if (await context.etcd.transact([condition], [Put("key", b"updated")], timeout=60)).succeeded:
+                return
+
+    with start_compared_cluster(tmp_path, 3600) as cluster:
+        wait_until(lambda: len(list_witnesses(cluster)) == 3)
+        write_record(cluster, Put("key", b"saved value"))
+        corrupt_revision(cluster, "etcd-0")
+        cluster.run(update_key)
+        for name in ("etcd-1", "etcd-2"):
+            wait_until(lambda name=name: read_replica(cluster, name) == b"updated")
+
+
+def test_member_that_has_skipped_a_transaction_is_repaired(tmp_path):
+    with start_compared_cluster(tmp_path, 3600) as cluster:
+        wait_until(lambda: len(list_witnesses(cluster)) == 3)
+        write_record(cluster, Put("key", b"saved value"))
+        condition = Compare.mod_revision("key", corrupt_revision(cluster, "etcd-1") + 1)
+        address, body = (
+            cluster.config.get_node("etcd-0").address,
+            encode_transaction([condition], [Put("key", b"new")], []),
+        )
+        cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "kv/txn", body))
+        with suppress(EtcdError):  # The repair may end the member before it answers.
+            replace_database_file(cluster, "etcd-1")  # A new file is compared at once.
+        wait_until(lambda: list_kept_directories(cluster) == ["etcd-1/replaced/1"])
+        cluster.wait_until_ready()
+        assert read_replica(cluster, "etcd-1") == b"new"

@@ -180,3 +180,10 @@ def test_log_is_resumed_only_if_raft_makes_it_equal_to_the_committed_one(tmp_pat
     own_entries = read_entry_digests(tmp_path / "own", 9, 11, committed_only=False)
     assert len(own_entries) == 3
     assert can_resume_log(own_entries, read_entry_digests(tmp_path / "peer", 9, 11, committed_only=True)) == expected
+
+
+def test_commit_index_beyond_the_end_of_the_log_is_ignored(tmp_path):
+    states = [encode_record(3, [0x08, 2, 0x10, 1, 0x18, *encode_varint(index)]) for index in (128 + 2048, 299)]
+    (tmp_path / "member" / "wal").mkdir(parents=True)
+    (tmp_path / "member" / "wal" / "0-0.wal").write_bytes(b"".join([*states, encode_entry(2, 300)]))
+    assert read_log_state(tmp_path).commit_index == 299

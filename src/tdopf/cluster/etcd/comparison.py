@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import statistics
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,11 +15,12 @@ from tdopf.cluster.config.schema import NodeConfig, Role, compute_majority
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.directories import get_database_path, is_witness, mark_as_witness
 from tdopf.cluster.etcd.member_client import MemberClient
-from tdopf.cluster.etcd.messages import EtcdError, Get, Json, KeyValue
+from tdopf.cluster.etcd.messages import EtcdError, Json, KeyValue
 from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.repair_plan import (
     Repair,
+    StoreHash,
     StoreSample,
     find_corrupt_members,
     find_disputed_copies,
@@ -31,6 +33,8 @@ logger = logging.getLogger(__name__)
 
 _READ_TIMEOUT_SECONDS = 2.0
 _MIN_INTERVAL_SECONDS = 0.5
+# The sample of a database that lacks the compared revision. Neither value equals that of any other database.
+_NO_CHECKSUM, _NO_DIGEST = -1, b"absent"
 
 
 class StoreComparer:
@@ -105,16 +109,21 @@ class StoreComparer:
 
     async def _sample_stores(self, members: list[NodeConfig]) -> dict[str, StoreSample]:
         """Return a sample of each of ``members`` that serves, all at one revision."""
-        revision = (await self._etcd.get_range(Get("etcd/absent"))).revision
+        if not (revisions := await self._read_revisions(members)):
+            raise EtcdError(f"none of {', '.join(member.name for member in members)} serves")
+        # A corrupt member may have applied a transaction that the others did not, or the reverse.
+        revision = statistics.median_high(revisions.values())
+        # After a second linearizable read, an intact member has applied that revision.
+        later_revisions = await self._read_revisions([member for member in revisions if revisions[member] < revision])
+        lagging_names = [member.name for member, value in later_revisions.items() if value < revision]
+        revisions |= later_revisions
         samples: dict[str, StoreSample] = {}
 
         async def read_hash(member: NodeConfig) -> None:
-            # After a linearizable read, the member has applied the revision.
-            if await self._etcd.is_member_serving(member.address, timeout=_READ_TIMEOUT_SECONDS):
-                with suppress(EtcdError):
-                    samples[member.name] = StoreSample(await self._client.read_store_hash(member.address, revision))
+            with suppress(EtcdError):
+                samples[member.name] = StoreSample(await self._client.read_store_hash(member.address, revision))
 
-        await asyncio.gather(*map(read_hash, members))
+        await asyncio.gather(*(read_hash(member) for member in revisions if revisions[member] >= revision))
         if len({sample.store_hash for sample in samples.values()}) > 1:
             # Until its next put, etcd reads the newest keys from a cache, and would hide their damage in its file.
             with suppress(EtcdError):
@@ -122,12 +131,29 @@ class StoreComparer:
             for member in members:
                 if member.name in samples:
                     samples[member.name] = await self._scan_store(member, revision, samples[member.name])
+        if samples:
+            compact_revision = max(sample.store_hash.compact_revision for sample in samples.values())
+            damaged_keys = frozenset[str]().union(*(sample.damaged_keys for sample in samples.values()))
+            lagging = StoreSample(StoreHash(compact_revision, _NO_CHECKSUM), False, _NO_DIGEST, damaged_keys)
+            samples |= dict.fromkeys(lagging_names, lagging)
         # The flags are read last: a database that was a witness earlier may have been replaced before its hash.
         probes = (await survey_members(self._directory.get_config(), self._rpc, sorted(samples))).probes
         return {
             name: samples[name]._replace(is_witness=name in probes and probes[name].disk.is_witness)
             for name in sorted(samples)
         }
+
+    async def _read_revisions(self, members: list[NodeConfig]) -> dict[NodeConfig, int]:
+        """Return the revision of each of ``members`` that serves, as of a linearizable read or later."""
+        revisions = {}
+
+        async def read_revision(member: NodeConfig) -> None:
+            if await self._etcd.is_member_serving(member.address, timeout=_READ_TIMEOUT_SECONDS):
+                with suppress(EtcdError):
+                    revisions[member] = (await self._client.read_status(member.address)).revision
+
+        await asyncio.gather(*map(read_revision, members))
+        return revisions
 
     async def _scan_store(self, member: NodeConfig, revision: int, sample: StoreSample) -> StoreSample:
         digest, damaged_keys = hashlib.sha256(), set()

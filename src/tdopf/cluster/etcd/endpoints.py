@@ -4,8 +4,8 @@ import asyncio
 import ssl
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from functools import cached_property
 
 import aiohttp
@@ -57,9 +57,15 @@ class EtcdEndpoints:
         """Send requests to ``address`` first, until another member answers in its stead."""
         self._last_responder = address
 
-    async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
-        """Send one request to one member, outside any queue. The caller sets the timeout."""
-        attempt = self._start_attempt(address, path, msgspec.json.encode(body))
+    async def post_to_member(self, address: Address, path: str, body: Json, queue: RequestQueue | None = None) -> Json:
+        """Send one request to one member, within the member's capacity in ``queue``. The caller sets the timeout."""
+        data = msgspec.json.encode(body)
+        if queue is None:
+            attempt = self._start_attempt(address, path, data)
+        elif queue.has_capacity(address):
+            attempt = self._start_counted_attempt(address, path, data, queue)
+        else:
+            raise EtcdUnavailableError(f"etcd member {address} has too many unanswered requests")
         try:
             return await asyncio.shield(attempt)
         finally:
@@ -83,6 +89,17 @@ class EtcdEndpoints:
         except TimeoutError:
             reason = "; ".join(failures.values()) or "no member answered"
             raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s: {reason}") from None
+
+    @asynccontextmanager
+    async def admit_request(
+        self, path: str, timeout: float, traffic_class: TrafficClass
+    ) -> AsyncIterator[RequestQueue]:
+        """Hold one slot of the queue for calls of ``post_to_member``."""
+        try:
+            async with asyncio.timeout(timeout), self._queues[traffic_class].admit_request():
+                yield self._queues[traffic_class]
+        except TimeoutError:
+            raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s") from None
 
     async def stream_from_member(self, address: Address, path: str, body: Json) -> AsyncGenerator[Json, None]:
         """Yield the messages of a streaming call, one per line of the response."""

@@ -5,12 +5,13 @@ Any process may do this at any time: a member obeys only the recovery that stopp
 """
 
 import asyncio
+import itertools
 import logging
 import uuid
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from types import NoneType
 
 import msgspec
@@ -25,6 +26,7 @@ from tdopf.cluster.etcd.recovery_plan import (
     MemberDisk,
     StartMode,
     choose_empty_voters,
+    exclude_abandoned_logs,
     needs_recovery,
     plan_recovery,
 )
@@ -116,7 +118,9 @@ async def recover_cluster(
         return await asyncio.gather(*calls)
 
     disks = dict(zip(names, await call_gates(STOP_MEMBER, stops), strict=True))
-    plan = plan_recovery(disks, len(config.get_nodes(Role.ETCD)) - len(disks), assurance)
+    member_count = len(config.get_nodes(Role.ETCD))
+    disks = exclude_abandoned_logs(disks, await _find_conflicts(config, rpc, disks), member_count, assurance)
+    plan = plan_recovery(disks, member_count - len(disks), assurance)
     # This shows that all members were stopped at one instant, and that no earlier recovery can still start one.
     await call_gates(CONFIRM_STOP, stops)
     logger.info("starting etcd", extra={"disks": disks, "plan": plan, "assurance": assurance.name})
@@ -145,6 +149,31 @@ async def fetch_entry_digests(
     with suppress(AttemptsFailedError):
         return await run_hedged([partial(request_digests, name) for name in names], _ENTRY_HEDGE_SECONDS, (RpcError,))
     return []
+
+
+async def _find_conflicts(
+    config: ClusterConfig, rpc: RpcClient, disks: Mapping[str, MemberDisk]
+) -> list[tuple[str, str]]:
+    """Return the pairs of stopped members whose logs differ at the last entry that both have committed."""
+
+    @cache
+    def fetch_digest(name: str, index: int) -> asyncio.Task[list[EntryDigest]]:
+        return asyncio.create_task(fetch_entry_digests(config, rpc, [name], index, index))
+
+    async def select_conflicts(pairs: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+        calls = {
+            pair: asyncio.gather(*(fetch_digest(name, min(disks[each].commit_index for each in pair)) for name in pair))
+            for pair in pairs
+        }
+        replies = zip(calls, await asyncio.gather(*calls.values()), strict=True)
+        return [pair for pair, (first, second) in replies if first and second and first != second]
+
+    names = [name for name, disk in disks.items() if disk.has_entries and disk.commit_index and not disk.has_failed]
+    names.sort(key=lambda name: disks[name].commit_index, reverse=True)
+    # Logs that all agree with the longest committed one agree with each other.
+    if not await select_conflicts((names[0], name) for name in names[1:]):
+        return []
+    return await select_conflicts(itertools.combinations(names, 2))
 
 
 def _call_gate(

@@ -1,7 +1,7 @@
 """Which etcd members start after the quorum was lost, as pure functions. docs/etcd-safety.md has the argument."""
 
 import random
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from enum import IntEnum, StrEnum
 
 import msgspec
@@ -98,6 +98,25 @@ def plan_recovery(
             reason = "an unreachable etcd member may have won an election that the newest logs do not record"
             raise RecoveryBlockedError(reason, Assurance.DISKS_ARE_CURRENT)
     return dict.fromkeys(started, StartMode.RESUME)
+
+
+def exclude_abandoned_logs(
+    disks: Mapping[str, MemberDisk], conflicts: Collection[tuple[str, str]], member_count: int, assurance: Assurance
+) -> dict[str, MemberDisk]:
+    """Count a log as lost if a majority has committed other entries, as it has after a recovery that lost writes.
+
+    Each of ``conflicts`` is two members with different committed entries at one index. Their ranks are not comparable.
+    """
+    rivals = {name: {other for pair in conflicts if name in pair for other in pair} - {name} for name in disks}
+    abandoned = {name for name in disks if len(rivals[name]) >= compute_majority(member_count)}
+    for name in sorted(disks, key=lambda name: disks[name].log_position or EMPTY_LOG_POSITION, reverse=True):
+        if name not in abandoned and (remaining := rivals[name] - abandoned):
+            if assurance < Assurance.LOSS_IS_ACCEPTED:
+                names = " and ".join(sorted({name, *remaining}))
+                reason = f"{names} have committed different entries, and no majority shows which history is current"
+                raise RecoveryBlockedError(reason, Assurance.LOSS_IS_ACCEPTED)
+            abandoned |= remaining
+    return {name: replace(disk, log_position=None) if name in abandoned else disk for name, disk in disks.items()}
 
 
 def choose_empty_voters(

@@ -50,7 +50,7 @@ def list_segments(data_directory: Path, from_index: int | None = None) -> list[P
 
 
 def read_log_state(data_directory: Path) -> LogState:
-    positions, vote_term, commit_index, member_id = [], 0, 0, 0
+    positions, commit_indices, vote_term, member_id = [], {0}, 0, 0
     last_entry = None
     for path in reversed(list_segments(data_directory)):
         # A later record overwrites entries from its index on, so the last entry in file order ends the log.
@@ -59,7 +59,8 @@ def read_log_state(data_directory: Path) -> LogState:
                 last_entry = fields
             elif record_type == _STATE_RECORD:
                 term, vote = fields[1], fields[2]
-                vote_term, commit_index = max(vote_term, term if vote else term - 1), max(commit_index, fields[3])
+                vote_term = max(vote_term, term if vote else term - 1)
+                commit_indices.add(fields[3])
             elif record_type == _METADATA_RECORD:
                 member_id = fields[1]
             elif fields[1] > 0:
@@ -68,6 +69,8 @@ def read_log_state(data_directory: Path) -> LogState:
             positions.append(LogPosition(term=last_entry[2], log_index=last_entry[3]))
             break
     position = max(positions, default=None)
+    # Only a damaged record has a commit index beyond the end of the log.
+    commit_index = max(index for index in commit_indices if index <= (position.log_index if position else 0))
     return LogState(position, max(vote_term, position.term if position else 0), commit_index, member_id)
 
 
