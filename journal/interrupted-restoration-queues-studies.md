@@ -7,6 +7,7 @@
 **Cause.** The entries were written with the other keys, before the transaction that creates the grids.
 
 **Fix.** They are part of that transaction. etcd limits it to 4,096 operations, so entries beyond about 4,000, which takes four
-grids with full queues, are still written just before it. Repeating the restoration or adding the grid removes those.
+grids with full queues, are still written just before it. A study coordinator deletes such an entry once neither its grid
+nor a restoration exists.
 
-**Test.** `test_interrupted_restoration_queues_no_study` in `tests/cluster/backup/test_damaged_backup.py`.
+**Tests.** `test_interrupted_restoration_queues_no_study` and the next one in `tests/cluster/backup/test_damaged_backup.py`.

@@ -10,6 +10,7 @@ import pytest
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.tokens import TokenRotation, compute_token_digest, encode_rotation_file
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.supervisor.operations import add_storage_group
@@ -137,3 +138,27 @@ def test_rebuilt_hosts_use_the_current_formats_while_another_host_is_absent(tmp_
             cluster.wait_until_ready()
             run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
         wait_until(lambda: all(cluster.get_host(name).directory.are_hosts_upgraded() for name in "abc"))
+
+
+def test_tokens_that_resume_has_replaced_are_not_restored_from_a_gateway(tmp_path):
+    def read_status_code(token):
+        with open_http(cluster, token) as session:
+            return session.get("/v1/grids").status_code
+
+    with start_deployment(tmp_path, "abc", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster:
+        rotation = TokenRotation(3, compute_token_digest(cluster.tokens.read), "read-rotated")
+        for name in "abc":
+            cluster.get_host(name).kill_all()
+        for node in cluster.config.nodes:
+            path = cluster.get_host(node.host).directory.get_node_directory(node.name)
+            if node.role is Role.ETCD:
+                shutil.rmtree(path)
+            elif node.role is Role.GATEWAY:
+                path.mkdir(exist_ok=True)
+                (path / "token-rotations.json").write_bytes(encode_rotation_file({"read": rotation}))
+        for name in "abc":
+            cluster.start_host(name)
+        run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:])
+        cluster.wait_until_ready()
+        wait_until(lambda: read_status_code(cluster.get_status().token) == 200)
+        assert read_status_code(rotation.token) == 401

@@ -12,6 +12,7 @@ from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import read_root
 from tdopf.cluster.catalog.errors import ConflictError, MetadataBehindError
+from tdopf.cluster.catalog.study_keys import StudyName
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.model.errors import InputError
@@ -130,6 +131,29 @@ async def test_interrupted_restoration_queues_no_study(grid, tmp_path, monkeypat
     assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 0}
     await delete_and_restore(grid, tmp_path)
     assert await grid.catalog.studies.count_studies([grid.name]) == {grid.name: 1}
+
+
+async def test_queue_entry_that_precedes_the_grids_is_deleted_only_after_an_interruption(grid, tmp_path, monkeypatch):
+    commit_step, studies = restore._Restoration.commit_step, grid.catalog.studies
+
+    async def interrupt_last_step(restoration, operations):
+        if any(operation.key == keys.GRIDS + grid.name for operation in operations):
+            await studies.delete_orphaned_entry(study)
+            assert await studies.count_studies([grid.name]) == {grid.name: 1}
+            raise InterruptedError
+        await commit_step(restoration, operations)
+
+    study = StudyName(grid.name, (await grid.submit_case(3, accept=grid.catalog.accept_study)).case_id)
+    await back_up(grid, tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(restore, "_MAX_FINAL_KEYS", 0)
+        patch.setattr(restore._Restoration, "commit_step", interrupt_last_step)
+        await delete_and_restore(grid, tmp_path)
+    await studies.delete_orphaned_entry(study)  # As the study coordinator that claims it does.
+    remaining_counts = await studies.count_studies([grid.name])
+    await delete_and_restore(grid, tmp_path)
+    await studies.delete_orphaned_entry(study)
+    assert (remaining_counts, await studies.count_studies([grid.name])) == ({grid.name: 0}, {grid.name: 1})
 
 
 async def test_backup_on_a_machine_with_a_fast_clock_ends_no_case(grid, tmp_path, monkeypatch):

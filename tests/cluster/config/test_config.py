@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 from collections import Counter
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -12,6 +13,8 @@ from tdopf.cluster.config.provisioning import initialize_deployment, provision_h
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.node import StorageSettings
 from tdopf.cluster.supervisor.config_exchange import adopt_config, check_transition
+from tdopf.cluster.supervisor.config_vote import cast_vote, read_vote
+from tdopf.cluster.supervisor.messages import VoteRequest
 from tdopf.model.errors import InputError
 
 
@@ -211,3 +214,39 @@ def test_gateway_moves_to_a_host_that_has_one():
     moved = layout.move_node(config, first.name, second.host)
     assert moved.find_problems() == []
     assert moved.get_node(first.name).port == second.port + 1
+
+
+def test_new_storage_group_needs_different_hosts():
+    config = plan_hosts()
+    updated = layout.add_storage_group(config, ["b", "c", "d"])
+    check_transition(config, updated)
+    with pytest.raises(InputError, match="storage group 1 requires 3 different hosts"):
+        check_transition(config, edit_nodes(updated, ["storage-3"], host="c"))
+
+
+def test_host_cannot_be_renamed():
+    config = plan_hosts()
+    renamed = edit_nodes(config, [node.name for node in config.get_host_nodes("a")], host="z")
+    hosts = (msgspec.structs.replace(config.hosts[0], name="z"), *config.hosts[1:])
+    with pytest.raises(InputError, match="host a cannot be renamed to z"):
+        check_transition(config, msgspec.structs.replace(renamed, hosts=hosts))
+
+
+def test_moved_gateway_keeps_https():
+    config = edit_nodes(plan_hosts(), ["gateway-0"], https=True)
+    assert layout.move_node(config, "gateway-0", "a").get_node("gateway-0").https
+
+
+def test_command_follows_the_cluster_from_a_read_only_directory(directory, monkeypatch):
+    newer = msgspec.structs.replace(directory.read_config(), revision=2)
+    monkeypatch.setattr("tdopf.cluster.config.directory.write_durably", Mock(side_effect=PermissionError))
+    directory.follow_config(newer)
+    assert directory.get_config(max_age_seconds=0.0) == newer
+
+
+def test_vote_keeps_an_infinite_setting(directory):
+    config = directory.read_config()
+    proposal = layout.merge_settings(config, {"storage": {"scrub_bytes_per_second": float("inf")}})
+    proposal = msgspec.structs.replace(proposal, revision=2)
+    assert asyncio.run(cast_vote(directory, VoteRequest(config, 1, proposal))).is_granted
+    assert read_vote(directory).accepted == proposal

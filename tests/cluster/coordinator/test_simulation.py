@@ -128,6 +128,17 @@ async def test_worker_that_restarts_with_another_build_during_a_solve_is_left_ou
     assert (health.unreachable_workers, health.replicated_feeder_count) == (("worker-0",), 24)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a coordinator solves only on workers of its own build")
+@simulate
+async def test_case_is_solved_when_every_coordinator_is_upgraded_before_any_worker():
+    cluster, leader, _ = await start_warm_cluster()
+    for name in list(cluster.workers):
+        await cluster.kill_worker(name)
+        cluster.start_worker(name, build="previous")
+    async with asyncio.timeout(90):  # A forecast's default deadline, in virtual time.
+        assert (await leader.solve_case()).audits
+
+
 @simulate
 async def test_late_replies_are_discarded_and_the_primary_resumes():
     cluster, leader, _ = await start_warm_cluster()

@@ -2,10 +2,12 @@
 
 import os
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.evidence import read_current_marks
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.client import BlobClient
@@ -56,6 +58,9 @@ async def test_outdated_writer_needs_a_majority_of_the_current_replicas(cluster,
         lambda: blobs.retain([ref]),
         lambda: blobs.advance_mark("main", 1),
         blobs.read_marks,
+        lambda: read_current_marks(
+            SimpleNamespace(config=initial_config, rpc=context.rpc, blobs=blobs, directory=context.directory)
+        ),
     ):
         with pytest.raises(StorageUnavailableError, match="revision 1 of the configuration is outdated"):
             await operation()

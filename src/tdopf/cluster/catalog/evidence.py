@@ -4,15 +4,11 @@ A counter is stored as the incarnation in the marks of a name that no grid can h
 releases ignore them.
 """
 
-import asyncio
-
 from tdopf.cluster.catalog.marks import Mark, merge_stored_marks
 from tdopf.cluster.catalog.records import GridId
-from tdopf.cluster.config.schema import NodeConfig, compute_majority
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient
-from tdopf.cluster.storage.messages import QUERY_TIMEOUT_SECONDS, READ_MARKS, StorageUnavailableError, merge_marks
-from tdopf.cluster.transport.tasks import AttemptsFailedError, BackgroundTasks, gather_quorum
+from tdopf.cluster.storage.messages import StorageUnavailableError
 
 
 def format_token_counter(scope: str) -> str:
@@ -36,15 +32,4 @@ async def read_current_marks(context: ClusterContext) -> dict[str, Mark]:
     """
     if not context.directory.are_hosts_upgraded():
         raise StorageUnavailableError("the counters on the storage nodes are incomplete until every host is upgraded")
-    tasks = BackgroundTasks()
-
-    async def read_group(nodes: list[NodeConfig]) -> dict[str, int]:
-        calls = [context.rpc.call(node.address, READ_MARKS, None, timeout=QUERY_TIMEOUT_SECONDS) for node in nodes]
-        replies = [tasks.start(call, log_failure=False) for call in calls]
-        return merge_marks(*await gather_quorum(replies, compute_majority(len(nodes))))
-
-    try:
-        groups = await asyncio.gather(*(read_group(list(nodes)) for nodes in context.config.storage_groups.values()))
-    except AttemptsFailedError as error:
-        raise StorageUnavailableError(f"a storage group has no reachable majority: {error}") from error
-    return merge_stored_marks({}, merge_marks(*groups))
+    return merge_stored_marks({}, await context.blobs.read_marks_of_every_group())

@@ -129,7 +129,13 @@ class StudyQueue:
                 return
 
     async def delete_orphaned_entry(self, study: StudyName) -> None:
-        """Delete the entry if no pending record matches it, as after the previous release has deleted its grid."""
+        """Delete the entry if no pending record matches it, as after the previous release has deleted its grid.
+
+        That includes one whose grid an interrupted restoration has not created.
+        """
+        absent_keys = (keys.GRIDS + study.grid, keys.RESTORATION)
+        if await self._commit([Compare.create_revision(key, 0) for key in absent_keys], [Delete(study.entry_key)]):
+            return
         key = keys.format_case_key(*study)
         item = await read_checked_key(self._etcd, key)
         if item is None or json.decode(item.value, type=CaseRecord).status.is_final:

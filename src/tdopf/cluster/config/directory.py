@@ -130,11 +130,13 @@ class ClusterDirectory:
 
     def follow_config(self, config: ClusterConfig) -> None:
         """Use the cluster's ``config`` in a command. A host's files belong to its supervisor, so they do not change."""
-        if self.host_name_path.exists():
-            self.read_config()
-            self._config = config
-        else:
-            self.write_config(config)
+        if not self.host_name_path.exists():
+            try:
+                return self.write_config(config)
+            except OSError as error:
+                logger.warning("%s was not updated to revision %d: %s", self.path, config.revision, error)
+        self.read_config()
+        self._config = config
 
     def check_format_version(self) -> None:
         """Refuse a directory of a later release. An edit that made ``cluster.toml`` unreadable is ignored."""

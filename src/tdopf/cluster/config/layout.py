@@ -205,7 +205,7 @@ def move_node(config: ClusterConfig, node_name: str, host_name: str) -> ClusterC
     ports = iterate_unused_ports(config, replace(host, port=base_port), lambda address: address != host.address)
     domain = next((other.failure_domain for other in config.get_host_nodes(host_name)), host_name)
     moved = _create_node(node.name, node.role, host, domain, ports)
-    return replace_nodes(config, [replace(moved, storage_group=node.storage_group)])
+    return replace_nodes(config, [replace(moved, storage_group=node.storage_group, https=node.https)])
 
 
 def replace_nodes(config: ClusterConfig, nodes: Sequence[NodeConfig]) -> ClusterConfig:

@@ -27,11 +27,15 @@ def initialize_deployment(authority: ClusterDirectory, config: ClusterConfig) ->
     return paths
 
 
+def get_host_directory(authority: ClusterDirectory, host_name: str) -> ClusterDirectory:
+    return ClusterDirectory(authority.path / "hosts" / host_name)
+
+
 def provision_host(
     authority: ClusterDirectory, config: ClusterConfig, host_name: str, tokens: Tokens, *, is_new_cluster: bool = False
 ) -> Path:
     """Write the directory of one host. It does not receive the authority's key."""
-    target = ClusterDirectory(authority.path / "hosts" / host_name)
+    target = get_host_directory(authority, host_name)
     _write_host_files(authority, target, config, host_name, tokens, is_new_cluster=is_new_cluster)
     return target.path
 

@@ -107,7 +107,17 @@ def check_transition(current: ClusterConfig, updated: ClusterConfig) -> None:
             host_name = updated.get_node(node.name).host
             if host_name != node.host and (neighbors := [other for other in replicas if other.host == host_name]):
                 raise InputError(f"host {host_name} already runs {neighbors[0].name}: move {node.name} to another host")
+    for group in updated.storage_groups.keys() - current.storage_groups.keys():
+        host_names = [node.host for node in updated.storage_groups[group]]
+        if len(updated.hosts) > 1 and len(set(host_names)) < len(host_names):
+            raise InputError(
+                f"storage group {group} requires {len(host_names)} different hosts, got {', '.join(host_names)}"
+            )
     updated_hosts = {host.name: host for host in updated.hosts}
+    names_by_address = {host.address: host.name for host in updated.hosts}
+    for host in current.hosts:
+        if (name := names_by_address.get(host.address, host.name)) != host.name:
+            raise InputError(f"host {host.name} cannot be renamed to {name}, because its directory records its name")
     if len(names := [host.name for host in current.hosts if updated_hosts.get(host.name, host) != host]) > 1:
         raise InputError(f"change the address of one host at a time, not of {', '.join(names)}")
     for role in (Role.COORDINATOR, Role.GATEWAY):

@@ -5,11 +5,12 @@ accepted it, so neither concurrent nor interrupted commands can give one revisio
 """
 
 import asyncio
+import json
 import random
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from msgspec import DecodeError, json
+from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
 from tdopf.cluster.config.directory import ClusterDirectory
@@ -32,8 +33,8 @@ _MAX_RETRY_DELAY_SECONDS = 0.2
 def read_vote(directory: ClusterDirectory) -> Vote:
     """Return the host's vote on the successor of its configuration."""
     revision = directory.get_config(max_age_seconds=0.0).revision
-    with suppress(FileNotFoundError, DecodeError, UnicodeDecodeError):  # A damaged file counts as a lost disk.
-        vote = json.decode(directory.config_vote_path.read_bytes(), type=Vote)
+    with suppress(FileNotFoundError, ValueError, ValidationError):  # A damaged file counts as a lost disk.
+        vote = convert(json.loads(directory.config_vote_path.read_bytes()), Vote)
         if vote.revision == revision:
             return vote
     return Vote(revision)
@@ -53,7 +54,8 @@ async def cast_vote(directory: ClusterDirectory, request: VoteRequest) -> Vote:
     vote = replace(vote, promised_ballot=request.ballot)
     if request.proposal:
         vote = replace(vote, accepted_ballot=request.ballot, accepted=request.proposal)
-    write_durably(directory.config_vote_path, json.encode(vote))
+    # Unlike msgspec's encoder, this one keeps a setting of inf.
+    write_durably(directory.config_vote_path, json.dumps(to_builtins(vote)).encode())
     return replace(vote, is_granted=True)
 
 
@@ -61,13 +63,14 @@ async def choose_successor(
     context: ClusterContext,
     current: ClusterConfig,
     proposal: ClusterConfig,
-    check_proposal: Callable[[ClusterConfig], Awaitable[None]],
+    check_proposal: Callable[[ClusterConfig, bool], Awaitable[None]],
     *,
     accepts_minority: bool = False,
 ) -> ClusterConfig | None:
     """Return the successor of ``current``: ``proposal``, or an earlier one that a voter has already accepted.
 
-    ``check_proposal`` may refuse it before the vote. None means that a voter has already adopted a successor.
+    ``check_proposal`` may refuse it before the vote, and is told whether it is such an earlier one. None means that a
+    voter has already adopted a successor.
     """
     replicas = current.get_nodes(Role.ETCD) or current.storage_groups[FIRST_GROUP]
     voters = [current.get_host(name) for name in dict.fromkeys(node.host for node in replicas)] or list(current.hosts)
@@ -82,8 +85,9 @@ async def choose_successor(
                 f"{', '.join(host.name for host in voters)}; start them and repeat the command ({'; '.join(errors)})"
             )
         if len(promises := [vote for vote in votes if vote.is_granted]) >= quorum:
-            candidate = max(promises, key=lambda vote: vote.accepted_ballot).accepted or proposal
-            await check_proposal(candidate)
+            accepted = max(promises, key=lambda vote: vote.accepted_ballot).accepted
+            candidate = accepted or proposal
+            await check_proposal(candidate, accepted is not None)
             votes, errors = await _request_votes(context, voters, replace(request, proposal=candidate))
             if sum(vote.is_granted for vote in votes) >= quorum:
                 return candidate

@@ -10,11 +10,13 @@ from pathlib import Path
 
 from msgspec.structs import astuple, replace
 
-from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.checked_reads import read_checked_prefix
+from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, decode_rotations, write_rotation
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import require_authority
 from tdopf.cluster.config.directory import Tokens
-from tdopf.cluster.config.provisioning import provision_host
+from tdopf.cluster.config.provisioning import get_host_directory, provision_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
@@ -88,9 +90,10 @@ async def add_host(
     require_authority(context.directory)
     await pull_config(context)
     tokens = await _fetch_file_tokens(context)
-    await update_config(
-        context, lambda config: layout.add_host(config, host, worker_count), accepts_data_loss=accepts_data_loss
-    )
+    if not await _is_unprovisioned(context, host):
+        await update_config(
+            context, lambda config: layout.add_host(config, host, worker_count), accepts_data_loss=accepts_data_loss
+        )
     return provision_host(context.directory, context.config, host.name, tokens)
 
 
@@ -139,6 +142,16 @@ async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Se
         await update_config(context, lambda config: layout.assign_relays(layout.remove_nodes(config, names)))
 
 
+async def _is_unprovisioned(context: ClusterContext, host: HostConfig) -> bool:
+    """Return whether ``host`` is in the state that an interrupted ``add_host`` leaves: listed, without a directory."""
+    return (
+        host in context.config.hosts
+        and all(node.role in (Role.WORKER, Role.RELAY) for node in context.config.get_host_nodes(host.name))
+        and not get_host_directory(context.directory, host.name).has_adopted_config()
+        and not await context.rpc.gather_replies([host.address], GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS)
+    )
+
+
 async def _wait_until_drained(context: ClusterContext, workers: list[NodeConfig], timeout: float) -> None:
     deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
@@ -174,6 +187,11 @@ async def _replace_saved_tokens(context: ClusterContext) -> None:
     replies = await context.rpc.gather_replies(addresses, GET_FILE_TOKENS, None, _COMMAND_TIMEOUT_SECONDS)
     tokens = {token for file_tokens in (context.tokens, *replies.values()) for token in astuple(file_tokens)}
     await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0))
+    # A surviving gateway would restore its copy of a higher generation. No count of rotations reaches the Unix time.
+    for item in await read_checked_prefix(context.etcd, keys.TOKENS):
+        for scope, rotation in decode_rotations([item]).items():
+            generation = max(rotation.generation, int(time.time()))
+            await write_rotation(context.etcd, scope, replace(rotation, generation=generation), item.mod_revision)
     logger.warning(
         "every token was replaced, because the saved ones may have been revoked; "
         "`tdopf cluster status --json` prints the new ones"

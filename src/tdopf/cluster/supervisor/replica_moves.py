@@ -24,19 +24,38 @@ _POLL_SECONDS = 0.5
 _MAX_REPAIR_REQUESTS = 1000  # For each poll. The nodes' own anti-entropy copies a larger backlog.
 
 
-async def wait_until_movable(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:
+async def wait_until_movable(
+    context: ClusterContext, current: ClusterConfig, updated: ClusterConfig, *, needs_target: bool
+) -> None:
     """Return once the data of each replica that ``updated`` moves is on a majority without it, or raise."""
     deadline = time.monotonic() + _READY_TIMEOUT_SECONDS
     for replicas in list_replica_sets(current):
         for node in list_moved_nodes(replicas, updated):
             move = _ReplicaMove(context, current, updated, node, replicas)
-            while problem := await move.find_problem():
+            while problem := await move.find_problem(needs_target=needs_target):
                 if time.monotonic() > deadline:
                     raise ClusterError(
                         f"{node.name} was not moved, because {problem}. Repeat the command once `tdopf cluster status` "
                         "shows the nodes ready; if their disks are lost, use `cluster move-node --accept-data-loss`"
                     )
                 await asyncio.sleep(_POLL_SECONDS)
+
+
+async def check_service_moves(context: ClusterContext, current: ClusterConfig, updated: ClusterConfig) -> None:
+    """Refuse to move the last running coordinator or gateway to a host whose supervisor does not answer."""
+    for role in (Role.COORDINATOR, Role.GATEWAY):
+        nodes, host_names = current.get_nodes(role), {node.name: node.host for node in updated.get_nodes(role)}
+        moved = [node for node in nodes if host_names.get(node.name, node.host) != node.host]
+        statuses = await context.get_node_statuses(nodes) if moved else {}
+        running = [node for node in nodes if statuses.get(node.name)]
+        if running and set(running) <= set(moved):
+            targets = [updated.get_host(host_names[node.name]) for node in moved]
+            addresses = [host.address for host in targets]
+            if not await context.rpc.gather_replies(addresses, GET_CONFIG_REVISION, None, PROBE_TIMEOUT_SECONDS):
+                raise ClusterError(
+                    f"{moved[0].name} was not moved, because no other {role} runs, and the supervisor of host "
+                    f"{targets[0].name} is not reachable: start it, and repeat the command"
+                )
 
 
 def _has_log(disk: MemberDisk) -> bool:
@@ -57,7 +76,7 @@ class _ReplicaMove:
         self._majority = compute_majority(len(replicas))
         self._unreplicated: dict[int, set[BlobRef]] | None = None  # By bucket.
 
-    async def find_problem(self) -> str | None:
+    async def find_problem(self, *, needs_target: bool) -> str | None:
         running_names, ready_names = await self._probe_replicas()
         others = [node for node in self._replicas if node != self._node]
         ready = [node for node in others if node.name in ready_names]
@@ -67,7 +86,7 @@ class _ReplicaMove:
         if self._node.name not in running_names:
             return None
         try:
-            if self._target.name != self._node.host:
+            if needs_target and self._target.name != self._node.host:
                 await self._context.rpc.call(
                     self._target.address, GET_CONFIG_REVISION, None, timeout=PROBE_TIMEOUT_SECONDS
                 )
