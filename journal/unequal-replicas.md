@@ -12,6 +12,7 @@ reply to the first round would make the primary's state useless again.
 Adding the libraries and the processor to the build digest was rejected: a coordinator would use only the hosts that are like its own,
 and no list of causes is complete.
 
-**Cost.** Eight bytes per feeder and round. Hosts that compute other bits cannot hedge for each other.
+**Cost.** Eight bytes per feeder and round. Hosts that compute other bits cannot hedge for each other; [a straggler among them](straggler-among-unequal-replicas.md)
+restarts the solve.
 
 **Test.** `test_master_never_mixes_the_replies_of_replicas_that_compute_other_bits`.

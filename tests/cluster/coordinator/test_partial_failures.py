@@ -109,6 +109,27 @@ async def test_master_never_mixes_the_replies_of_replicas_that_compute_other_bit
     assert ((await leader.solve_case(12, run_at_round(4, faults[fault]))).origins == first.states).all()
 
 
+@pytest.mark.parametrize("standby_mode", StandbyMode)
+@pytest.mark.parametrize(
+    ("pause_seconds", "has_relays"), [(0.0, False), (0.0, True), (0.15, False), (0.9, False), (0.9, True)]
+)
+@simulate
+async def test_solve_restarts_without_a_straggler_whose_standbys_compute_other_bits(
+    monkeypatch, pause_seconds, standby_mode, has_relays
+):
+    cluster, leader, first = await start_warm_cluster(standby_mode=standby_mode, has_relays=has_relays)
+    give_each_worker_its_own_rounding(cluster, monkeypatch)
+
+    async def pause_straggler(round_index):
+        if round_index >= 4:
+            cluster.pause_worker("worker-0", pause_seconds)
+
+    outcome = await leader.solve_case(30, pause_straggler)
+    assert ("worker-0" in outcome.attempts[-1].home_batches) == (not pause_seconds)
+    assert outcome.attempts[-1].find_slow_workers() <= ({"worker-0"} if pause_seconds else set())
+    assert (outcome.origins == first.states).all()
+
+
 @pytest.mark.parametrize("worker_count", [6, 64], ids=["one group", "two groups"])
 @simulate
 async def test_studies_of_a_batch_have_one_start_despite_publications_and_lost_workers(worker_count):

@@ -70,6 +70,8 @@ _STALL_TIMEOUT_FRACTION = 0.4
 _RELAYED_SLACK_SECONDS = 0.04
 # The first round queues behind the setups on a relay's connection. A direct request would overtake them and fail.
 _RELAYED_SETUP_SECONDS = 0.1
+# A restart repeats the attempt, so a worker that cannot be hedged may cause this fraction of the attempt's duration.
+_MAX_DELAY_FRACTION = 0.25
 
 
 class AcceptedReply(NamedTuple):
@@ -95,6 +97,7 @@ class _ActiveRound:
     reply_rows: FloatArray
     accepted: list[AcceptedReply] = field(default_factory=list)
     errors: dict[str, BaseException] = field(default_factory=dict)  # The last one of each worker.
+    delay_seconds: dict[str, float] = field(default_factory=dict)  # By worker, once replicas have diverged.
     timer: asyncio.TimerHandle | None = None
 
 
@@ -130,6 +133,7 @@ class Attempt:
         if model.blobs and not workers:
             raise WorkersUnavailableError("every reachable worker has raised an error in this case")
         responsive = (workers - membership.silent_workers) or workers
+        responsive = (responsive - errors.stragglers) or responsive
         routes = directory.choose_routes(model.blobs, (responsive - membership.workers_without_storage) or responsive)
         # Where replicas diverge, a standby's reply would only make the primary's state useless.
         self._exclusive_routes = routes if errors.has_diverged_replicas else None
@@ -148,6 +152,8 @@ class Attempt:
         self._calls: dict[asyncio.Future[WorkReply], SendRequest] = {}
         self._hedged_workers: set[str] = set()
         self._lost_feeders: list[int] = []
+        self._started_at = self._loop.time()
+        self._delay_seconds: dict[str, float] = defaultdict(float)  # By worker, summed over the rounds.
 
     def scatter_setups(self) -> asyncio.Task[None]:
         """Send each worker its feeders' forecasts without waiting, so that it prepares while the master does."""
@@ -193,9 +199,9 @@ class Attempt:
         return RoundResult(active.accepted, reply_rows)
 
     def find_slow_workers(self) -> set[str]:
-        """Return the workers that have yet to answer more than half of this attempt's rounds."""
+        """Return the workers that have yet to answer more than half of this attempt's rounds, and stragglers."""
         backlog = Counter(request.node for request in self._calls.values() if not (request.is_hedge or request.group))
-        return {worker for worker, count in backlog.items() if count > len(self.audits) / 2}
+        return {worker for worker, count in backlog.items() if count > len(self.audits) / 2} | self._errors.stragglers
 
     def is_loss_explained(self) -> bool:
         """Return whether every replica of the feeders that ended this attempt is known to be unusable."""
@@ -326,6 +332,20 @@ class Attempt:
     def _handle_timer(self, active: _ActiveRound) -> None:
         if not active.finished.done():
             self._execute_actions(active, active.logic.handle_event(TimerFired(self._loop.time())))
+        if self._errors.has_diverged_replicas and isinstance(active.task, Exchange) and not active.finished.done():
+            self._handle_delays(active)
+
+    def _handle_delays(self, active: _ActiveRound) -> None:
+        """End this attempt if a worker that cannot be hedged has delayed it for too long, at most once per case."""
+        now = self._loop.time()
+        max_delay_seconds = max(active.rules.timeout_seconds, _MAX_DELAY_FRACTION * (now - self._started_at))
+        for worker, seconds in sorted(active.logic.measure_delays(now).items(), key=lambda item: -item[1]):
+            self._delay_seconds[worker] += seconds - active.delay_seconds.get(worker, 0.0)
+            active.delay_seconds[worker] = seconds
+            if self._delay_seconds[worker] > max_delay_seconds and not self._errors.stragglers:
+                self._errors.stragglers.add(worker)
+                delay = f"{worker} has delayed the solve by {self._delay_seconds[worker]:.1f} s"
+                active.finished.set_exception(FeederStateLostError(f"{delay}, and its standbys compute other bits"))
 
     def _send_request(self, active: _ActiveRound, send: SendRequest) -> None:
         tag, indices = active.logic.tag, send.feeder_indices

@@ -160,6 +160,19 @@ class Round:
         is_unhedged = self._is_waiting & ~self._mark_feeders([each for each in self._outstanding if each.is_hedge])
         return request.feeder_indices[is_unhedged[request.feeder_indices]].tolist()
 
+    def measure_delays(self, now: float) -> dict[str, float]:
+        """Return the seconds by which each worker is late with a feeder that has no punctual request.
+
+        A hedge gets no time for its replay here, since a standby that has taken over a feeder can straggle too.
+        """
+        delays = {
+            request: now - self._compute_late_time(request) + request.is_hedge * self._rules.timeout_seconds
+            for request in self._outstanding
+        }
+        late = [request for request, seconds in delays.items() if seconds > 0 and not request.group]
+        is_blocked = self._is_waiting & ~self._mark_feeders([request for request in delays if request not in late])
+        return {request.node: delays[request] for request in reversed(late) if is_blocked[request.feeder_indices].any()}
+
     def start_requests(
         self, mirrored_workers: Collection[str], now: float, excluded_workers: Collection[str] = ()
     ) -> list[Action]:

@@ -20,6 +20,7 @@ class WorkerErrors:
         self.faulty_workers: set[str] = set()
         self.confirmed_error: FeederComputationError | None = None  # Set once the fault is known to be the case's.
         self.has_diverged_replicas = False  # Whether two workers have computed other bits from equal requests.
+        self.stragglers: set[str] = set()  # Slow workers that could not be hedged. Later attempts avoid them.
         self._workers_by_message: dict[str, set[str]] = defaultdict(set)
 
     def record_error(self, worker: str, error: BaseException, workers: Set[str]) -> None:
