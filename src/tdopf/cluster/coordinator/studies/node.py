@@ -149,6 +149,8 @@ class StudyCoordinator:
         # An outage does not count as a start.
         if not self._services.membership.has_storage_majority:
             raise StorageUnavailableError("no majority of the storage nodes answers")
+        if case.start_count:  # Nor do full disks, once they have interrupted the study.
+            await self._services.blobs.check_writable()
         if case.model.feeder_count:
             await self._router.wait_for_workers()
             if batch and case.case_id == format_batch_study_id(batch.batch_id, 0):
