@@ -58,10 +58,13 @@ Event = ImportProgress | StoredModel | ErrorReply
 async def store_model(context: ClusterContext, grid: str, bundle_path: Path) -> StoredModel:
     root = bundle_path.with_name("files")
     grid_directory = unpack_grid_bundle(bundle_path, root)
+    is_own_limit = False
     try:
-        with limit_memory_growth(_DEFINITION_MEMORY_BYTES):
+        with limit_memory_growth(_DEFINITION_MEMORY_BYTES) as is_own_limit:
             definition = read_grid_definition(grid_directory, root=root)
     except MemoryError as error:
+        if not is_own_limit:
+            raise
         raise InputError(
             f"the grid's tables need more than the limit of {_DEFINITION_MEMORY_BYTES >> 20} MiB"
         ) from error

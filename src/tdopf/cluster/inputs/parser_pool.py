@@ -139,6 +139,8 @@ class ParserPool:
     async def parse_table(self, job: ParseJob) -> ParseReply:
         """The reply has the forecast if ``job.returns_forecast``. Raise ``InputError`` if the table is invalid."""
         reply = await self._partitions.get_partition().submit_job(job)
+        if reply.resource_error:
+            raise ChildProcessError(f"a parser process lacks memory or threads: {reply.resource_error}")
         if reply.problems:
             raise InputError(*reply.problems)
         return reply

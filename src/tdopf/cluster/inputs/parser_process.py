@@ -10,6 +10,7 @@ import os
 import signal
 import socket
 import struct
+import threading
 from collections.abc import Callable
 
 from msgspec import Struct
@@ -52,7 +53,8 @@ class ParseReply(Struct, frozen=True):
     # Of a reply without a forecast. The overrides are those that check_limit_rows must see, by feeder index.
     warnings: tuple[str, ...] = ()
     unchecked_overrides: dict[int, FeederOverrides] = {}
-    is_last: bool = False  # The parser ran out of memory, and exits.
+    is_last: bool = False  # The parser ran out of memory or threads, and exits.
+    resource_error: str = ""  # The cause, if that is a limit of the host and not the table's memory limit.
 
 
 def compute_memory_limit(table_bytes: int, index: GridIndex) -> int:
@@ -134,13 +136,22 @@ def _serve_parses(connection: socket.socket) -> None:
             return
 
 
+def _can_start_thread() -> bool:
+    try:
+        threading.Thread().start()
+    except RuntimeError:
+        return False
+    return True
+
+
 def _answer_request(connection: socket.socket, request: ParseRequest, index: GridIndex) -> bool:
     """Return whether this process can parse another table."""
     table = receive_frame(connection)
     memory_limit = compute_memory_limit(len(table), index)
     signal.alarm(PARSE_TIMEOUT_SECONDS)
+    is_own_limit = False
     try:
-        with limit_memory_growth(memory_limit):
+        with limit_memory_growth(memory_limit) as is_own_limit:
             forecast = parse_forecast(table, index, request.source, request.table_version)
         reply = (
             ParseReply(forecast)
@@ -149,9 +160,14 @@ def _answer_request(connection: socket.socket, request: ParseRequest, index: Gri
         )
     except InputError as error:
         reply = ParseReply(problems=error.problems)
-    except MemoryError:
-        problem = f"{request.source}: decoding needs more than the limit of {memory_limit >> 20} MiB for this grid"
-        reply = ParseReply(problems=(problem,), is_last=True)
+    except (MemoryError, OSError, RuntimeError) as error:
+        if not is_own_limit or not _can_start_thread():
+            reply = ParseReply(resource_error=repr(error), is_last=True)
+        elif isinstance(error, MemoryError):
+            problem = f"{request.source}: decoding needs more than the limit of {memory_limit >> 20} MiB for this grid"
+            reply = ParseReply(problems=(problem,), is_last=True)
+        else:
+            raise
     signal.alarm(0)
     send_frame(connection, encode_value(reply))
     return not reply.is_last

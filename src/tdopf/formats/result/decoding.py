@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from tdopf.formats.result.files import DC_LINES_FILE, FORMAT_VERSION, SUMMARY_FILE, decode_table
 from tdopf.formats.tables.arrow_arrays import convert_to_numpy
+from tdopf.formats.tables.resource_errors import raise_if_resource_error
 from tdopf.model.arrays import encode_names
 from tdopf.model.conditions import get_device_names
 from tdopf.model.errors import InputError
@@ -44,6 +45,7 @@ def _open_file(files: Mapping[str, bytes], file_name: str) -> Iterator[bytes]:
     try:
         yield files[file_name]
     except (pa.ArrowException, OSError, KeyError, ValueError) as error:
+        raise_if_resource_error(error)
         raise InputError(f"{file_name}: not a valid result file: {error}") from error
 
 

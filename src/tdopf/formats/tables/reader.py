@@ -30,6 +30,7 @@ from tdopf.formats.tables.cells import (
 )
 from tdopf.formats.tables.parquet_input import ParquetInput, copy_to_arrow
 from tdopf.formats.tables.problems import ProblemList
+from tdopf.formats.tables.resource_errors import raise_if_resource_error
 from tdopf.formats.tables.row_checks import abbreviate_cells, check_rows
 from tdopf.model.errors import InputError
 
@@ -119,9 +120,8 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenie
         )
         decimal_mark = find_decimal_mark(numbers, ratios, delimiter)
         converted = {column.name: _convert_column(cells, column, decimal_mark, problems) for column in columns}
-    except MemoryError:
-        raise
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
+        raise_if_resource_error(error)
         raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
     problems.raise_if_any()
     return Table(source, _drop_blank_rows(pa.table(converted)), _describe_ignored_columns(header, source, columns))
