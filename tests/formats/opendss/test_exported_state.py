@@ -6,6 +6,7 @@ import pytest
 
 from tdopf.formats.opendss.export import format_setpoint_script
 from tdopf.formats.opendss.replay import replay_setpoints
+from tdopf.formats.opendss.spellings import add_spellings, restore_spellings
 from tests.support.original_models import SolvedModel, solve_original
 
 AUTOTRANS = """\
@@ -73,3 +74,16 @@ def test_unsupplied_conductor_beside_an_open_switch_has_the_voltage_of_the_engin
     )
     forecast = "feeder,element,voltage_min_pu\nf,limits,0.5"  # The load on the unsupplied conductor has a limit.
     assert SolvedModel(tmp_path, commands, forecast).compute_export_error() < 1e-6
+
+
+def test_script_keeps_a_setpoint_above_the_present_bound(tmp_path):
+    solved = SolvedModel(tmp_path, "New Generator.g bus1=a kv=12.47 kw=900 kva=1500")
+    assert solved.solution.der_p_kw[0] > 800
+    solved.conditions = replace(solved.conditions, der_p_max_kw=solved.conditions.der_p_max_kw / 2)
+    assert solved.compute_export_error() < 1e-6
+
+
+def test_script_omits_the_byte_order_mark_of_a_windows_1252_model():
+    spellings = {}
+    add_spellings(spellings, b"\xef\xbb\xbfSet DefaultBaseFrequency=60\n! 25\xb0C\n")
+    assert restore_spellings("set loadmult=1", spellings) == "set loadmult=1"

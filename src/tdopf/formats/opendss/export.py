@@ -31,6 +31,7 @@ from tdopf.verification.loads import compute_port_powers, compute_port_voltages
 _REPLACED_CONTROLS = ("regcontrol", "capcontrol", *list_names(CLASSES, Treatment.REPLACED))
 _DISCONTINUOUS_MODELS = (3, 4, 6)
 _NEAR_EDGE_PU = 0.02
+_MAX_CLIPPED_FRACTION = 1e-4  # Of a DER's size; ten times the release check's tolerance.
 _ROUND_UP = 1 + 1e-14  # Keeps a panel that is exactly at its cut-in power on.
 
 
@@ -146,7 +147,12 @@ def _format_ders(circuit: Circuit, conditions: FeederConditions, solution: Feede
     ders, names = circuit.ders, [name.decode() for name in circuit.ders.name.tolist()]
     yield from map(format_constant_power, sorted({name.partition(".")[0] for name in names}))
     # A unit changes its state at a bound, so the solver's tolerance must not carry the setpoint past it.
-    p_kw = np.clip(solution.der_p_kw, conditions.der_p_min_kw, conditions.der_p_max_kw).tolist()
+    # A larger excess is the published setpoint of an earlier release, whose bounds differed.
+    clipped_kw = np.clip(solution.der_p_kw, conditions.der_p_min_kw, conditions.der_p_max_kw)
+    sizes = np.abs([ders.rating_kva, ders.nominal_kw, conditions.der_p_max_kw, ders.q_min_kvar, ders.q_max_kvar])
+    scale_kw = sizes.max(axis=0, where=np.isfinite(sizes), initial=1.0)
+    is_within_tolerance = np.abs(clipped_kw - solution.der_p_kw) <= _MAX_CLIPPED_FRACTION * scale_kw
+    p_kw = np.where(is_within_tolerance, clipped_kw, solution.der_p_kw).tolist()
     is_replaced = ~ders.rules.accepts_setpoints
     bounds = (conditions.der_p_min_kw, conditions.der_p_max_kw, conditions.der_q_min_kvar, conditions.der_q_max_kvar)
     # An empty storage unit that is out of service would otherwise draw its idling loss.

@@ -1,5 +1,6 @@
 """The bytes with which a model spells its non-ASCII names. The engine compares bytes, and folds only UTF-8's case."""
 
+import codecs
 import re
 
 from tdopf.formats.text import decode_text, fold_engine_case
@@ -19,7 +20,7 @@ def add_spellings(spellings: dict[str, bytes], data: bytes) -> None:
     """Add the first spelling of each non-ASCII word in ``data``, unless the file is UTF-8."""
     if data.isascii() or data.decode(errors="replace").encode() == data:
         return
-    for line in data.splitlines():
+    for line in data.removeprefix(codecs.BOM_UTF8).splitlines():
         for token in () if line.isascii() else _TOKEN.findall(_COMMENT.split(line)[0]):
             if not token.isascii():
                 spellings.setdefault(*_split_token(token)[:2])
