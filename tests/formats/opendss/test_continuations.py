@@ -63,3 +63,26 @@ def test_continuation_after_a_reset_edits_the_last_pv_system(tmp_path, command):
     imported = import_in_process(path)
     expected = solve_original(path, TIGHT_SOLVE).get_voltage_pu(imported.circuit)
     np.testing.assert_allclose(imported.voltage_pu, expected, atol=1e-8)
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "New Line.copy like=main bus1=a bus2=z\n~ length=9",
+        "New Line.copy bus1=a\n~ lik=main bus1=a bus2=z\n~ length=9",
+        f'{ELEMENTS}Edit Load.c like="D"\nMore kw=1500\nLoad.d.bus1=a.1.2.3\nLoad.c.kvar=1',
+        "New Load.e like=a bus1=a\n~ kw=70",
+    ],
+)
+def test_continuation_after_like_edits_the_source(tmp_path, commands):
+    path = write_model(tmp_path, f"{commands}\nCalcVoltageBases\n")
+    imported = import_in_process(path)
+    expected = solve_original(path, TIGHT_SOLVE).get_voltage_pu(imported.circuit)
+    np.testing.assert_allclose(imported.voltage_pu, expected, atol=1e-8)
+
+
+@pytest.mark.parametrize("command", ["Set Year=0", "Cleanup", "FinishTimeStep"])
+def test_continuation_after_an_update_edits_the_last_storage_unit(tmp_path, command):
+    units = "New Storage.p bus1=a kv=12.47\nNew Storage.q bus1=a kv=12.47\nSolve\nEdit Storage.p kva=30\n"
+    ders = import_in_process(write_model(tmp_path, f"{units}{command}\n~ kwhrated=77\n")).circuit.ders
+    assert ders.capacity_kwh.tolist() == [50, 77]

@@ -32,6 +32,8 @@ _NEW_TARGET = re.compile(r"new \(?((?<=\()[^)]+|\S+)", re.IGNORECASE)
 _PARAMETER_NAME = re.compile(r"[\w%-]*")
 _PLAIN_NUMBER = re.compile(r"[\d.eE+-]+")
 _NAN = re.compile(r"(?<![^ \t,|])[+-]?nan(?![^ \t,|])", re.IGNORECASE)
+_LIKE_PARAMETER = re.compile(r"[ \t,]l(?:i|ik|ike)?[ \t]*=")
+_STORAGE_UPDATE_COMMANDS = ("cleanup", "finishtimestep", "updatestorage")
 _SELECTING_COMMANDS = ("?", "close", "disable", "dump", "enable", "open")
 _ARRAY_FILE_KINDS = ("file", "dblfile", "sngfile")
 _ARRAY_FILE_OPTIONS = ("column", "header")
@@ -198,7 +200,7 @@ class _ScriptReader:
     def _translate_plain_line(self, line: str) -> str | None:
         """Return the command for a line that needs no parsing."""
         lower_line = line.lower()
-        if not line.isascii() or "nan" in lower_line:
+        if not line.isascii() or "nan" in lower_line or _LIKE_PARAMETER.search(lower_line):
             return None
         if match := allow_list.PLAIN_DEFINITION.fullmatch(lower_line):
             self._active_class, self._active_name = match["passive_class"] or match["der_class"], match["name"]
@@ -255,8 +257,10 @@ class _ScriptReader:
         iterates = (command == "dump" and not name) or (command == "export" and class_name.startswith("elem"))
         if iterates or command in ("reconductor", "remove", "save"):
             self._active_name, self._deferred_target = "", None
-        elif command in ("mode", "reset", "sample") and self._active_class in ("pvsystem", "storage"):
+        elif command in ("mode", "reset", "sample", "year") and self._active_class in ("pvsystem", "storage"):
             self._deferred_target = (self._active_class, "*")  # They visit the energy registers of each such DER.
+        elif command in _STORAGE_UPDATE_COMMANDS and self._active_class == "storage":
+            self._deferred_target = (self._active_class, "*")
         elif command in _SELECTING_COMMANDS and name and class_name == self._active_class:
             self._deferred_target = (class_name, name)
         elif command in _SELECTING_COMMANDS and name not in ("", "*") and class_name in self._schema.properties:
@@ -317,6 +321,8 @@ class _ScriptReader:
 
     def _translate_options(self, parameters: list[Parameter]) -> Iterator[str]:
         for option in _expand_names(parameters, self._schema.options, "set"):
+            if option.name == "year":
+                self._track_active_element("year", "")
             if option.name in allow_list.FORWARDED_OPTIONS:
                 yield _format_parameter(option)
             elif option.name == "seasonrating" and option.value.lower().startswith(("y", "t")):
@@ -347,7 +353,10 @@ class _ScriptReader:
         if self._active_class == "circuit":
             self._select_object("vsource.source")
             target = target if command == "new" else "vsource.source"
-        properties = _expand_names(parameters, self._schema.properties[self._active_class], target)
+        properties = list(_expand_names(parameters, self._schema.properties[self._active_class], target))
+        for parameter in properties:
+            if parameter.name == "like":  # The engine's search for the source makes it active.
+                self._active_name = parameter.value
         texts = [self._translate_property(target.lower(), parameter) for parameter in properties]
         return " ".join([command, quote_text(target), *filter(None, texts)])
 
