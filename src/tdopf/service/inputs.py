@@ -29,6 +29,9 @@ class InputCache:
     async def load_model(self, grid: str, model: ModelVersion) -> LoadedModel:
         return await self._inputs_by_grid[grid].load_model(model)
 
+    async def find_misreading(self, grid: GridRecord) -> str | None:
+        return await self._inputs_by_grid[grid.name].find_misreading(grid.model)
+
     async def validate_table(self, grid: GridRecord, table: bytes, source: str) -> tuple[str, ...]:
         return await self._inputs_by_grid[grid.name].validate_table(grid.model, table, source)
 

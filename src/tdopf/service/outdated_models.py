@@ -2,7 +2,6 @@
 
 from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.records import GridRecord
-from tdopf.formats.grid.misread_models import describe_misreading
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.service.state import Gateway
 
@@ -12,7 +11,7 @@ async def check_model_is_current(gateway: Gateway, grid: GridRecord) -> None:
     version = grid.model.blob_format_version
     if version >= MODEL_FORMAT_VERSION or not gateway.context.directory.are_hosts_upgraded():
         return
-    if problem := describe_misreading(version, (await gateway.inputs.load_model(grid.name, grid.model)).index):
+    if problem := await gateway.inputs.find_misreading(grid):
         raise ConflictError(
             f"grid {grid.name!r} was imported by an earlier tdopf version, so its model {problem}: "
             "add it again with `tdopf grid add`"

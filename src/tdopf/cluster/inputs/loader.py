@@ -1,6 +1,7 @@
 """Fetches, decodes and caches a grid's model versions and forecasts."""
 
 import asyncio
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
@@ -16,11 +17,12 @@ from tdopf.formats.codec import decode_value
 from tdopf.formats.forecast.limit_rows import check_limit_rows, list_unchecked_overrides, raise_row_problems
 from tdopf.formats.forecast.reader import compute_forecast_digest
 from tdopf.formats.forecast.versions import TABLE_VERSION
+from tdopf.formats.grid.misread_models import describe_misreading, list_offset_tap_feeders, moves_tap_between_positions
 from tdopf.formats.grid.model_blobs import decode_feeder, decode_header
 from tdopf.model.element_index import FeederIndex, GridIndex, build_grid_index
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import FeederOverrides, Forecast
-from tdopf.model.grid import GridHeader
+from tdopf.model.grid import Feeder, GridHeader
 
 _FEEDERS_PER_FETCH = 32
 _STORED_SOURCE = "forecast"
@@ -52,6 +54,7 @@ class InputLoader:
         self._parsers = parsers
         self.load_model = alru_cache(maxsize=2)(self._read_model)
         self.load_forecast = alru_cache(maxsize=2)(self._read_forecast)
+        self.find_misreading = alru_cache(maxsize=2)(self._find_misreading)
         self._submissions: dict[tuple[ModelVersion, BlobRef, int], asyncio.Future[LoadedForecast]] = {}
 
     async def validate_table(self, version: ModelVersion, table: bytes, source: str) -> tuple[str, ...]:
@@ -87,6 +90,19 @@ class InputLoader:
             for data, index in zip(await self._blobs.get_many([refs[index] for index in batch]), batch, strict=True):
                 problems += await asyncio.to_thread(check_feeder, data, unchecked[index])
         raise_row_problems(source, problems)
+
+    async def _iterate_feeders(self, refs: Sequence[BlobRef]) -> AsyncIterator[Feeder]:
+        for start in range(0, len(refs), _FEEDERS_PER_FETCH):
+            for data in await self._blobs.get_many(list(refs[start : start + _FEEDERS_PER_FETCH])):
+                yield await asyncio.to_thread(decode_feeder, data)
+
+    async def _find_misreading(self, version: ModelVersion) -> str | None:
+        model = await self.load_model(version)
+        refs, indices = list(model.blobs.values()), list_offset_tap_feeders(version.blob_format_version, model.index)
+        async for feeder in self._iterate_feeders([refs[index] for index in indices]):
+            if moves_tap_between_positions(feeder):
+                return describe_misreading(version.blob_format_version, model.index, has_misread_tap=True)
+        return describe_misreading(version.blob_format_version, model.index)
 
     async def _read_model(self, version: ModelVersion) -> LoadedModel:
         manifest = await self._catalog.read_model_manifest(version)

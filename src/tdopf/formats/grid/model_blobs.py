@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.grid.model_migration import ADDED_FEEDER_FIELDS, ADDED_HEADER_FIELDS, AddedFields, add_fields
+from tdopf.formats.grid.storage_migration import restore_storage_limits
 from tdopf.model.grid import Feeder, Grid, GridHeader
 
 T = TypeVar("T")
@@ -43,7 +44,8 @@ def encode_feeder(feeder: Feeder) -> bytes:
 
 
 def decode_feeder(data: bytes | memoryview) -> Feeder:
-    return _decode_blob(_FEEDER_MAGIC, data, Feeder, ADDED_FEEDER_FIELDS)
+    feeder = _decode_blob(_FEEDER_MAGIC, data, Feeder, ADDED_FEEDER_FIELDS)
+    return restore_storage_limits(feeder) if data[len(_FEEDER_MAGIC)] == 3 else feeder
 
 
 def encode_header(header: GridHeader) -> bytes:
