@@ -131,7 +131,10 @@ def verify_result_directory(
     report = verify_result(grid, forecast, files, process_count)
     summary, warnings = decode_summary(files), []
     if summary.get("model_digest") != compute_grid_digest(grid):
-        warnings.append("the result's model_digest is not this grid's: it was solved for another model version")
+        reason = "it was solved for another model version"
+        if "initial_state_digest" not in summary:
+            reason = "an earlier release solved it, and computed other digests even for the same files"
+        warnings.append(f"the result's model_digest is not this grid's: {reason}")
     if summary.get("forecast_digest") != forecast_digest and (forecast_path or summary.get("forecast_digest")):
         warnings.append(f"the result's forecast_digest is not that of {forecast_path or 'a case without a forecast'}")
     return replace(report, warnings=tuple(warnings))
