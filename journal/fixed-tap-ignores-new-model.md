@@ -13,6 +13,6 @@ setting gets a warning by name, unless the forecast states it.
 
 A device that the last result reports as `held`, such as one of two parallel tap changers, counts as fixed too.
 
-**Cost.** A result of an earlier release lacks the column, so the first case after it carries every setting over.
+**Cost.** A result of an earlier release lacks the column, so [the coordinator reads its model](upgrade-ignores-new-fixed-tap.md).
 
 **Test.** `test_fixed_device_takes_the_setting_of_a_new_model` and the two tests after it.

@@ -3,7 +3,15 @@
 import numpy as np
 import pytest
 
+from tdopf.formats.forecast.initial_state import (
+    encode_initial_state,
+    list_model_settings,
+    list_undecided_feeders,
+    resolve_initial_state,
+    set_model_settings,
+)
 from tdopf.formats.opendss.engine import Engine
+from tdopf.model.element_index import index_grid
 from tests.support.opendss import import_in_process
 from tests.support.original_models import TIGHT_SOLVE, SolvedModel
 
@@ -129,3 +137,24 @@ def test_banks_that_share_a_star_point_switch_on_an_unbalanced_feeder(tmp_path, 
     solved = SolvedModel(tmp_path, commands, f"feeder,element,scale\nf,load.a,{scale}", **OPTIMIZED)
     assert solved.solution.device_setting.any() == (scale == 1)
     assert solved.compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize("edit", ["", "BatchEdit Capacitor..* states=[1]"])
+def test_capacitor_that_its_control_opened_is_optimized_beside_an_intact_fuse(tmp_path, edit):
+    commands = f"{CAPACITOR}{FUSE} ratedcurrent=1000\nEdit CapControl.c onsetting=90 offsetting=95\nSolve\n{edit}"
+    solved = SolvedModel(tmp_path, commands, **OPTIMIZED)
+    assert (solved.conditions.device_setting[0], solved.conditions.device_setting_max[0]) == (0, 1)
+    assert not import_in_process(solved.path).warnings
+    assert solved.compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize(("change", "warning_count"), [("", 0), ("Edit Transformer.t wdg=2 tap=1.025", 1)])
+def test_previous_model_decides_for_a_result_without_model_settings(tmp_path, change, warning_count):
+    commands = f"{REGULATOR}~ maxtapchange=0\n"
+    first = SolvedModel(tmp_path, commands, "feeder,element,setting\nf,transformer.t,1.0125", **OPTIMIZED)
+    state = set_model_settings(encode_initial_state(first.grid.header.settings, first.files), {})
+    index = index_grid(SolvedModel(tmp_path, commands + change, **OPTIMIZED).grid)
+    assert list_undecided_feeders(index, state, 300) == {"f"}
+    state = set_model_settings(state, list_model_settings(first.feeder))
+    assert not list_undecided_feeders(index, state, 300)
+    assert len(resolve_initial_state(index, state).device_warnings) == warning_count

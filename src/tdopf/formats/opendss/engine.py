@@ -163,6 +163,7 @@ class Engine:
         lib.ctx_DSS_Set_AllowForms(self.context, False)
         lib.ctx_DSS_Set_COMErrorResults(self.context, False)  # Otherwise an empty array reads as [0].
         self._error_number = lib.ctx_Error_Get_NumberPtr(self.context)
+        self.tripped_capacitors: set[Handle] = set()  # See record_capacitor_trips in switches.py.
 
     def __enter__(self) -> Self:
         return self

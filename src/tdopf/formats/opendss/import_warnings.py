@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from tdopf.formats.opendss.ders import find_q_thresholds
+from tdopf.formats.opendss.devices import select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.injections import find_neutral_impedances
 from tdopf.formats.opendss.reference import ReferenceStatus
@@ -19,7 +20,7 @@ def list_warnings(
     by_class = {batch.class_name: batch for batch in energised}
     storage = by_class["storage"]
     names_by_warning = {
-        "protective devices are open after the engine's first solution": list(_find_tripped_devices(engine)),
+        "protective devices are open after the engine's first solution": list(_find_tripped_devices(engine, status)),
         "controlled capacitors are disconnected by another device, and stay at setting 0": list(
             status.isolated_capacitor_names
         ),
@@ -44,13 +45,16 @@ def format_warning(warning: str, names: list[str]) -> str:
     return f"{len(names)} {warning}: {', '.join(listed_names)}"
 
 
-def _find_tripped_devices(engine: Engine) -> Iterator[str]:
-    """Describe the normally closed devices whose switched terminal is open."""
+def _find_tripped_devices(engine: Engine, status: ReferenceStatus) -> Iterator[str]:
+    """Describe the normally closed devices whose switched terminal is open, unless a CapControl opened it."""
+    capacitors = select_controlled(engine, "capacitor")
+    pairs = zip(capacitors.get_names(), capacitors.handles, strict=True)
+    switchable = {handle for name, handle in pairs if name not in status.isolated_capacitor_names}
     for batch in map(engine.get_batch, ("fuse", "recloser", "relay")):
         switches = zip(batch.get_references("switchedobj"), batch.get_integers("switchedterm").tolist(), strict=True)
         for index, (name, normal, switch) in enumerate(
             zip(batch.get_names(), batch.get_texts("normal"), switches, strict=True)
         ):
-            if "open" not in normal and switch[0] and is_terminal_open(*switch):
+            if "open" not in normal and switch[0] and switch[0] not in switchable and is_terminal_open(*switch):
                 is_fuse = batch.class_name == "fuse"
                 yield f"{name} (RatedCurrent={batch.get_floats('ratedcurrent')[index]:g} A)" if is_fuse else name

@@ -11,6 +11,7 @@ import numpy as np
 from tdopf.formats.opendss.engine import Batch, Engine, EngineError
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.switches import read_capacitor_states, record_capacitor_trips
 from tdopf.formats.opendss.syntax import quote_text
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
@@ -24,6 +25,7 @@ _CONTROL_COMMAND = re.compile(r"solve|\w+ \W?storagecontroller\.")
 def run_command(engine: Engine, command: str) -> bool:
     """Run ``command`` and return whether the controls settled. Oscillating controls still leave valid settings."""
     stated_limits = list(_read_overwritable_limits(engine)) if _CONTROL_COMMAND.match(command) else []
+    capacitor_states = read_capacitor_states(engine) if command.startswith("solve") else {}
     has_settled = True
     try:
         engine.run_command(command)
@@ -31,6 +33,8 @@ def run_command(engine: Engine, command: str) -> bool:
         if error.number != _CONTROL_ITERATIONS_EXCEEDED:
             raise
         has_settled = False
+    if capacitor_states:
+        record_capacitor_trips(engine, capacitor_states)
     for batch, name, values in stated_limits:
         _restore_limits(engine, batch, name, values)
     return has_settled

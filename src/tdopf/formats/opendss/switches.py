@@ -30,6 +30,28 @@ def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
     return tuple(states)
 
 
+def read_capacitor_states(engine: Engine) -> dict[Handle, tuple[bool, bool]]:
+    """Return, for each capacitor under a switching device, whether terminal 1 is open and whether a step is closed."""
+    capacitors, switched = engine.get_batch("capacitor"), {handle for _, handle, _ in _list_switches(engine)}
+    return {
+        handle: (is_terminal_open(handle, 1), bool(capacitors.select_object(index).get_integer_arrays("states").any()))
+        for index, handle in enumerate(capacitors.handles)
+        if handle in switched
+    }
+
+
+def record_capacitor_trips(engine: Engine, previous_states: dict[Handle, tuple[bool, bool]]) -> None:
+    """Update ``engine.tripped_capacitors`` after a solution that started from ``previous_states``.
+
+    A CapControl that opens the terminal also opens every step. Later edits of the steps can hide that.
+    """
+    for handle, state in read_capacitor_states(engine).items():
+        if state != previous_states.get(handle):
+            engine.tripped_capacitors.discard(handle)
+            if all(state):
+                engine.tripped_capacitors.add(handle)
+
+
 def find_isolated_capacitors(engine: Engine, script: Script, capacitors: Batch) -> tuple[str, ...]:
     """Return the controlled ``capacitors`` that a device other than their CapControl has disconnected.
 
@@ -48,8 +70,7 @@ def find_isolated_capacitors(engine: Engine, script: Script, capacitors: Batch) 
             and (is_open or "closed" not in device.get_texts("normal")[0])
             for device in devices
         )
-        # A CapControl that opens the terminal also opens every step.
-        has_tripped = devices and is_open and name not in last_commands and capacitor.get_integer_arrays("states").any()
+        has_tripped = is_open and handle in engine.tripped_capacitors and last_commands.get(name) != "open"
         phases = range(1, capacitor.get_integers("phases")[0] + 1)
         has_return = capacitor.get_integers("conn")[0] == WYE_CONNECTION
         is_return_open = has_return and all(is_terminal_open(handle, 2, phase) for phase in phases)
