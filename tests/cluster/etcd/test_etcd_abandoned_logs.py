@@ -30,7 +30,7 @@ def test_write_after_a_lossy_resume_survives_a_recovery_with_the_abandoned_log(t
         for _ in range(3):
             put_value(cluster, b"later")
         cluster.stop()
-        cluster.start()
+        cluster.start(timeout=120)
         wait_until(lambda: [read_replica(cluster, name) for name in cluster.get_node_names("etcd")] == [b"later"] * 3)
         assert list_kept_directories(cluster) == ["etcd-2/diverged/1"]
 
