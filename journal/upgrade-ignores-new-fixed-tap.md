@@ -11,4 +11,4 @@ the new model.
 
 **Cost.** `tdopf solve --initial-state` has no earlier model, and carries such a result's settings over.
 
-**Test.** `test_previous_model_decides_for_a_result_without_model_settings`.
+**Test.** `tests/cluster/coordinator/test_model_settings.py`.

@@ -5,6 +5,8 @@ import pytest
 
 from tdopf.formats.opendss.process_pool import run_in_subprocess
 from tdopf.formats.opendss.script import list_source_paths, locate_model
+from tdopf.formats.result.encoding import encode_table
+from tdopf.formats.result.files import decode_table
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import SolveError
 from tests.support.opendss import import_in_process, write_model
@@ -75,3 +77,17 @@ def test_data_file_outside_the_grid_directory_is_not_packed_without_consent(tmp_
     path = write_model(tmp_path / "grid", "New XYCurve.c npts=2 csvfile=../other.csv")
     with pytest.raises(InputError):
         list_source_paths(locate_model(path))
+
+
+@mark_open("a local solve has no earlier model from which to read the missing model_setting")
+def test_local_solve_takes_a_new_fixed_tap_after_a_result_without_model_settings(tmp_path):
+    commands = (
+        "New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=0.1\nNew Load.b bus1=b kv=12.47 kw=100\n"
+        "New RegControl.t transformer=t winding=2 maxtapchange=0\n"
+    )
+    first = SolvedModel(tmp_path, commands, optimize_discrete_controls=True)
+    devices = decode_table(first.files["devices.parquet"]).drop_columns("model_setting")
+    first.files = {**first.files, "devices.parquet": encode_table(devices)}
+    commands += "Edit Transformer.t wdg=2 tap=1.025"
+    second = SolvedModel(tmp_path, commands, previous=first, optimize_discrete_controls=True)
+    assert second.solution.device_setting == pytest.approx([1.025])
