@@ -119,7 +119,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [memory-per-blob](memory-per-blob.md),
 [overload-and-dropped-connections](overload-and-dropped-connections.md),
 [feeder-warnings-reviewed](feeder-warnings-reviewed.md),
-[raw-stored-states](raw-stored-states.md)
+[raw-stored-states](raw-stored-states.md),
+[flipped-version-record-blocks-rejoin](flipped-version-record-blocks-rejoin.md)
 
 ### etcd
 
@@ -293,3 +294,48 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [export-counts-branch-shunts-twice](export-counts-branch-shunts-twice.md),
 [export-omits-engine-state](export-omits-engine-state.md),
 [export-misses-windows-1252-names](export-misses-windows-1252-names.md)
+
+### Found in the fixes
+
+[address-change-strands-etcd-member](address-change-strands-etcd-member.md),
+[arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
+[calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
+[cgmes-converter-limit](cgmes-converter-limit.md),
+[cgmes-open-switch-limit](cgmes-open-switch-limit.md),
+[cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
+[comparison-after-bus-insert](comparison-after-bus-insert.md),
+[configuration-command-gaps](configuration-command-gaps.md),
+[continuation-after-like](continuation-after-like.md),
+[expired-correction-applies-twice](expired-correction-applies-twice.md),
+[export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
+[flipped-commit-index-blocks-recovery](flipped-commit-index-blocks-recovery.md),
+[flipped-revision-loses-published-result](flipped-revision-loses-published-result.md),
+[full-disks-fail-studies](full-disks-fail-studies.md),
+[full-storage-nodes-cannot-move](full-storage-nodes-cannot-move.md),
+[import-island-infeasible](import-island-infeasible.md),
+[intact-fuse-locks-capacitor](intact-fuse-locks-capacitor.md),
+[lower-revision-never-compared](lower-revision-never-compared.md),
+[migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
+[nested-replay-starts-warm](nested-replay-starts-warm.md),
+[old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
+[parallel-exports-lose-files](parallel-exports-lose-files.md),
+[paused-machine-shortens-retention](paused-machine-shortens-retention.md),
+[piped-correction-refused](piped-correction-refused.md),
+[raw-padded-generator-id](raw-padded-generator-id.md),
+[rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
+[recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
+[replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
+[reused-feeder-warnings](reused-feeder-warnings.md),
+[shunt-load-island-shut-down](shunt-load-island-shut-down.md),
+[slow-single-clock-expires-results](slow-single-clock-expires-results.md),
+[steady-download-disconnected](steady-download-disconnected.md),
+[stored-storage-without-power-limit](stored-storage-without-power-limit.md),
+[straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
+[summary-after-dropped-page](summary-after-dropped-page.md),
+[upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),
+[upgrade-changes-saved-export](upgrade-changes-saved-export.md),
+[upgrade-ignores-new-fixed-tap](upgrade-ignores-new-fixed-tap.md),
+[upgrade-refuses-right-model](upgrade-refuses-right-model.md),
+[upgraded-gateway-accepts-revoked-token](upgraded-gateway-accepts-revoked-token.md),
+[verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
+[write-fence-keys](write-fence-keys.md)

@@ -225,7 +225,7 @@ def verify_directory(
         for violation in report.violations[:_MAX_PRINTED_VIOLATIONS]:
             click.echo(violation)
         verdict = (
-            "passed, but it was solved for other inputs and may not be optimal for these"
+            "passed, but its digests are not those of these inputs, so it may not be optimal for them"
             if report.warnings
             else "passed"
         )
