@@ -7,10 +7,11 @@ each step. The certificate valued a residual over a move of 1 pu, which was 1 MW
 
 **Fix.** A verdict must also hold when each generator's P and Q move against their residuals to their bounds, by at most the total load.
 Otherwise the diagnosis has failed and the other runs follow. The tightened one publishes this case. The test follows all searches, so it changes
-no iterate of a case that was published before. [The comparison with 09ab128](deficit-understated-behind-large-branch.md) lost no verdict.
+no iterate of a case that was published before. It did lose true verdicts on small bases, which
+[the comparison with 09ab128](deficit-understated-behind-large-branch.md) missed; [a second fix](small-base-loses-verdicts.md) restores all but one of those found.
 
-**Still open.** The iteration itself works in the case's per unit, so its path depends on `baseMVA`. A shortage of 100 MW behind an angle limit
-on 1 MVA ends as `did not converge`. The remedy is an internal base that follows the network's size. It changes every iterate, the stored warm start and the
+**Still open.** The iteration itself works in the case's per unit, so its path depends on `baseMVA`. A verdict on a small base can therefore
+wait for every run. The remedy is an internal base that follows the network's size. It changes every iterate, the stored warm start and the
 relation to the release check's tolerance in per unit, and needs comparisons at full scale.
 
-**Tests.** `tests/solver/test_verdicts.py`; the open part is in `tests/solver/test_known_verdicts.py`.
+**Tests.** `tests/solver/test_verdicts.py`.

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from tdopf.formats.grid.directory import read_grid_directory
@@ -9,11 +10,12 @@ from tdopf.formats.matpower.reader import read_matpower
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.options import SolverOptions
+from tdopf.solver.transmission.power_base import convert_to_base
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from testbed.loads import scale_loads
 from tests.solver.test_degraded_results import create_congested_grid, set_limits
-from tests.support.transmission_networks import convert_to_base, update_rows
+from tests.support.transmission_networks import update_rows
 
 NETWORK_DIRECTORY = FIXTURE_DIRECTORY / "networks"
 HEALTHY_FEEDER = """New Circuit.f basekv=12.47 mvasc3=300 mvasc1=250
@@ -63,11 +65,58 @@ def test_deficit_behind_a_rating_is_the_shortage(tmp_path, rating_mva, base_mva)
     assert_deficit_is_the_shortage(network, b"apparent_power_max")
 
 
-# test_known_verdicts.py has a base of 1 MVA.
-@pytest.mark.parametrize("base_mva", [10, 100, 2000])
+@pytest.mark.parametrize("base_mva", [0.1, 0.5, 1, 10, 100, 2000])
 def test_deficit_behind_an_angle_limit_is_the_shortage(tmp_path, base_mva):
     network = update_rows(create_radial_network(tmp_path, 1000, 600), "branches", 0, angle_max_deg=1.0)
     assert_deficit_is_the_shortage(convert_to_base(network, base_mva), b"angle_difference_max")
+
+
+def write_angle_limited_case(directory, load_mw):
+    """Write two buses on 1 MVA, whose angle limit admits less than 14 MW."""
+    (directory / "angle.m").write_text(f"""mpc.version = '2';
+        mpc.baseMVA = 1;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1.06 0.94; 2 2 {load_mw} 0 0 0 1 1 0 115 1 1.06 0.94];
+        mpc.gen = [1 0 0 100 -100 1 100 1 300 0; 2 0 0 50 -50 1 100 1 0 0];
+        mpc.branch = [1 2 0.0002 0.002 0 0 0 0 0 0 1 -1 1];
+        mpc.gencost = [2 0 0 2 30 0; 2 0 0 2 0 0];
+    """)
+    return directory / "angle.m"
+
+
+@pytest.mark.parametrize("load_mw", [14, 14.5, 15])
+def test_small_shortage_behind_an_angle_limit_has_a_verdict_on_a_small_base(tmp_path, load_mw):
+    with pytest.raises(InfeasibleError, match=r"branch\.1 .* degrees above the maximum"):
+        solve_transmission(read_matpower(write_angle_limited_case(tmp_path, load_mw)))
+
+
+@pytest.mark.parametrize("has_emergency_limits", [False, True])
+def test_shortage_with_a_feeder_has_a_verdict_on_a_small_base(tmp_path, has_emergency_limits):
+    network = update_rows(create_radial_network(tmp_path, 1000, 600), "branches", 0, angle_max_deg=1.0)
+    (tmp_path / "f.dss").write_text(HEALTHY_FEEDER)
+    rows = [{"feeder": "healthy", "bus": 2, "model": "f.dss"}]
+    write_grid_directory(tmp_path, tmp_path / "radial.m", rows)
+    grid = read_grid_directory(tmp_path, process_count=1)
+    grid = replace(grid, header=replace(grid.header, transmission=convert_to_base(network, 0.1)))
+    with pytest.raises(InfeasibleError, match=r"branch\.1 .* degrees above the maximum") as raised:
+        solve_grid(set_limits(grid) if has_emergency_limits else grid, None, process_count=1)
+    assert raised.value.violations.keys() == {""}
+
+
+def test_base_conversion_preserves_the_dispatch_with_end_shunts(tmp_path):
+    network = create_radial_network(tmp_path, 150, 100)
+    network = replace(network, branches=replace(network.branches, end_shunt_pu=np.array([[0.01 - 0.1j, 0.02 - 0.2j]])))
+    actual, expected = (solve_transmission(each).solution for each in (convert_to_base(network, 10), network))
+    assert actual.generator_p_mw == pytest.approx(expected.generator_p_mw, rel=1e-6)
+
+
+def test_listed_branch_limits_are_exceeded():
+    with pytest.raises(InfeasibleError, match=r"branch\.2 .* MVA above the rating") as raised:
+        solve_transmission(read_matpower(NETWORK_DIRECTORY / "binding_rating.m"))
+    limits = raised.value.violations[""]
+    is_flow = limits.limit == b"apparent_power_max"
+    assert is_flow.any()
+    assert (limits.value[is_flow] > limits.bound[is_flow]).all()
+    assert "is 0 MVA" not in str(raised.value)
 
 
 @pytest.mark.parametrize("base_mva", [0.5, 1, 2, 10, 1000])

@@ -70,18 +70,6 @@ def update_rows(network, table_name, rows, **values):
     return replace(network, **{table_name: replace(table, **columns)})
 
 
-def convert_to_base(network, base_mva):
-    """Return the same physical network, which has no ``end_shunt_pu``, in per unit of ``base_mva``."""
-    ratio, branches = base_mva / network.base_mva, network.branches
-    branches = replace(
-        branches,
-        resistance_pu=ratio * branches.resistance_pu,
-        reactance_pu=ratio * branches.reactance_pu,
-        charging_pu=branches.charging_pu / ratio,
-    )
-    return replace(network, base_mva=float(base_mva), branches=branches)
-
-
 def add_quartic_costs(network):
     polynomial = np.column_stack([network.generators.cost_polynomial, np.full((5, 2), [2e-4, 1e-6])])
     return replace(network, generators=replace(network.generators, cost_polynomial=polynomial))

@@ -54,15 +54,17 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     # The multipliers give the violations without the residuals that the next Newton step would remove.
     balance = point.softness.balance * point.iterate.y
     excess = np.maximum(point.softness.limits * point.iterate.z - point.iterate.s, 0.0)
-    angle_excess = excess[model.angle_start : model.flow_start]
-    flow_excess = (np.sqrt(1 + excess[model.flow_start :]) - 1) / np.sqrt(model.flow_weight)
+    angle_count = model.flow_start - model.angle_start
     # The penalty is on the relative excess, which hides a small branch. This is the imbalance with the same price.
-    scale = point.softness.balance * np.append(np.ones(len(angle_excess)), 2 * np.sqrt(model.flow_weight))
+    scale = point.softness.balance * np.append(np.ones(angle_count), 2 * np.sqrt(model.flow_weight))
     slack, price = point.iterate.s[model.angle_start :], scale * point.iterate.z[model.angle_start :]
     # The barrier can hide the whole excess of a stiff limit, whose multiplier is still that of the imbalance.
     is_binding = (slack < _BINDING_SLACK) & (price > problem.options.significant_error_fraction * abs(balance).max())
     limit_amounts = np.where(is_binding, price, scale * excess[model.angle_start :] / point.softness.limits)
-    angle_amounts, flow_amounts = np.split(limit_amounts, [len(angle_excess)])
+    angle_amounts, flow_amounts = np.split(limit_amounts, [angle_count])
+    # The excess is that of the amount, so it is positive in every listed row. A binding limit's omits the slack.
+    angle_excess, relative_excess = np.split(point.softness.limits * limit_amounts / scale, [angle_count])
+    flow_excess = relative_excess / (np.sqrt(1 + relative_excess) + 1) / np.sqrt(model.flow_weight)
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
