@@ -328,6 +328,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [reused-feeder-warnings](reused-feeder-warnings.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
+[small-base-loses-verdicts](small-base-loses-verdicts.md),
 [steady-download-disconnected](steady-download-disconnected.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
@@ -338,4 +339,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [upgrade-refuses-right-model](upgrade-refuses-right-model.md),
 [upgraded-gateway-accepts-revoked-token](upgraded-gateway-accepts-revoked-token.md),
 [verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
+[violations-list-met-limits](violations-list-met-limits.md),
 [write-fence-keys](write-fence-keys.md)
