@@ -1,5 +1,4 @@
 import itertools
-import struct
 
 import pytest
 from hypothesis import assume, given, settings
@@ -17,6 +16,7 @@ from tdopf.cluster.etcd.recovery_plan import (
 )
 from tdopf.cluster.etcd.wal import LogPosition, can_resume_log, read_entry_digests, read_log_state, update_crc
 from tdopf.cluster.transport.method import RefusedError
+from tests.support.etcd_log import encode_frame, encode_varint
 
 positions = st.builds(LogPosition, st.integers(1, 3), st.integers(1, 3))
 
@@ -81,14 +81,9 @@ def test_recovery_does_not_interrupt_a_member_that_is_still_starting():
     assert needs_recovery([starting, starting, stopped], is_election_overdue=False, absent_count=2)
 
 
-def encode_varint(value):
-    return [value] if value < 0x80 else [value & 0x7F | 0x80, *encode_varint(value >> 7)]
-
-
-def encode_record(record_type, payload, crc=0):
-    record = bytes([0x08, record_type, 0x10, *encode_varint(crc), 0x1A, *encode_varint(len(payload)), *payload])
-    padding = -len(record) % 8
-    return struct.pack("<Q", len(record) | ((0x80 | padding) << 56 if padding else 0)) + record + bytes(padding)
+def encode_record(record_type, payload, crc=None):
+    """A CRC record precedes the record, and restarts the chain of CRCs."""
+    return encode_frame(4, b"", 0) + encode_frame(record_type, payload, update_crc(0, payload) if crc is None else crc)
 
 
 def encode_entry(term, index):
@@ -115,14 +110,14 @@ def encode_snapshot(term, index):
         pytest.param([encode_snapshot(0, 0)], None, id="new log"),
         pytest.param([encode_entry(2, 299) + encode_entry(2, 300) + bytes(64)], (2, 300), id="preallocated"),
         pytest.param([encode_entry(2, 9) + encode_entry(3, 8)], (3, 8), id="overwritten suffix"),
-        pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:16] + bytes(64)], (2, 9), id="torn record"),
+        pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:32] + bytes(64)], (2, 9), id="torn record"),
         pytest.param(
             [encode_entry(2, 9) + encode_large_entry(2, 10, b"x" * 2000, b"x" * 900 + bytes(1100))],
             (2, 9),
             id="torn data",
         ),
         pytest.param([encode_large_entry(2, 10, bytes(2000), bytes(2000))], (2, 10), id="intact zeros"),
-        pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:18]], (2, 9), id="truncated file"),
+        pytest.param([encode_entry(2, 9) + encode_entry(2, 10)[:34]], (2, 9), id="truncated file"),
         pytest.param([encode_entry(2, 9), encode_record(4, [])], (2, 9), id="new segment"),
         pytest.param([encode_entry(2, 9) + encode_snapshot(3, 90)], (3, 90), id="received snapshot"),
         pytest.param([encode_entry(2, 9) + encode_snapshot(2, 5)], (2, 9), id="local snapshot"),

@@ -11,6 +11,7 @@ A stopped member therefore starts in one of three ways:
 import asyncio
 import logging
 import time
+from math import inf
 
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.membership import fetch_peer_urls, fetch_replayed_members, get_peer_urls
@@ -22,13 +23,14 @@ from tdopf.cluster.etcd.repair_plan import Repair
 from tdopf.cluster.etcd.wal import EntryDigest, list_segments, read_entry_digests
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
-from tdopf.cluster.transport.method import RefusedError, RpcError
+from tdopf.cluster.transport.method import RefusedError, RpcError, UnavailableError
 from tdopf.cluster.transport.tasks import BackgroundTasks
 from tdopf.filesystem.durability import create_directory
 
 logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.25
+_RECOVERY_LEASE_SECONDS = 3.0
 
 
 class EtcdGate:
@@ -43,6 +45,7 @@ class EtcdGate:
         self._recovery: asyncio.Task[None] | None = None
         # The recovery that stopped this member and read its log, if the directory is unchanged since.
         self._recovery_id: str | None = None
+        self._lease_renewal_time = -inf  # When that recovery last called. It is not superseded during its lease.
         self._is_permitted = False  # A recovery has chosen this member, which is starting or running.
         self._is_waiting = False
         self._has_failed = False  # The last start ended by itself, and not by a signal.
@@ -84,7 +87,7 @@ class EtcdGate:
         return digests
 
     async def list_voter_urls(self) -> list[str]:
-        members = await fetch_replayed_members(self._member.peers, [self._member.config])
+        members = await fetch_replayed_members(self._member.peers, [self._member.config], self._member.timeout_factor)
         return [member["peerURLs"][0] for member in members if not member.get("isLearner")]
 
     async def stop_member(self, request: GateRequest) -> MemberDisk:
@@ -96,11 +99,13 @@ class EtcdGate:
             try:
                 return await self._member.read_disk()
             finally:
+                self._lease_renewal_time = time.monotonic()
                 self._activity.start(self._keep_running(delay=_RETRY_SECONDS))
 
     def confirm_stop(self, request: GateRequest) -> None:
         if request.recovery_id != self._recovery_id:
             raise RefusedError(f"recovery {request.recovery_id} of {request.member_name} has been superseded")
+        self._lease_renewal_time = time.monotonic()
 
     async def start_member(self, request: GateRequest) -> None:
         async with self._lock:
@@ -170,18 +175,30 @@ class EtcdGate:
     def _start_recovery(self, survey: Survey) -> None:
         async def recover_members() -> None:
             try:
-                await recover_cluster(self._context.config, self._context.rpc, survey.probes)
+                await recover_cluster(
+                    self._context.config, self._context.rpc, survey.probes, timeout_factor=self._member.timeout_factor
+                )
             except (RpcError, RecoveryBlockedError) as error:
                 logger.warning("recovery failed", extra={"error": str(error)})
+                if isinstance(error, RpcError):
+                    self._member.double_timeouts()
 
         is_idle = self._recovery is None or self._recovery.done()
-        if is_idle and survey.find_coordinator() == self._member.config.name:
+        lease_seconds = _RECOVERY_LEASE_SECONDS * self._member.timeout_factor
+        has_lease_expired = time.monotonic() - self._lease_renewal_time > lease_seconds
+        if is_idle and has_lease_expired and survey.find_coordinator() == self._member.config.name:
             self._recovery = asyncio.create_task(recover_members())
 
     async def _run_voter(self, mode: StartMode) -> int:
         member, config = self._member, self._context.config
         if mode is StartMode.EMPTY or (mode is StartMode.RESUME and not list_segments(member.data_directory)):
-            peer_urls = await fetch_peer_urls(member.peers, member.config, member.get_peers())
+            try:
+                peer_urls = await fetch_peer_urls(
+                    member.peers, member.config, member.get_peers(), member.timeout_factor
+                )
+            except TimeoutError:
+                member.double_timeouts()
+                raise
             binary = await member.find_binary_for_join()
         else:
             peer_urls, binary = get_peer_urls(config), await member.find_binary()
@@ -191,6 +208,10 @@ class EtcdGate:
 
     async def _rejoin_cluster(self) -> int:
         self._recovery_id = None
-        binary, peer_urls = await prepare_rejoin(self._member, self._context.config, self._context.rpc)
+        try:
+            binary, peer_urls = await prepare_rejoin(self._member, self._context.config, self._context.rpc)
+        except UnavailableError as error:
+            self._member.double_timeouts()
+            raise EtcdError(f"no other member's log could be read: {error}") from error
         logger.info("etcd member rejoined", extra={"node": self._member.config.name})
         return await self._member.run_until_exit(binary, peer_urls)

@@ -35,6 +35,7 @@ class MemberClient:
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         connector = aiohttp.TCPConnector(ssl=tls_context, limit_per_host=8)
         self._session = aiohttp.ClientSession(connector=connector, skip_auto_headers=OMITTED_HEADERS)
+        self._hash_timeouts: dict[Address, float] = {}
 
     async def read_status(self, address: Address) -> MemberStatus:
         status = await self._send_request(f"https://{address}/v3/maintenance/status", {})
@@ -58,7 +59,13 @@ class MemberClient:
 
     async def read_store_hash(self, address: Address, revision: int) -> StoreHash:
         url = f"https://{address}/v3/maintenance/hashkv"
-        response = await self._send_request(url, {"revision": revision}, _SCAN_TIMEOUT_SECONDS)
+        timeout_seconds = self._hash_timeouts.get(address, _SCAN_TIMEOUT_SECONDS)
+        try:
+            response = await self._send_request(url, {"revision": revision}, timeout_seconds)
+        except EtcdUnavailableError as error:
+            if isinstance(error.__cause__, TimeoutError):  # The duration of a hash grows with the database.
+                self._hash_timeouts[address] = 2 * timeout_seconds
+            raise
         return StoreHash(int(response.get("compact_revision", 0)), int(response.get("hash", 0)))
 
     async def iterate_items(self, address: Address, revision: int) -> AsyncIterator[Json]:

@@ -1,7 +1,8 @@
 """Restarting an etcd cluster that has no quorum, without trusting any single disk.
 
 The reachable members are stopped, their logs are compared, and the members that ``plan_recovery`` chooses are started.
-Any process may do this at any time: a member obeys only the recovery that stopped it last.
+Any process may do this at any time: a member obeys only the recovery that stopped it last. While that one renews
+its lease, the member's gate starts no other.
 """
 
 import asyncio
@@ -32,15 +33,15 @@ from tdopf.cluster.etcd.recovery_plan import (
 )
 from tdopf.cluster.etcd.wal import EntryDigest
 from tdopf.cluster.transport.client import RpcClient
-from tdopf.cluster.transport.method import Method, RefusedError, Reply, RpcError
-from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
+from tdopf.cluster.transport.method import Method, RefusedError, Reply, RpcError, UnavailableError
+from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged, run_until_first_completes
 
 logger = logging.getLogger(__name__)
 
 _PROBE_TIMEOUT_SECONDS = 3.0
 _ENTRY_HEDGE_SECONDS = 1.0
-_ENTRY_TIMEOUT_SECONDS = 30.0
 _COMMAND_TIMEOUT_SECONDS = 120.0
+_LEASE_RENEWAL_SECONDS = 0.5
 
 
 class GateRequest(msgspec.Struct, frozen=True):
@@ -107,19 +108,44 @@ async def survey_members(config: ClusterConfig, rpc: RpcClient, names: Collectio
 
 
 async def recover_cluster(
-    config: ClusterConfig, rpc: RpcClient, names: Collection[str], assurance: Assurance = Assurance.NONE
+    config: ClusterConfig,
+    rpc: RpcClient,
+    names: Collection[str],
+    assurance: Assurance = Assurance.NONE,
+    timeout_factor: int = 1,
 ) -> None:
     """Restart etcd from the members ``names``. Raises ``RpcError`` or ``RecoveryBlockedError``."""
     recovery_id = uuid.uuid4().hex
+
+    async def renew_leases() -> None:
+        while True:
+            await asyncio.sleep(_LEASE_RENEWAL_SECONDS)
+            for name in names:  # The replies are ignored: a member refuses until its STOP_MEMBER has run.
+                _call_gate(config, rpc, CONFIRM_STOP, GateRequest(name, recovery_id), _COMMAND_TIMEOUT_SECONDS)
+
+    timeout = _COMMAND_TIMEOUT_SECONDS * timeout_factor
+    await run_until_first_completes(
+        _restart_members(config, rpc, names, assurance, recovery_id, timeout), renew_leases()
+    )
+
+
+async def _restart_members(
+    config: ClusterConfig,
+    rpc: RpcClient,
+    names: Collection[str],
+    assurance: Assurance,
+    recovery_id: str,
+    timeout: float,
+) -> None:
     stops = [GateRequest(name, recovery_id) for name in names]
 
     async def call_gates(method: Method[GateRequest, Reply], requests: list[GateRequest]) -> list[Reply]:
-        calls = [_call_gate(config, rpc, method, request, _COMMAND_TIMEOUT_SECONDS) for request in requests]
+        calls = [_call_gate(config, rpc, method, request, timeout) for request in requests]
         return await asyncio.gather(*calls)
 
     disks = dict(zip(names, await call_gates(STOP_MEMBER, stops), strict=True))
     member_count = len(config.get_nodes(Role.ETCD))
-    disks = exclude_abandoned_logs(disks, await _find_conflicts(config, rpc, disks), member_count, assurance)
+    disks = exclude_abandoned_logs(disks, await _find_conflicts(config, rpc, disks, timeout), member_count, assurance)
     plan = plan_recovery(disks, member_count - len(disks), assurance)
     # This shows that all members were stopped at one instant, and that no earlier recovery can still start one.
     await call_gates(CONFIRM_STOP, stops)
@@ -138,42 +164,50 @@ async def recover_cluster(
 
 
 async def fetch_entry_digests(
-    config: ClusterConfig, rpc: RpcClient, names: Collection[str], first_index: int, last_index: int
+    config: ClusterConfig, rpc: RpcClient, names: Collection[str], first_index: int, last_index: int, timeout: float
 ) -> list[EntryDigest]:
-    """Return the committed entries in a range of indices, as far as one of the members ``names`` has them."""
+    """Return the committed entries in a range of indices, as far as one of the members ``names`` has them.
+
+    Raises ``UnavailableError`` if none of them replies within ``timeout`` seconds.
+    """
 
     def request_digests(name: str) -> asyncio.Future[list[EntryDigest]]:
         request = EntryRequest(name, first_index, last_index)
-        return rpc.call(_get_supervisor(config, name), READ_ENTRY_DIGESTS, request, timeout=_ENTRY_TIMEOUT_SECONDS)
+        return rpc.call(_get_supervisor(config, name), READ_ENTRY_DIGESTS, request, timeout=timeout)
 
-    with suppress(AttemptsFailedError):
+    try:
         return await run_hedged([partial(request_digests, name) for name in names], _ENTRY_HEDGE_SECONDS, (RpcError,))
-    return []
+    except AttemptsFailedError as failure:
+        if all(isinstance(error, UnavailableError) for error in failure.errors):
+            raise UnavailableError(str(failure)) from failure
+        return []
 
 
 async def _find_conflicts(
-    config: ClusterConfig, rpc: RpcClient, disks: Mapping[str, MemberDisk]
+    config: ClusterConfig, rpc: RpcClient, disks: Mapping[str, MemberDisk], timeout: float
 ) -> list[tuple[str, str]]:
     """Return the pairs of stopped members whose logs differ at the last entry that both have committed."""
 
     @cache
     def fetch_digest(name: str, index: int) -> asyncio.Task[list[EntryDigest]]:
-        return asyncio.create_task(fetch_entry_digests(config, rpc, [name], index, index))
+        return asyncio.create_task(fetch_entry_digests(config, rpc, [name], index, index, timeout))
 
-    async def select_conflicts(pairs: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+    async def compare_pairs(pairs: Iterable[tuple[str, str]]) -> dict[tuple[str, str], bool | None]:
+        """Return whether each pair has equal entries; None if a log lacks its entry, or has it with a wrong CRC."""
         calls = {
             pair: asyncio.gather(*(fetch_digest(name, min(disks[each].commit_index for each in pair)) for name in pair))
             for pair in pairs
         }
         replies = zip(calls, await asyncio.gather(*calls.values()), strict=True)
-        return [pair for pair, (first, second) in replies if first and second and first != second]
+        return {pair: first == second if first and second else None for pair, (first, second) in replies}
 
     names = [name for name, disk in disks.items() if disk.has_entries and disk.commit_index and not disk.has_failed]
     names.sort(key=lambda name: disks[name].commit_index, reverse=True)
     # Logs that all agree with the longest committed one agree with each other.
-    if not await select_conflicts((names[0], name) for name in names[1:]):
+    if all((await compare_pairs((names[0], name) for name in names[1:])).values()):
         return []
-    return await select_conflicts(itertools.combinations(names, 2))
+    comparisons = await compare_pairs(itertools.combinations(names, 2))
+    return [pair for pair, is_equal in comparisons.items() if is_equal is False]
 
 
 def _call_gate(

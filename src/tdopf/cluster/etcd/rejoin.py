@@ -33,6 +33,7 @@ logger = logging.getLogger(__name__)
 # A leader keeps at least 5,000 entries, and sends a member that lags by more a copy of its database.
 _MAX_LAG_ENTRY_COUNT = 4000
 _LAG_TIMEOUT_SECONDS = 0.25
+_ENTRY_TIMEOUT_SECONDS = 30.0
 
 
 class _LogComparison(Enum):
@@ -53,17 +54,19 @@ async def prepare_rejoin(
     """Make it safe to start the stopped ``member`` on its directory. Return its executable and ``initial-cluster``.
 
     The directory is replaced only if it cannot be used, and only after the database that replaces it was verified.
+    Raises ``UnavailableError`` if no peer's supervisor has read its log within the timeout.
     """
     await write_barrier(member.peers)
     members = await list_members(member.peers)
     voter_id = find_voter_id(members, member.config)
-    statuses = await member.client.read_statuses(member.get_peers())
     log = await member.read_log() or LogState(None, 0)
+    statuses = await member.client.read_statuses(member.get_peers())
     comparison = await _compare_logs(member, log, config, rpc, statuses)
     defect = _find_defect(member, log, voter_id, comparison)
     if defect is None:
         binary = await member.find_binary()
-        if _may_receive_snapshot(log.commit_index, statuses):
+        # The peers have advanced while the logs were read.
+        if _may_receive_snapshot(log.commit_index, statuses | await member.client.read_statuses(list(statuses))):
             await _choose_leader(member, await member.comparer.find_sources(member.get_peers()), needs_new_term=False)
         return binary, name_peer_urls(members, member.config)
 
@@ -110,7 +113,8 @@ async def _compare_logs(
     if first_index > max(status.applied_index for status in statuses.values()):
         return _LogComparison.DIVERGED
     names = [peer.name for peer in sorted(statuses, key=lambda peer: -statuses[peer].applied_index)]
-    committed = await fetch_entry_digests(config, rpc, names, first_index, last_index)
+    timeout = _ENTRY_TIMEOUT_SECONDS * member.timeout_factor
+    committed = await fetch_entry_digests(config, rpc, names, first_index, last_index, timeout)
     own = []
     with suppress(OSError):
         own = await asyncio.to_thread(

@@ -4,6 +4,7 @@ import hashlib
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,6 +35,18 @@ class EntryDigest(NamedTuple):
     sha256: bytes
 
 
+class _Record(NamedTuple):
+    type: int
+    fields: dict[int, int]
+    data: memoryview
+    payload: memoryview
+    previous_crc: int
+    crc: int
+
+    def has_valid_crc(self) -> bool:
+        return update_crc(self.previous_crc, self.payload) == self.crc
+
+
 def parse_file_index(path: Path) -> int:
     """Return the index in the name of a snapshot, or of a log file, which the log's next entry had at its creation."""
     return int(path.stem.partition("-")[2], 16)
@@ -54,7 +67,7 @@ def read_log_state(data_directory: Path) -> LogState:
     last_entry = None
     for path in reversed(list_segments(data_directory)):
         # A later record overwrites entries from its index on, so the last entry in file order ends the log.
-        for record_type, fields, _ in _iterate_records(memoryview(path.read_bytes())):
+        for record_type, fields, *_ in _iterate_records(memoryview(path.read_bytes())):
             if record_type == _ENTRY_RECORD:
                 last_entry = fields
             elif record_type == _STATE_RECORD:
@@ -69,7 +82,7 @@ def read_log_state(data_directory: Path) -> LogState:
             positions.append(LogPosition(term=last_entry[2], log_index=last_entry[3]))
             break
     position = max(positions, default=None)
-    # Only a damaged record has a commit index beyond the end of the log.
+    # A damaged record can end the log before its commit index.
     commit_index = max(index for index in commit_indices if index <= (position.log_index if position else 0))
     return LogState(position, max(vote_term, position.term if position else 0), commit_index, member_id)
 
@@ -77,22 +90,28 @@ def read_log_state(data_directory: Path) -> LogState:
 def read_entry_digests(
     data_directory: Path, first_index: int, last_index: int, committed_only: bool
 ) -> list[EntryDigest]:
-    """Return the entries from ``first_index`` on, as far as the log has them, up to ``last_index``."""
-    digests: list[EntryDigest] = []
+    """Return the entries from ``first_index`` on, as far as the log has them intact, up to ``last_index``."""
+    entries = takewhile(_Record.has_valid_crc, _read_entries(data_directory, first_index, last_index, committed_only))
+    return [EntryDigest(entry.fields[2], hashlib.sha256(entry.data).digest()) for entry in entries]
+
+
+def _read_entries(data_directory: Path, first_index: int, last_index: int, committed_only: bool) -> list[_Record]:
+    entries: list[_Record] = []
     committed_count = 0
     for path in list_segments(data_directory, from_index=first_index):
-        for record_type, fields, data in _iterate_records(memoryview(path.read_bytes())):
-            if record_type == _ENTRY_RECORD and fields[3] <= min(last_index, first_index + len(digests)):
-                del digests[max(0, fields[3] - first_index) :]
+        for record in _iterate_records(memoryview(path.read_bytes())):
+            record_type, fields = record.type, record.fields
+            if record_type == _ENTRY_RECORD and fields[3] <= min(last_index, first_index + len(entries)):
+                del entries[max(0, fields[3] - first_index) :]
                 if fields[3] >= first_index:
-                    digests.append(EntryDigest(fields[2], hashlib.sha256(data).digest()))
+                    entries.append(record)
             elif record_type == _STATE_RECORD:
-                committed_count = min(len(digests), max(committed_count, fields[3] - first_index + 1))
+                committed_count = min(len(entries), max(committed_count, fields[3] - first_index + 1))
                 if committed_count > last_index - first_index:
-                    return digests
+                    return entries
             elif record_type == _SNAPSHOT_RECORD and fields[1] >= first_index + committed_count:
-                return digests[:committed_count]  # The leader's snapshot has superseded the later entries.
-    return digests[:committed_count] if committed_only else digests
+                return entries[:committed_count]  # The leader's snapshot has superseded the later entries.
+    return entries[:committed_count] if committed_only else entries
 
 
 def can_resume_log(own_entries: list[EntryDigest], committed_entries: list[EntryDigest]) -> bool:
@@ -106,8 +125,11 @@ def can_resume_log(own_entries: list[EntryDigest], committed_entries: list[Entry
     return 0 < len(own_entries) <= len(committed_entries)
 
 
-def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int], memoryview]]:
-    """Yield each record's type, integers and data, up to the preallocated zeros or a record torn by a power loss."""
+def _iterate_records(segment: memoryview) -> Iterator[_Record]:
+    """Yield the records up to the preallocated zeros or a record torn by a power loss.
+
+    A record with a wrong CRC is skipped, unless it is an entry. Entries are large, so the caller checks those it uses.
+    """
     offset = previous_crc = 0
     try:
         while header := _FRAME_HEADER.unpack_from(segment, offset)[0]:
@@ -117,10 +139,13 @@ def _iterate_records(segment: memoryview) -> Iterator[tuple[int, dict[int, int],
             record, payload = _parse_message(segment[start:end])
             if payload and _has_zero_sector(segment, start, offset) and update_crc(previous_crc, payload) != record[2]:
                 return
-            previous_crc = record[2]
-            if record[1] in (_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD):
+            if record[1] == _ENTRY_RECORD or (
+                record[1] in (_METADATA_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD)
+                and update_crc(previous_crc, payload) == record[2]
+            ):
                 fields, data = _parse_message(payload)
-                yield record[1], defaultdict(int, fields), data
+                yield _Record(record[1], defaultdict(int, fields), data, payload, previous_crc, record[2])
+            previous_crc = record[2]
     except (struct.error, LookupError, ValueError):
         return
 
@@ -135,10 +160,17 @@ def update_crc(crc: int, data: bytes | memoryview) -> int:
     """Continue the CRC-32C that etcd chains through the payloads of all records."""
     crc ^= _CRC_MASK
     for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ _CRC32C_POLYNOMIAL * (crc & 1)
+        crc = crc >> 8 ^ _CRC_TABLE[crc & 0xFF ^ byte]
     return crc ^ _CRC_MASK
+
+
+def _compute_crc_remainder(value: int) -> int:
+    for _ in range(8):
+        value = value >> 1 ^ _CRC32C_POLYNOMIAL * (value & 1)
+    return value
+
+
+_CRC_TABLE = [_compute_crc_remainder(byte) for byte in range(256)]
 
 
 def _parse_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
