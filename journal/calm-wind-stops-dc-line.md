@@ -7,8 +7,7 @@ was `infeasible`.
 
 **Cause.** An AC island without both a supplier and a consumer lost its DC lines, even if they could run at 0 MW.
 
-**Fix.** The lines keep running if each allows 0 MW and leads to an island with load, a converter can supply any losses,
-and the converters and the generators fixed at 0 MW can balance the charging. Other generators there are still shut
-down, because a ramp limit could otherwise force an output that nothing absorbs.
+**Fix.** The lines keep running if the island has a power flow within its limits, which `model/island_balance.py` computes.
+A first fix compared sums of limits instead, and [misjudged cables and losses](idle-island-misjudged.md).
 
 **Test.** `test_dc_line_of_an_idle_plant_runs_if_the_island_can_balance` in `tests/local/test_islands.py`.

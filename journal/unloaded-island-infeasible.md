@@ -10,7 +10,7 @@ island had to supply its own losses and charging.
 
 **Fix.** An AC island without load is shut down unless one unit can absorb another's output, whether a forecast or the model
 isolates it. Shunt conductance counts as a unit from 1 MW, because RAW files state constant-admittance loads that way;
-ignoring it would drop them. An island that stays loses its ramp limits only if they prevent its balance. Cost: a generator
+ignoring it would drop them. An island that stays loses its ramp limits only if they prevent its [power flow](idle-island-misjudged.md). Cost: a generator
 that used to idle in such an island is now off, without its no-load cost, so `tdopf verify` refuses an earlier result in
 which it ran. Table versions 1 and 2 keep the earlier rule.
 

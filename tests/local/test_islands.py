@@ -16,7 +16,6 @@ from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.results.derived_files import derive_file
 from tdopf.solver.contingency.screening import OutageScreener
-from tdopf.solver.interface import InfeasibleError
 from testbed.grids import RAW_TRANSMISSION, write_grid_directory
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
@@ -163,16 +162,34 @@ def test_shutdown_reports_the_unserved_consumption_of_a_generator_row(tmp_path):
 
 @pytest.mark.parametrize(("export_mw", "expected_mw", "warning_count"), [(-50, 0, 1), (50, 50, 0)])
 def test_island_with_only_an_exchange_runs_only_for_an_export(tmp_path, export_mw, expected_mw, warning_count):
+    outputs_mw, warnings = solve_table(read_border_grid(tmp_path, export_mw), "element,in_service\nbranch.L2,false\n")
+    assert outputs_mw[2] == pytest.approx(expected_mw, abs=0.2)
+    assert sum("gen.3 is shut down" in warning for warning in warnings) == warning_count
+
+
+@pytest.mark.parametrize(
+    ("export_mw", "rows", "expected"),
+    [
+        (50, "branch.TIE,false,", "50 MW of exports and 0 MW of imports"),
+        (50, "branch.L2,false,\ngen.G3,false,", "50 MW of exports and 0 MW of imports"),
+        (50, "branch.L2,false,\ngen.G3,,0", "50 MW of exports and 0 MW of imports"),
+        (-50, "branch.L2,false,", "0 MW of exports and 50 MW of imports"),
+    ],
+    ids=["open_tie", "no_generator", "no_available_power", "import"],
+)
+def test_exchange_of_a_dead_bus_gets_a_warning(tmp_path, export_mw, rows, expected):
+    _, warnings = solve_table(read_border_grid(tmp_path, export_mw), f"element,in_service,p_mw\n{rows}\n")
+    assert sum(warning.startswith(f"{expected} are not served") for warning in warnings) == 1
+
+
+def read_border_grid(tmp_path, export_mw):
     model = CgmesModel()
     model.add_machine("G3", "C")
     model.add_line("L2", "B", "C")
     model.add_line("TIE", "C", "X1")
     model.add_injection("EXCHANGE", "X1", export_mw)
     (tmp_path / "model.zip").write_bytes(model.build_archive())
-    grid = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
-    outputs_mw, warnings = solve_table(grid, "element,in_service\nbranch.L2,false\n")
-    assert outputs_mw[2] == pytest.approx(expected_mw, abs=0.2)
-    assert sum("gen.3 is shut down" in warning for warning in warnings) == warning_count
+    return read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
 
 
 LOSSLESS_CABLE = "mpc.branch(3, BR_B) = 0;"
@@ -186,17 +203,39 @@ CALM_OUTAGE = "element,in_service,p_mw\nbranch.2,false,\ngen.2,,0\n"
         ("3 2", -80, "", CALM_OUTAGE, []),
         ("3 2", -80, "mpc.gen(2, GEN_STATUS) = 0;", OUTAGE, []),
         ("3 2", -80, "mpc.branch(3, BR_B) = 0.5;", CALM_OUTAGE, []),
-        ("2 3", 0, "", "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,80\n", ["gen.2"]),
-        ("3 2", 0, "", CALM_OUTAGE, ["dcline.1", "gen.2"]),
+        ("2 3", 0, "", "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,80\n", []),
+        ("2 3", 0, "mpc.gen(2, PMIN) = 30;", OUTAGE, ["gen.2"]),
+        ("3 2", 0, "", CALM_OUTAGE, []),
+        ("3 2", 0, "mpc.gen(2, [QMIN QMAX]) = 0; mpc.branch(3, BR_B) = 0.2;", CALM_OUTAGE, ["dcline.1", "gen.2"]),
+        ("3 2", -80, "mpc.branch(3, TAP) = 1.2;", CALM_OUTAGE, ["dcline.1", "gen.2"]),
+        ("3 2", -80, "mpc.branch(3, RATE_A) = 1;", CALM_OUTAGE, ["dcline.1", "gen.2"]),
         ("3 2", -80, "mpc.branch(3, BR_B) = 0.9;", CALM_OUTAGE, ["dcline.1", "gen.2"]),
     ],
-    ids=["lossless", "reversible", "no_generator", "condenser", "inverter", "unsupplied_losses", "excess_charging"],
+    ids=[
+        *("lossless", "reversible", "no_generator", "condenser", "inverter", "minimum_output", "no_series_current"),
+        *("unsupplied_losses", "voltage_limits", "rating", "excess_charging"),
+    ],
 )
 def test_dc_line_of_an_idle_plant_runs_if_the_island_can_balance(tmp_path, ends, p_min_mw, changes, table, expected):
     changes += f"mpc.dcline = [{ends} 1 0 0 0 0 1 1 {p_min_mw} 80 -30 30 -30 30 0 0];"
     outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
     assert outputs_mw == pytest.approx([200, 0, 0], abs=0.1)
     assert [warning.split()[0] for warning in warnings if not warning.startswith("price_per_mwh")] == expected
+
+
+@pytest.mark.parametrize(
+    ("table", "expected_mw", "expected"), [(OUTAGE, 1, []), (CALM_OUTAGE, 0, ["dcline.1", "gen.2"])]
+)
+def test_dc_line_at_0_mw_runs_if_a_generator_can_supply_its_loss(tmp_path, table, expected_mw, expected):
+    changes = LOSSLESS_CABLE + "mpc.dcline = [2 3 1 0 0 0 0 1 1 0 0 -30 30 -30 30 1 0];"
+    outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
+    assert outputs_mw == pytest.approx([200, expected_mw, 0], abs=0.01)
+    assert [warning.split()[0] for warning in warnings] == expected
+
+
+def test_idle_plant_keeps_the_converter_that_supplies_reactive_power_to_the_load(tmp_path):
+    changes = "mpc.gen(1, QMAX) = 15; mpc.dcline = [3 2 1 0 0 0 0 1 1 0 80 -30 30 -30 30 0 0];"
+    assert solve_table(read_changed_grid(tmp_path, changes), CALM_OUTAGE)[0] == pytest.approx([200, 0, 0], abs=1e-3)
 
 
 @pytest.mark.parametrize(("measured_mw", "expected_mw"), [((80, 80), [80, -80]), ((20, -20), [30, -30])])
@@ -206,7 +245,6 @@ def test_isolated_storage_units_keep_only_ramp_limits_that_balance(tmp_path, mea
     assert solve_table(grid, table)[0][1:] == pytest.approx(expected_mw, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="the ramp exemption ignores branch losses")
 def test_isolated_storage_units_may_exceed_their_ramp_to_supply_losses(tmp_path):
     changes = "mpc.gen(3, GEN_STATUS) = 1; mpc.gen([2 3], PMIN) = -80; mpc.branch(3, BR_B) = 0.5;"
     table = "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,-9.995\ngen.3,,-9.995\n"

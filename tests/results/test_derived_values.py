@@ -30,6 +30,7 @@ TABLES = {
 
 def solve_case(directory, tables):
     text = "".join(f"mpc.{name} = [{';'.join(rows)}];\n" for name, rows in tables.items() if rows)
+    text = text.replace("['", "{'").replace("']", "'}")
     (directory / "case.m").write_text(f"mpc.version = '2';\nmpc.baseMVA = 100;\n{text}")
     return solve_directory(write_grid_directory(directory, "case.m"))
 
@@ -71,6 +72,43 @@ def test_inserted_bus_changes_no_bus_with_an_assigned_number(tmp_path, has_branc
         assert not any(column["changed_count"] for column in comparison["columns"])
         assert comparison["added_limits"]["total_count"] == comparison["removed_limits"]["total_count"] == 0
         assert comparison["unmatched_row_counts"] == {"buses": 1} | ({"branches": 1} if has_branch_table else {})
+
+
+def test_own_bus_numbers_of_any_size_match_by_number(tmp_path):
+    buses = ["1000001" + BUSES[0][1:], "1000002" + BUSES[1][1:], BUSES[2]]
+    tables = {"bus": buses, "gencost": TABLES["gencost"][:2], "gen_name": ["'north'", "'south'"]}
+    tables["branch"] = [f"100000{row}" for row in TABLES["branch"]]
+    base, other = (
+        solve_case(tmp_path, tables | {"gen": [f"{bus} 0 0 90 -90 1 100 1 400 0" for bus in numbers]})
+        for numbers in ((1000001, 1000002), (1000002, 1000001))
+    )
+    check_buses_match_by_number(base, other)
+
+
+def test_listed_bus_numbers_of_any_size_match_by_number(tmp_path):
+    results = []
+    (tmp_path / "numbers.csv").write_text("id,bus\nA,2000001\nB,2000002\nC,2000003\nD,2000004\n")
+    for nodes in ("CD", "DC"):
+        model = CgmesModel()
+        model.add_equipment("EnergyConsumer", "REMOTE", ["D"], {}, {"p": 60, "q": 20})
+        for name, node in zip(("L2", "L3", "STUB"), (*nodes, "E"), strict=True):
+            model.add_line(name, "B", node)
+        (tmp_path / "model.zip").write_bytes(model.build_archive())
+        directory = write_grid(tmp_path, "model.zip", bus_numbers="numbers.csv")
+        results.append(solve_directory(directory))
+    check_buses_match_by_number(*results)
+
+
+def check_buses_match_by_number(base, other):
+    comparison = compare_results(base, other, 9)
+    before, after = (decode_table(files["buses.parquet"]).to_pylist() for files in (base, other))
+    pairs = [(old["bus"], new["price_per_mwh"] - old["price_per_mwh"]) for old, new in zip(before, after, strict=True)]
+    (prices,) = (
+        column for column in comparison["columns"] if column["column"] == "price_per_mwh" and column["table"] == "buses"
+    )
+    assert "buses" not in comparison["unmatched_row_counts"]
+    expected = {f"bus.{bus}": change for bus, change in pairs if abs(change) >= 0.01}
+    assert {row["element"]: row["change"] for row in prices["largest"]} == expected
 
 
 def test_branch_limits_match_without_the_branch_table(tmp_path):

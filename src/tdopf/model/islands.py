@@ -7,9 +7,10 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
-from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IntegerArray
+from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import Buses, TransmissionNetwork, compute_consumer_load, get_statuses
+from tdopf.model.island_balance import has_feasible_power_flow
+from tdopf.model.transmission import Buses, Generators, TransmissionNetwork, compute_consumer_load, get_statuses
 
 _LISTED_BUS_COUNT = 8
 _SHUNT_LOAD_MIN_MW = 1.0  # An island's smaller shunt conductance is a no-load loss, and a larger one a consumer.
@@ -68,23 +69,26 @@ def _find_loaded_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequenc
     )
 
 
-def find_unbalanced_generators(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
-    """Return the generators of each island without load whose ranges of P cannot supply just its shunts.
+def find_unbalanced_generators(
+    network: TransmissionNetwork, ramped: Generators, feeder_bus_numbers: Sequence[int]
+) -> BoolArray:
+    """Return the generators of each island without load that can balance, but not within the ranges of ``ramped``.
 
-    A network's only island is never reported.
+    An island that can export is never reported, nor a network's only island.
     """
     buses, generators = network.buses, network.generators
+    is_unbalanced = np.zeros(len(generators.bus_index), bool)
     if buses.is_reference.sum() == 1:
-        return np.zeros(len(generators.bus_index), bool)
-    island = label_islands(network)
-    shunt_mw, generator_island = np.bincount(island, buses.shunt_mw), island[generators.bus_index]
-    lowest, highest = (
-        np.bincount(generator_island, np.where(generators.in_service, limit, 0.0), len(shunt_mw))
-        for limit in (generators.p_min_mw, generators.p_max_mw)
-    )
-    is_unbalanced = (lowest > shunt_mw) | (highest <= shunt_mw)
-    is_unbalanced[island[_find_loaded_buses(network, feeder_bus_numbers)]] = False
-    return is_unbalanced[generator_island]
+        return is_unbalanced
+    island, group = label_islands(network), _label_unloaded_groups(network, feeder_bus_numbers)
+    is_unloaded = ~np.isin(island, island[_find_loaded_buses(network, feeder_bus_numbers)])
+    is_narrowed = (ramped.p_min_mw > generators.p_min_mw) | (ramped.p_max_mw < generators.p_max_mw)
+    is_narrowed &= (is_unloaded | _find_idle_buses(network, feeder_bus_numbers))[generators.bus_index]
+    for label in np.unique(group[generators.bus_index[generators.in_service & is_narrowed]]):
+        is_member = group == label
+        if not has_feasible_power_flow(replace(network, generators=ramped), is_member):
+            is_unbalanced[is_narrowed & is_member[generators.bus_index]] = has_feasible_power_flow(network, is_member)
+    return is_unbalanced
 
 
 def shut_down_unloaded_islands(
@@ -96,14 +100,10 @@ def shut_down_unloaded_islands(
     """
     warnings: list[str] = []
     while network.buses.is_reference.sum() > 1:  # A DC line that stops can unload the island at its other end.
-        is_idle, generators, lines = _find_idle_buses(network, feeder_bus_numbers), network.generators, network.dc_lines
-        is_standby = is_idle & _find_standby_buses(network, feeder_bus_numbers)
-        is_shut_down = generators.in_service & is_idle[generators.bus_index]
-        is_shut_down &= ~(is_standby[generators.bus_index] & _find_condensers(network))
-        is_idle &= ~is_standby
+        is_idle, is_shut_down = _select_shutdowns(network, feeder_bus_numbers)
         if not (is_idle.any() or is_shut_down.any()):
             break
-        if lines is not None:
+        if (lines := network.dc_lines) is not None:
             is_stopped = lines.in_service & (is_idle[lines.from_index] | is_idle[lines.to_index])
             warnings += [
                 f"dcline.{row + 1} is stopped, because the AC island at one end can neither use nor supply its power"
@@ -115,67 +115,51 @@ def shut_down_unloaded_islands(
     return network, warnings
 
 
+def _select_shutdowns(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> tuple[BoolArray, BoolArray]:
+    """Return the buses to de-energise and the generators to stop.
+
+    An idle island stays energised if it has a power flow, and its loss would stop an exchange, a shunt load or a
+    converter that supplies Q to consumers. If necessary, it loses only the generators that cannot run at 0 MW.
+    """
+    buses, generators = network.buses, network.generators
+    is_idle, group = _find_idle_buses(network, feeder_bus_numbers), _label_unloaded_groups(network, feeder_bus_numbers)
+    island, ac_island = label_islands(network), label_islands(replace(network, dc_lines=None))
+    is_served = _find_loaded_buses(network, feeder_bus_numbers)
+    is_served |= abs(np.bincount(ac_island, buses.shunt_mw))[ac_island] >= _SHUNT_LOAD_MIN_MW
+    can_absorb = generators.in_service & (generators.p_min_mw < 0) & ~is_idle[generators.bus_index]
+    is_served[generators.bus_index[can_absorb]] = True
+    cannot_idle = generators.in_service & ((generators.p_min_mw > 0) | (generators.p_max_mw < 0))
+    is_shut_down = np.zeros(len(generators.bus_index), bool)
+    for label in np.unique(group[is_idle & np.isin(island, island[is_served])]):
+        is_member = group == label
+        is_blocking = cannot_idle & (is_member & is_idle)[generators.bus_index]
+        reduced = replace(network, generators=replace(generators, in_service=generators.in_service & ~is_blocking))
+        if has_feasible_power_flow(network, is_member):
+            is_idle &= ~is_member
+        elif is_blocking.any() and has_feasible_power_flow(reduced, is_member):
+            is_idle &= ~is_member
+            is_shut_down |= is_blocking
+        elif len(labels := np.unique(ac_island[is_member & is_idle])) > 1:  # The others may balance without the worst.
+            can_balance = np.array([has_feasible_power_flow(network, ac_island == each) for each in labels])
+            if not can_balance.all():
+                is_idle &= ~np.isin(ac_island, labels[can_balance])
+    return is_idle, is_shut_down | (generators.in_service & is_idle[generators.bus_index])
+
+
+def _label_unloaded_groups(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> IntegerArray:
+    """Label the AC islands, with one label for those without consumers that DC lines join."""
+    if (lines := network.dc_lines) is None:
+        return label_islands(network)
+    island = label_islands(replace(network, dc_lines=None))
+    is_loaded = np.isin(island, island[_find_consumer_buses(network, feeder_bus_numbers)])
+    is_inner = lines.in_service & ~is_loaded[lines.from_index] & ~is_loaded[lines.to_index]
+    return label_islands(replace(network, dc_lines=replace(lines, in_service=is_inner)))
+
+
 def _find_consumer_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
     """Like ``_find_loaded_buses``, without the buses whose load is a scheduled exchange."""
     buses = network.buses
     return buses.in_service & ((compute_consumer_load(buses) != 0) | np.isin(buses.number, feeder_bus_numbers))
-
-
-def _find_condensers(network: TransmissionNetwork) -> BoolArray:
-    """Return the generators in service whose active power is fixed at 0."""
-    generators = network.generators
-    return generators.in_service & (generators.p_min_mw == 0) & (generators.p_max_mw == 0)
-
-
-def _find_standby_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[int]) -> BoolArray:
-    """Return the buses of each AC island that its DC lines and condensers can keep energised without a transfer.
-
-    Each of its DC lines must lead to an island with load, to which that line's converter can then supply Q.
-    """
-    buses, generators, lines = network.buses, network.generators, network.dc_lines
-    if lines is None:
-        return np.zeros(len(buses.number), bool)
-    island = label_islands(replace(network, dc_lines=None))
-
-    def sum_by_bus(index: np.ndarray, values: np.ndarray) -> FloatArray:
-        return np.bincount(island[index], values, len(island)).astype(float)[island]
-
-    is_tie = lines.in_service & (island[lines.from_index] != island[lines.to_index])
-    ends = np.column_stack([lines.from_index, lines.to_index])[is_tie]
-    p_min_mw, p_max_mw, near_bus = lines.p_min_mw[is_tie], lines.p_max_mw[is_tie], ends.ravel()
-    is_loaded = np.isin(island, island[_find_consumer_buses(network, feeder_bus_numbers)])
-    can_idle = ((p_min_mw <= 0) & (p_max_mw >= 0))[:, None] & is_loaded[ends[:, ::-1]]
-    is_standby = np.isin(island, island[near_bus]) & (sum_by_bus(near_bus, ~can_idle.ravel()) == 0)
-    is_standby &= ~np.isin(island, island[buses.in_service & (buses.load_mw != 0)])
-
-    shunt_mva, branches = _compute_shunt_power(network), network.branches
-    resistive_bus = branches.from_index[branches.in_service & (branches.resistance_pu != 0)]
-    has_losses = (shunt_mva.real != 0) | ((shunt_mva.imag != 0) & np.isin(island, island[resistive_bus]))
-    can_supply = sum_by_bus(near_bus, np.column_stack([p_min_mw < 0, p_max_mw > 0]).ravel()) > 0
-    is_standby &= can_supply | ~np.isin(island, island[has_losses])
-
-    is_condenser, all_buses = _find_condensers(network), np.arange(len(island))
-    unit_bus = np.concatenate([near_bus, generators.bus_index[is_condenser], all_buses])
-    lowest, highest = (
-        sum_by_bus(unit_bus, np.concatenate([converter[is_tie].ravel(), condenser[is_condenser], shunt]))
-        for converter, condenser, shunt in zip(
-            (lines.q_min_mvar, lines.q_max_mvar),
-            (generators.q_min_mvar, generators.q_max_mvar),
-            _compute_shunt_range(buses, shunt_mva.imag),
-            strict=True,
-        )
-    )
-    return is_standby & (lowest <= 0) & (highest >= 0)
-
-
-def _compute_shunt_power(network: TransmissionNetwork) -> ComplexArray:
-    """Return each bus's Gs + jBs in MVA at 1 pu, including the shunt admittances of its branches in service."""
-    buses, branches = network.buses, network.branches
-    shunt_mva, rows = np.where(buses.in_service, buses.shunt_mw + 1j * buses.shunt_mvar, 0), branches.in_service
-    for end, index in enumerate((branches.from_index, branches.to_index)):
-        end_shunt_pu = 0 if branches.end_shunt_pu is None else branches.end_shunt_pu[rows, end]
-        np.add.at(shunt_mva, index[rows], (0.5j * branches.charging_pu[rows] + end_shunt_pu) * network.base_mva)
-    return shunt_mva
 
 
 def _compute_shunt_range(buses: Buses, nominal_power: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -260,17 +244,23 @@ def _describe_shutdown_cause(network: TransmissionNetwork, generator_index: int)
 
 
 def describe_unserved_load(network: TransmissionNetwork) -> list[str]:
-    """Return a warning if any bus that is out of service has load, and another if such buses have a shunt load."""
+    """Return a warning for each of the load, the exchanges and the shunt load of the buses that are out of service."""
     buses, warnings = network.buses, []
     if (rows := ~buses.in_service & (compute_consumer_load(buses) != 0)).any():
         warnings.append(
             f"{buses.load_mw[rows].sum():g} MW and {buses.load_mvar[rows].sum():g} Mvar of load are not served, "
             f"at out-of-service bus {format_bus_numbers(buses.number[rows])}"
         )
-    rows = ~buses.in_service & (buses.shunt_mw > 0)
-    if (shunt_mw := buses.shunt_mw[rows].sum()) >= _SHUNT_LOAD_MIN_MW:
+    if (rows := ~buses.in_service & ~rows & ((buses.load_mw != 0) | (buses.load_mvar != 0))).any():
+        exchange_mw = buses.load_mw[rows]
         warnings.append(
-            f"{shunt_mw:g} MW of shunt conductance are not served, "
+            f"{exchange_mw.clip(min=0).sum():g} MW of exports and {abs(exchange_mw.clip(max=0).sum()):g} MW of imports "
+            f"are not served, at out-of-service bus {format_bus_numbers(buses.number[rows])}"
+        )
+    rows = ~buses.in_service & (abs(buses.shunt_mw) > 0)
+    if abs(buses.shunt_mw[rows]).sum() >= _SHUNT_LOAD_MIN_MW:
+        warnings.append(
+            f"{buses.shunt_mw[rows].sum():g} MW of shunt conductance are not served, "
             f"at out-of-service bus {format_bus_numbers(buses.number[rows])}"
         )
     return warnings

@@ -28,6 +28,7 @@ class Buses:
     voltage_max_pu: FloatArray
     # A star point or a boundary point, which is no equipment; None if there is none. Its load is a scheduled exchange.
     is_internal: BoolArray | None = None
+    is_assigned: BoolArray | None = None  # The import chose its number, above all others; None if there is none.
 
 
 @dataclass(frozen=True, slots=True)

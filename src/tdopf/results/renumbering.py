@@ -5,10 +5,9 @@ from collections.abc import Mapping
 
 import pyarrow as pa
 
-from tdopf.formats.bus_branch.bus_numbers import FIRST_ASSIGNED_NUMBER
 from tdopf.formats.result.decoding import decode_named_table
 from tdopf.formats.result.files import BRANCHES_FILE, LIMITS_FILE
-from tdopf.formats.result.identities import decode_branch_identities, decode_identities
+from tdopf.formats.result.identities import decode_branch_identities, decode_first_assigned_bus, decode_identities
 from tdopf.model.generator_identity import NO_MATCH, BranchIdentity, GeneratorIdentity, match_generators
 
 RowNumbers = dict[str, dict[int, int]]  # By key column, then by the row number in the base result.
@@ -37,14 +36,15 @@ def match_row_numbers(base: Mapping[str, bytes], other: Mapping[str, bytes]) -> 
         if old is not None and new is not None:
             links["branch"] = [old, new]
     buses: dict[int, int] = {}
-    if tables := decode_tables("buses.parquet", "bus"):
+    tables = decode_tables("buses.parquet", "bus")
+    if first_numbers := [number for number in map(decode_first_assigned_bus, tables) if number is not None]:
         branches = [
             listed + (decode_branch_identities(table) or [])
             for listed, table in zip(links.get("branch", [[], []]), tables, strict=True)
         ]
         old_terminals, new_terminals = map(_list_terminals, generators or [{}, {}], branches)
         old_buses, new_buses = (set(table["bus"].to_pylist()) for table in tables)
-        if buses := _match_assigned_buses(old_buses, new_buses, old_terminals, new_terminals):
+        if buses := _match_assigned_buses(old_buses, new_buses, old_terminals, new_terminals, min(first_numbers)):
             numbers["bus"] = buses
 
     def renumber_bus(number: int) -> int:
@@ -66,12 +66,14 @@ def _list_terminals(generators: dict[int, GeneratorIdentity], branches: list[Bra
     return {key: bus for key, bus in terminals.items() if key[1]}
 
 
-def _match_assigned_buses(old_buses: set[int], new_buses: set[int], old: Terminals, new: Terminals) -> dict[int, int]:
+def _match_assigned_buses(
+    old_buses: set[int], new_buses: set[int], old: Terminals, new: Terminals, first_assigned: int
+) -> dict[int, int]:
     """Return the new number, negative without a match, of each bus whose number can depend on the other buses.
 
     Two buses match if they share more named terminals than either does with a third, or as many and their number.
     """
-    stable = {number for number in old_buses & new_buses if number < FIRST_ASSIGNED_NUMBER}
+    stable = {number for number in old_buses & new_buses if number < first_assigned}
     shared_counts = Counter((old[key], new[key]) for key in old.keys() & new.keys())
     scores = {pair: (count, pair[0] == pair[1]) for pair, count in shared_counts.items() if stable.isdisjoint(pair)}
     scores_by_bus = defaultdict(list)
@@ -79,10 +81,10 @@ def _match_assigned_buses(old_buses: set[int], new_buses: set[int], old: Termina
         for key in enumerate(pair):
             scores_by_bus[key].append(score)
     unnamed = (old_buses & new_buses) - {*old.values(), *new.values()}
-    matches = {number: -number for number in old_buses - unnamed if number >= FIRST_ASSIGNED_NUMBER}
+    matches = {number: -number for number in old_buses - unnamed if number >= first_assigned}
     for pair, score in scores.items():
         is_best = all(sum(rival >= score for rival in scores_by_bus[key]) == 1 for key in enumerate(pair))
-        if is_best and max(pair) >= FIRST_ASSIGNED_NUMBER:
+        if is_best and max(pair) >= first_assigned:
             matches[pair[0]] = pair[1]
     return matches
 

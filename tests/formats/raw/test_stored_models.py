@@ -17,3 +17,13 @@ def test_version_3_header_gains_its_internal_buses(tmp_path, transformer, expect
     blob = encode_header(replace(header, transmission=network))
     flags = decode_header(blob[:8] + bytes([3]) + blob[9:]).transmission.buses.is_internal
     assert (flags if flags is None else flags.tolist()) == expected
+
+
+@pytest.mark.parametrize(("labels", "expected"), [(None, [False, False, False, True]), ((), None)])
+def test_version_3_header_has_assigned_numbers_only_with_labels(tmp_path, labels, expected):
+    header = read_raw_grid(tmp_path, format_raw_text(transformer=THREE_WINDINGS)).header
+    network = replace(header.transmission, buses=replace(header.transmission.buses, is_assigned=None))
+    labels = header.generator_labels if labels is None else labels
+    blob = encode_header(replace(header, transmission=network, generator_labels=labels))
+    flags = decode_header(blob[:8] + bytes([3]) + blob[9:]).transmission.buses.is_assigned
+    assert (flags if flags is None else flags.tolist()) == expected

@@ -28,10 +28,14 @@ def read_bus_numbers(table: Table) -> dict[str, int]:
     return numbers
 
 
+def compute_first_assigned_number(listed_numbers: dict[str, int]) -> int:
+    return max([FIRST_ASSIGNED_NUMBER - 1, *listed_numbers.values()]) + 1
+
+
 def assign_bus_numbers(buses: list[Bus], listed_numbers: dict[str, int]) -> dict[Bus, int]:
     """Return, in ascending order, each bus's number in ``listed_numbers``, or else its own, or else a new one."""
     unused, numbers, problems = dict(listed_numbers), {}, []
-    new_numbers = count(max([FIRST_ASSIGNED_NUMBER - 1, *listed_numbers.values()]) + 1)
+    new_numbers = count(compute_first_assigned_number(listed_numbers))
     for bus in buses:
         keys = {normalize_name(text) for names in bus.list_names() for text in names} & listed_numbers.keys()
         problems += [f"bus_numbers: {key!r} names several buses" for key in keys if unused.pop(key, None) is None]

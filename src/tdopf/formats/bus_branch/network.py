@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tdopf.formats.bus_branch.bus_numbers import assign_bus_numbers
+from tdopf.formats.bus_branch.bus_numbers import assign_bus_numbers, compute_first_assigned_number
 from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus, DcLine, Element, Elements, Generator, Interval
 from tdopf.model.arrays import BoolArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
@@ -60,7 +60,7 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
     bus_index = {bus: index for index, bus in enumerate(numbers)}
     network = TransmissionNetwork(
         BASE_MVA,
-        _build_buses(numbers),
+        _build_buses(numbers, compute_first_assigned_number(bus_numbers)),
         _build_generators(elements.generators, bus_index),
         _build_branches(elements.branches, bus_index, elements.warnings),
         dc_lines=_build_dc_lines(elements.dc_lines, bus_index) if has_dc_line else None,
@@ -135,7 +135,7 @@ def _find_end_indices(links: Sequence[Branch | DcLine], end: int, bus_index: dic
     return np.array([bus_index[link.ends[end]] for link in links], np.int32)
 
 
-def _build_buses(numbers: dict[Bus, int]) -> Buses:
+def _build_buses(numbers: dict[Bus, int], first_assigned_number: int) -> Buses:
     buses = list(numbers)
     load, shunt = _collect_field(buses, "load_mva", complex), _collect_field(buses, "shunt_mva", complex)
     lowest, highest = _collect_field(buses, "voltage_limits_pu").reshape(-1, 2).T.copy()
@@ -151,6 +151,7 @@ def _build_buses(numbers: dict[Bus, int]) -> Buses:
         voltage_min_pu=lowest,
         voltage_max_pu=highest,
         is_internal=_omit_if_all_false(_collect_field(buses, "is_internal", bool)),
+        is_assigned=_omit_if_all_false(np.array(list(numbers.values())) >= first_assigned_number),
     )
 
 

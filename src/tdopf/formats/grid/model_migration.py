@@ -62,6 +62,19 @@ def _add_internal_buses(header: Fields) -> Fields:
     return network | {"buses": buses | {"is_internal": is_internal if is_internal.any() else None}}
 
 
+def _find_assigned_buses(header: Fields) -> BoolArray | None:
+    """Only a RAW or CGMES model has labels. A gap in the high numbers shows that ``bus_numbers`` listed some."""
+    numbers = header["transmission"]["buses"]["number"]
+    is_assigned = numbers >= FIRST_ASSIGNED_NUMBER
+    is_consecutive = is_assigned.any() and numbers.max() == FIRST_ASSIGNED_NUMBER + is_assigned.sum() - 1
+    return is_assigned if header.get("generator_labels") and is_consecutive else None
+
+
+def _add_bus_flags(header: Fields) -> Fields:
+    network = _add_internal_buses(header)
+    return network | {"buses": network["buses"] | {"is_assigned": _find_assigned_buses(header)}}
+
+
 def _find_boundary_lines(buses: Fields, branches: Fields) -> BoolArray:
     """A line to a boundary point has its whole shunt admittance at the from end; any other line is symmetric."""
     if (end_shunts := branches.get("end_shunt_pu")) is None:
@@ -86,7 +99,7 @@ _VERSION_3_FEEDER_FIELDS: AddedFields = {
 }
 # By the version that added them.
 ADDED_FEEDER_FIELDS: Mapping[int, AddedFields] = {2: _VERSION_2_FEEDER_FIELDS, 3: _VERSION_3_FEEDER_FIELDS}
-ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {4: {"transmission": _add_internal_buses}}
+ADDED_HEADER_FIELDS: Mapping[int, AddedFields] = {4: {"transmission": _add_bus_flags}}
 
 
 def add_fields(fields: Fields, added_fields: AddedFields) -> None:

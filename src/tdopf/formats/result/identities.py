@@ -9,6 +9,7 @@ from tdopf.model.generator_identity import BranchIdentity, GeneratorIdentity
 
 _METADATA_KEY = b"generator_identities/1"
 _BRANCH_METADATA_KEY = b"branch_identities/1"
+_FIRST_ASSIGNED_BUS_KEY = b"first_assigned_bus"
 
 
 def encode_identities(identities: Sequence[GeneratorIdentity]) -> dict[bytes, bytes]:
@@ -21,6 +22,16 @@ def decode_identities(generators: pa.Table) -> list[GeneratorIdentity]:
         identities = msgspec.json.decode(data, type=list[GeneratorIdentity])
         return [identities[number - 1] for number in generators["gen"].to_pylist()]
     return [GeneratorIdentity(bus) for bus in generators["bus"].to_pylist()]
+
+
+def encode_first_assigned_bus(number: int) -> dict[bytes, bytes]:
+    return {_FIRST_ASSIGNED_BUS_KEY: str(number).encode()}
+
+
+def decode_first_assigned_bus(buses: pa.Table) -> int | None:
+    """Return the lowest bus number that the import assigned; None without any, and in an earlier release's result."""
+    data = (buses.schema.metadata or {}).get(_FIRST_ASSIGNED_BUS_KEY)
+    return int(data) if data else None
 
 
 def encode_branch_identities(identities: Sequence[BranchIdentity]) -> dict[bytes, bytes]:
