@@ -7,6 +7,9 @@
 **Fix.** The generating machines in service divide the limits by `ratedS`, or equally. A forecast cannot return a further machine
 of that unit, since the others have all of its limits.
 
-**Cost.** The shares are fixed, so a forecast that stops one machine does not give its share to the others.
+A forecast that stops one machine gives its share of both limits to the others, each within its `ratedS`.
 
-**Test.** `test_machines_divide_the_limits_of_their_unit` in `tests/formats/powsybl/test_cgmes_generators.py`.
+**Cost.** A machine with a capability curve keeps its maximum, because its two straight lines are fitted to its own share.
+
+**Test.** `test_machines_divide_the_limits_of_their_unit` in `tests/formats/powsybl/test_cgmes_generators.py`, and
+`test_machine_gets_the_share_of_one_that_a_forecast_stops` in `test_cgmes_terminal_limits.py`.

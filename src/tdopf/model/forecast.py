@@ -206,6 +206,7 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
     """Apply ``columns``, which list the buses, the generators, then the branches. Islands are left to the caller."""
     if "in_service" in columns:
         network = _override_statuses(network, columns["in_service"])
+        network = replace(network, generators=_redistribute_unit_shares(network.generators))
     buses, branches = network.buses, network.branches
     bus_count, generator_count = len(buses.number), len(network.generators.bus_index)
     bus_columns = _slice_columns(columns, 0, bus_count)
@@ -252,6 +253,19 @@ def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> 
         dc_lines=lines,
         statuses=Statuses(bus_status, generator_status, branch_status, own.dc_lines),
     )
+
+
+def _redistribute_unit_shares(generators: Generators) -> Generators:
+    """Give the shares of a unit's machines that are out of service to the others."""
+    if (units := generators.unit_shares) is None:
+        return generators
+    rows, is_running = units.generator_index, generators.in_service[units.generator_index]
+    total, running = (np.bincount(units.unit_index, units.share * flag)[units.unit_index] for flag in (1, is_running))
+    factor = np.divide(total, running, out=np.ones(len(rows)), where=is_running)
+    p_min_mw, p_max_mw = generators.p_min_mw.copy(), generators.p_max_mw.copy()
+    for limit_mw in (p_min_mw, p_max_mw):
+        limit_mw[rows] = np.clip(factor * limit_mw[rows], *units.machine_limits_mw.T)
+    return replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)
 
 
 def _override_generators(generators: Generators, columns: dict[str, FloatArray]) -> Generators:

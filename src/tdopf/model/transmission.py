@@ -29,6 +29,9 @@ class Buses:
     # A star point or a boundary point, which is no equipment; None if there is none. Its load is a scheduled exchange.
     is_internal: BoolArray | None = None
     is_assigned: BoolArray | None = None  # The import chose its number, above all others; None if there is none.
+    # [bus, (MW, MVA, scale)]: the most that the terminals of its loads allow in total, and the largest factor by which
+    # every one of them can be scaled. None if no load has a limit.
+    load_limits: FloatArray | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +42,16 @@ class CostCurves:
     segment_owner: IndexArray  # Ascending element index of each convex piecewise-linear segment.
     segment_slope: FloatArray
     segment_intercept: FloatArray
+
+
+@dataclass(frozen=True, slots=True)
+class UnitShares:
+    """The machines that divide a generating unit's limits of active power."""
+
+    generator_index: IndexArray
+    unit_index: IndexArray
+    share: FloatArray
+    machine_limits_mw: FloatArray  # [machine, (minimum, maximum)]: its own, when it takes over another's share.
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +75,8 @@ class Generators:
     reactive_cost: CostCurves | None = None
     is_scheduled: BoolArray | None = None  # Its active power is fixed, so p_min_mw equals p_max_mw.
     is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
+    terminal_limit_mw: FloatArray | None = None  # The largest |P| at which its terminal allows its whole range of Q.
+    unit_shares: UnitShares | None = None
 
     @property
     def active_cost(self) -> CostCurves:

@@ -20,6 +20,16 @@ class Element:
         return f"{location}{type(self).__name__.lower()} {self.id.strip()!r}: {problem}"
 
 
+@dataclass(slots=True)
+class LoadLimit:
+    """A load's power in the model, and the permanent limits of its terminal."""
+
+    id: str
+    power_mva: complex
+    limit_mw: float = math.inf
+    limit_mva: float = math.inf
+
+
 @dataclass(slots=True, eq=False)
 class Bus(Element):
     base_kv: float
@@ -30,6 +40,7 @@ class Bus(Element):
     is_internal: bool = False
     load_mva: complex = 0j
     shunt_mva: complex = 0j  # G + jB, at 1 pu.
+    load_limits: list[LoadLimit] = field(default_factory=list)  # One for each load, if the model lists them.
     aliases: list[tuple[str, str]] = field(default_factory=list)  # The identifier and name of each further part.
 
     def list_names(self) -> list[tuple[str, str]]:
@@ -46,6 +57,10 @@ class Generator(Element):
     q_per_p: float = math.nan
     requires_cost: bool = True  # Otherwise it has no cost, unless a row of the cost table names it.
     is_scheduled: bool = False
+    terminal_limit_mw: float = math.inf
+    unit_id: str = ""  # If it shares a unit's limits with other machines.
+    unit_share: float = 1.0
+    machine_limits_mw: Interval = (-math.inf, math.inf)
     can_close: bool = True  # False for a generator out of service that would be misrepresented in service.
 
 
@@ -72,6 +87,8 @@ class DcLine(Element):
     delivered_mw: float = 0.0
     q_limits_mvar: tuple[Interval, Interval] = ((0.0, 0.0), (0.0, 0.0))
     converter_ids: tuple[str, ...] = ()  # By end, if the model identifies them.
+    dc_mw: tuple[float, float] = (0.0, 0.0)  # By end, on the converter's DC side, if the model gives it.
+    dc_amps: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,10 +9,19 @@ import numpy as np
 
 from tdopf.formats.bus_branch.bus_numbers import assign_bus_numbers, compute_first_assigned_number
 from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus, DcLine, Element, Elements, Generator, Interval
-from tdopf.model.arrays import BoolArray, IndexArray
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, Statuses, TransmissionNetwork
+from tdopf.model.transmission import (
+    Branches,
+    Buses,
+    CostCurves,
+    DcLines,
+    Generators,
+    Statuses,
+    TransmissionNetwork,
+    UnitShares,
+)
 
 _SMALLEST_REACTANCE_PU = 1e-5  # Replaces a zero impedance.
 _ZERO_IMPEDANCE_PU = 1e-7  # A winding of a star equivalent can cancel to a rounding error.
@@ -152,6 +161,31 @@ def _build_buses(numbers: dict[Bus, int], first_assigned_number: int) -> Buses:
         voltage_max_pu=highest,
         is_internal=_omit_if_all_false(_collect_field(buses, "is_internal", bool)),
         is_assigned=_omit_if_all_false(np.array(list(numbers.values())) >= first_assigned_number),
+        load_limits=_build_load_limits(buses),
+    )
+
+
+def _build_load_limits(buses: list[Bus]) -> FloatArray | None:
+    limits = np.full((len(buses), 3), np.inf)
+    for row, bus in enumerate(buses):
+        if loads := bus.load_limits:
+            limits[row, 0] = sum(min(load.limit_mw, load.limit_mva) for load in loads)
+            limits[row, 1] = sum(load.limit_mva for load in loads)
+            pairs = [(load.limit_mw, load.power_mva.real) for load in loads]
+            pairs += [(load.limit_mva, abs(load.power_mva)) for load in loads]
+            limits[row, 2] = min((limit / abs(power) for limit, power in pairs if power), default=np.inf)
+    return limits if np.isfinite(limits).any() else None
+
+
+def _build_unit_shares(items: list[Generator]) -> UnitShares | None:
+    if not (rows := [row for row, item in enumerate(items) if item.unit_id]):
+        return None
+    machines = [items[row] for row in rows]
+    return UnitShares(
+        generator_index=np.array(rows, np.int32),
+        unit_index=np.unique([item.unit_id for item in machines], return_inverse=True)[1].astype(np.int32),
+        share=_collect_field(machines, "unit_share"),
+        machine_limits_mw=_collect_field(machines, "machine_limits_mw"),
     )
 
 
@@ -161,6 +195,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int]) -> Gene
     p_min, p_max = _collect_field(items, "p_limits_mw").T.copy()
     q_min, q_max = _collect_field(items, "q_limits_mvar").T.copy()
     curve, q_per_p = _collect_field(items, "capability_curve"), _collect_field(items, "q_per_p")
+    terminal_limit_mw = _collect_field(items, "terminal_limit_mw")
     generators = Generators(
         bus_index=np.array([bus_index[item.bus] for item in items], np.int32),
         in_service=_collect_field(items, "in_service", bool),
@@ -176,6 +211,8 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int]) -> Gene
         q_per_p=None if np.isnan(q_per_p).all() else q_per_p,
         is_scheduled=_omit_if_all_false(_collect_field(items, "is_scheduled", bool)),
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
+        terminal_limit_mw=terminal_limit_mw if np.isfinite(terminal_limit_mw).any() else None,
+        unit_shares=_build_unit_shares(items),
     )
     lowest, highest = compute_active_power_range(generators)
     if len(rows := np.flatnonzero(generators.in_service & ~(lowest <= highest))):

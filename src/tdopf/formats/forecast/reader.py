@@ -35,6 +35,7 @@ from tdopf.formats.forecast.rules import (
     clear_reactive_fillers,
     find_representative_rows,
 )
+from tdopf.formats.forecast.terminal_limits import apply_generator_limits, check_load_limits
 from tdopf.formats.forecast.versions import LENIENT_TABLE_VERSION, TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
@@ -122,7 +123,7 @@ def parse_forecast(
     warnings = list(table.warnings)
     values, feeders = _resolve_values(table.data, index, source, warnings, is_lenient)
     own = replace(header.transmission, statuses=None) if is_lenient else header.transmission
-    network = _override_network(own, values, source)
+    network = _override_network(own, values, source, warnings)
     feeder_buses = list_connected_buses(header, feeders)
     if "in_service" in values:
         network = resolve_islands(network, source, feeder_buses)
@@ -183,9 +184,15 @@ def _resolve_values(
     return values, OverrideTable(len(index.sections), columns, limit_rows)
 
 
-def _override_network(own: TransmissionNetwork, values: dict[str, FloatArray], source: str) -> TransmissionNetwork:
+def _override_network(
+    own: TransmissionNetwork, values: dict[str, FloatArray], source: str, warnings: list[str]
+) -> TransmissionNetwork:
     problems = ProblemList(source)
     network = apply_transmission_overrides(own, values)
+    check_load_limits(network.buses, values, problems)
+    generators, limit_warnings = apply_generator_limits(network.generators, problems)
+    network = replace(network, generators=generators)
+    warnings += limit_warnings
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)

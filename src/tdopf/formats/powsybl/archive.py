@@ -40,6 +40,16 @@ class CimObject:
         """Return the value of an enumeration, such as ``motor``; it is empty if the property is absent."""
         return self.properties.get(name, "").rpartition(".")[2]
 
+    def get_dc_equipment_id(self) -> str:
+        """Return the equipment of a DC terminal; it is empty for any other object."""
+        names = ("ACDCConverterDCTerminal.DCConductingEquipment", "DCTerminal.DCConductingEquipment")
+        return next(filter(None, map(self.properties.get, names)), "")
+
+    def get_dc_node_id(self) -> str:
+        """Return the node of a DC terminal."""
+        node_id = self.properties.get("DCBaseTerminal.DCNode")
+        return node_id or self.properties.get("DCBaseTerminal.DCTopologicalNode", "")
+
     def parse_number(self, name: str, default: float = math.nan) -> float:
         text = self.properties.get(name)
         try:
@@ -53,6 +63,7 @@ class Archive:
     objects: dict[str, CimObject] = field(default_factory=dict)
     boundary_ids: set[str] = field(default_factory=set)  # The objects of the boundary set.
     terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # The AC terminals, by equipment id.
+    dc_terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # By equipment id.
     windings: dict[str, CimObject] = field(default_factory=dict)  # By terminal id.
     battery_ids: set[str] = field(default_factory=set)  # Each PowerElectronicsConnection that has only batteries.
     out_of_service_ids: set[str] = field(default_factory=set)
@@ -85,6 +96,8 @@ def read_archive(data: bytes) -> Archive:
     for item in archive.objects.values():
         if equipment_id := item.properties.get("Terminal.ConductingEquipment"):
             archive.terminals.setdefault(equipment_id, []).append(item)
+        if equipment_id := item.get_dc_equipment_id():
+            archive.dc_terminals.setdefault(equipment_id, []).append(item)
         if terminal_id := item.properties.get("TransformerEnd.Terminal"):
             archive.windings[terminal_id] = item
     _read_service_states(archive)

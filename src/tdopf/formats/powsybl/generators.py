@@ -95,10 +95,15 @@ def _describe_mode_conflict(generator: Generator, item: CimObject) -> str:
 def _divide_unit_limits(machines: list[Generator], archive: Archive) -> None:
     """Divide a GeneratingUnit's limits, which pypowsybl copies to each machine, by ratedS or else equally."""
     sharing = [machine for machine in machines if machine.in_service] or machines
-    weights = np.array([archive.get_object(item.id).parse_number("RotatingMachine.ratedS") for item in sharing])
-    weights = weights if (weights > 0).all() else np.ones(len(sharing))
-    for machine, share in zip(sharing, (weights / weights.sum()).tolist(), strict=True):
-        machine.p_limits_mw = (share * machine.p_limits_mw[0], share * machine.p_limits_mw[1])
+    items = [archive.get_object(machine.id) for machine in sharing]
+    rated_mva = np.array([item.parse_number("RotatingMachine.ratedS") for item in items])
+    weights = rated_mva if (rated_mva > 0).all() else np.ones(len(sharing))
+    shares, ratings = (weights / weights.sum()).tolist(), np.where(rated_mva > 0, rated_mva, np.inf).tolist()
+    for machine, share, rating in zip(sharing, shares, ratings, strict=True):
+        lowest, highest = machine.p_limits_mw = (share * machine.p_limits_mw[0], share * machine.p_limits_mw[1])
+        if len(sharing) > 1:
+            machine.unit_id, machine.unit_share = items[0].properties["RotatingMachine.GeneratingUnit"], share
+            machine.machine_limits_mw = (min(lowest, -rating), max(highest, rating))
     for machine in machines:
         machine.can_close &= machine in sharing  # Otherwise the others already have all of the unit's limits.
 
@@ -122,6 +127,7 @@ def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: 
     q_min, q_max, curve = _inscribe_capability_curve(points, p_min, p_max)
     generator.p_limits_mw, generator.q_limits_mvar = (p_min, p_max), (q_min, q_max)
     generator.capability_curve = tuple(curve)
+    generator.machine_limits_mw = (p_min, p_max)  # Its reactive limits hold only in this range.
     power = np.linspace(p_min, p_max, _AREA_SAMPLE_COUNT)
     stated_mvar = np.interp(power, points[:, 0], points[:, 2] - points[:, 1]).mean()
     widths_mvar = (curve[3] - curve[2], curve[5] - curve[4]) if any(curve) else (q_max - q_min,) * 2

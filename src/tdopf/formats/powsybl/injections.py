@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.formats.bus_branch.elements import DcLine, Generator, Interval
+from tdopf.formats.bus_branch.elements import DcLine, Generator, Interval, LoadLimit
 from tdopf.formats.powsybl.archive import Archive
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.topology import list_open_dc_equipment
@@ -22,6 +22,7 @@ def add_fixed_injections(network: Any, buses: BusTable) -> dict[str, float]:
     power_mva = {}
     for load in list_connected(network.get_loads(all_attributes=True)):
         buses.get_bus(load).load_mva += complex(load.p0, load.q0)
+        buses.get_bus(load).load_limits.append(LoadLimit(load.Index, complex(load.p0, load.q0)))
         power_mva[load.Index] = abs(complex(load.p0, load.q0))
     for shunt in list_connected(network.get_shunt_compensators(all_attributes=True)):
         bus = buses.get_bus(shunt)
@@ -53,7 +54,8 @@ def list_dc_lines(network: Any, buses: BusTable, archive: Archive) -> Iterator[D
         ends = [stations[line.converter_station1_id], stations[line.converter_station2_id]]
         rectifier, inverter = ends if line.converters_mode.startswith("SIDE_1_RECTIFIER") else ends[::-1]
         dc_mw = line.target_p * (1 - rectifier.loss_factor / 100)
-        delivered_mw = (dc_mw - line.r * (dc_mw / line.nominal_v) ** 2) * (1 - inverter.loss_factor / 100)
+        received_mw = dc_mw - line.r * (dc_mw / line.nominal_v) ** 2
+        delivered_mw = received_mw * (1 - inverter.loss_factor / 100)
         yield DcLine(
             line.Index,
             line.name,
@@ -63,6 +65,8 @@ def list_dc_lines(network: Any, buses: BusTable, archive: Archive) -> Iterator[D
             delivered_mw=delivered_mw,
             q_limits_mvar=(_get_reactive_range(rectifier, line.target_p), _get_reactive_range(inverter, delivered_mw)),
             converter_ids=(rectifier.Index, inverter.Index),
+            dc_mw=(dc_mw, received_mw),
+            dc_amps=1e3 * dc_mw / line.nominal_v,
         )
 
 

@@ -11,12 +11,13 @@ from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.boundaries import get_boundary_kv
 from tdopf.formats.powsybl.buses import BusTable
-from tdopf.formats.powsybl.topology import SwitchGraph
+from tdopf.formats.powsybl.topology import SwitchGraph, list_feeding_converters
 from tdopf.model.errors import InputError
 
 _FLOW_LIMIT_CLASSES = ("CurrentLimit", "ApparentPowerLimit", "ActivePowerLimit")
 _KINDS = ("patl", "patlt", "tatl", "tc", "tct", "highvoltage", "lowvoltage")
 _UNLIMITED_VALUE = 1e300
+_ROUNDING_TOLERANCE = 1e-9  # Relative.
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,8 +31,8 @@ class OperationalLimit:
         return self.value * (math.sqrt(3) * base_kv / 1e3 if self.item.class_name == "CurrentLimit" else 1.0)
 
 
-def _list_limits(archive: Archive, class_names: tuple[str, ...]) -> Iterator[OperationalLimit]:
-    """Yield the limits on AC terminals. One on equipment, a line or a unit applies to all of its terminals."""
+def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool = False) -> Iterator[OperationalLimit]:
+    """Yield the limits on AC or DC terminals. One on equipment, a line or a unit applies to all of its terminals."""
     container_terminals: dict[str | None, list[CimObject]] = defaultdict(list)
     for identifier, terminals in archive.terminals.items():
         if (item := archive.get_object(identifier)).class_name == "ACLineSegment":
@@ -44,11 +45,13 @@ def _list_limits(archive: Archive, class_names: tuple[str, ...]) -> Iterator[Ope
         limit_set = archive.get_target(item, "OperationalLimit.OperationalLimitSet")
         limit_type = archive.get_target(item, "OperationalLimit.OperationalLimitType")
         terminal = archive.get_target(limit_set, "OperationalLimitSet.Terminal")
-        if "Terminal.ConductingEquipment" in terminal.properties:
+        if "Terminal.ConductingEquipment" in terminal.properties or terminal.get_dc_equipment_id():
             terminals = [terminal]
         else:
             equipment_id = limit_set.properties.get("OperationalLimitSet.Equipment", "")
             terminals = archive.terminals.get(equipment_id) or container_terminals.get(equipment_id, [])
+            terminals = terminals or archive.dc_terminals.get(equipment_id, [])
+        terminals = [each for each in terminals if bool(each.get_dc_equipment_id()) == is_dc]
         value = item.parse_number(f"{item.class_name}.value", item.parse_number(f"{item.class_name}.normalValue"))
         direction = limit_type.get_literal("OperationalLimitType.direction")
         if direction == "low" and item.class_name == "ActivePowerLimit":
@@ -100,6 +103,7 @@ class FlowLimits:
         }
         self._branches = {branch.id: branch for branch in elements.branches}
         self._generators = {generator.id: generator for generator in elements.generators}
+        self._loads = {load.id: load for bus in elements.buses for load in bus.load_limits}
         self._converters = {
             converter_id: (line, end)
             for line in elements.dc_lines
@@ -130,16 +134,57 @@ class FlowLimits:
         for terminal_id, limits in bay_limits.items():
             self._apply_bay_limits(self._archive.objects[terminal_id], limits)
         for limit, present, returning in self._shared_limits:
-            loadings = (self._compute_largest_loading(limit, terminal) for terminal in (*present, *returning))
-            for terminal in returning if sum(loadings) > 1 else ():
+            loading = sum(self._compute_largest_loading(limit, terminal) for terminal in (*present, *returning))
+            for terminal in returning:
                 element_id = self._element_ids[terminal.id]
-                (self._branches.get(element_id) or self._generators[element_id]).can_close = False
+                if loading > 1:
+                    (self._branches.get(element_id) or self._generators[element_id]).can_close = False
+                else:  # The others may need all of the margin.
+                    self._record_injection_limit(limit, element_id, self._compute_largest_mva(limit, element_id))
+        for limit in _list_limits(self._archive, _FLOW_LIMIT_CLASSES, is_dc=True):
+            for terminal in limit.terminals if limit.kind == "patl" else ():
+                self._check_dc_limit(limit, terminal)
         if self._problems:
             raise InputError(*self._problems.values())
 
     def _add_problem(self, limit: OperationalLimit, problem: str) -> None:
-        equipment = self._archive.get_equipment(limit.terminals[0])
+        dc_equipment_id, archive = limit.terminals[0].get_dc_equipment_id(), self._archive
+        equipment = (
+            archive.get_object(dc_equipment_id) if dc_equipment_id else archive.get_equipment(limit.terminals[0])
+        )
         self._problems[equipment.id] = f"{limit.item.format_label()} of {equipment.format_label()}: {problem}"
+
+    def _check_dc_limit(self, limit: OperationalLimit, terminal: CimObject) -> None:
+        """No forecast changes a DC line's schedule, so the limit holds always or never."""
+        is_current, flows = limit.item.class_name == "CurrentLimit", {}
+        for converter_id in list_feeding_converters(self._archive, terminal):
+            line, end = self._converters.get(converter_id, (None, 0))
+            if line and line.in_service:
+                flows[line.id] = abs(line.dc_amps if is_current else line.dc_mw[end])
+        # pypowsybl appends -1 to a segment's id for a second pair of converters. Two poles do not add in their return.
+        totals: dict[str, float] = defaultdict(float)
+        for line_id, flow in flows.items():
+            totals[line_id.removesuffix("-1") if line_id.removesuffix("-1") in flows else line_id] += flow
+        for line_id, flow in totals.items():
+            if flow > limit.value * (1 + _ROUNDING_TOLERANCE):
+                unit = "A" if is_current else "MW"
+                self._add_problem(
+                    limit,
+                    f"the schedule of {line_id!r} needs {flow:g} {unit}, above this limit of {limit.value:g} {unit}",
+                )
+
+    def _record_injection_limit(self, limit: OperationalLimit, element_id: str, limit_mva: float) -> None:
+        """Keep a limit that the model's own values meet, since a forecast can raise them."""
+        is_active_power = limit.item.class_name == "ActivePowerLimit"
+        if generator := self._generators.get(element_id):
+            q_mvar = 0.0 if is_active_power else max(map(abs, generator.q_limits_mvar))
+            limit_mw = math.sqrt(max(limit_mva**2 - q_mvar**2, 0.0))
+            limit_mw = max(limit_mw, *map(abs, generator.p_limits_mw))  # Rounding must not narrow its own range.
+            generator.terminal_limit_mw = min(generator.terminal_limit_mw, limit_mw)
+        elif (load := self._loads.get(element_id)) and is_active_power:
+            load.limit_mw = min(load.limit_mw, limit_mva)
+        elif load:
+            load.limit_mva = min(load.limit_mva, limit_mva)
 
     def _convert_to_mva(self, limit: OperationalLimit, terminal: CimObject) -> float:
         bus = self._buses.get_terminal_bus(terminal)
@@ -164,6 +209,8 @@ class FlowLimits:
         for terminal in branch_terminals or terminals:
             element_id, limit_mva = self._element_ids.get(terminal.id, ""), self._convert_to_mva(limit, terminal)
             if (power_mva := self._compute_largest_mva(limit, element_id)) <= limit_mva:
+                if limit_mva < math.inf:
+                    self._record_injection_limit(limit, element_id, limit_mva)
                 continue
             if element_id in self._converters and _narrow_reactive_range(*self._converters[element_id], limit_mva):
                 continue

@@ -109,21 +109,44 @@ class SwitchGraph:
                     stack.append(other_node)
 
 
+def _list_converter_ids(archive: Archive) -> set[str]:
+    name = "ACDCConverterDCTerminal.DCConductingEquipment"
+    return {identifier for identifier, items in archive.dc_terminals.items() if name in items[0].properties}
+
+
+def _merge_dc_nodes(archive: Archive, omitted_ids: set[str]) -> DisjointSet:
+    """Return the sets of DC nodes that all equipment but ``omitted_ids`` joins."""
+    sections = DisjointSet(item.get_dc_node_id() for items in archive.dc_terminals.values() for item in items)
+    for identifier, items in archive.dc_terminals.items():
+        if identifier not in omitted_ids:
+            sections.merge(items[0].get_dc_node_id(), items[-1].get_dc_node_id())
+    return sections
+
+
+def list_feeding_converters(archive: Archive, terminal: CimObject) -> list[str]:
+    """Return the converters whose current can pass the DC ``terminal``: those of its station, or else of both ends."""
+    equipment_id, converter_ids = terminal.get_dc_equipment_id(), _list_converter_ids(archive)
+    if equipment_id in converter_ids:
+        return [equipment_id]
+    open_ids = list_open_dc_equipment(archive)
+    if equipment_id in open_ids or len(archive.dc_terminals[equipment_id]) < 2:
+        return []
+    segment_ids = {item for item in archive.dc_terminals if archive.get_object(item).class_name == "DCLineSegment"}
+    for omitted_ids in (segment_ids, set()):
+        nodes = _merge_dc_nodes(archive, converter_ids | open_ids | omitted_ids).subset(terminal.get_dc_node_id())
+        if found := [
+            identifier
+            for identifier in sorted(converter_ids)
+            if any(item.get_dc_node_id() in nodes for item in archive.dc_terminals[identifier])
+        ]:
+            return found
+    return []
+
+
 def list_open_dc_equipment(archive: Archive) -> set[str]:
     """Return the converters and DC line segments that are disconnected, directly or by the DC switches at one end."""
-    terminals, converter_ids = defaultdict(list), set()
-    for item in archive.objects.values():
-        if converter_id := item.properties.get("ACDCConverterDCTerminal.DCConductingEquipment"):
-            converter_ids.add(converter_id)
-        if equipment_id := converter_id or item.properties.get("DCTerminal.DCConductingEquipment"):
-            terminals[equipment_id].append(item)
-    nodes = {
-        identifier: [
-            item.properties.get("DCBaseTerminal.DCNode") or item.properties.get("DCBaseTerminal.DCTopologicalNode")
-            for item in items
-        ]
-        for identifier, items in terminals.items()
-    }
+    terminals, converter_ids = archive.dc_terminals, _list_converter_ids(archive)
+    nodes = {identifier: [item.get_dc_node_id() for item in items] for identifier, items in terminals.items()}
     open_ids = {
         identifier
         for identifier, items in terminals.items()
@@ -135,9 +158,7 @@ def list_open_dc_equipment(archive: Archive) -> set[str]:
 
     def count_links(identifier: str, omitted_ids: set[str]) -> int:
         """Count the terminals of a converter that reach a segment, or those of a segment that reach a converter."""
-        sections = DisjointSet(node for group in nodes.values() for node in group)
-        for other_id in nodes.keys() - converter_ids - segment_ids - omitted_ids:
-            sections.merge(nodes[other_id][0], nodes[other_id][-1])
+        sections = _merge_dc_nodes(archive, converter_ids | segment_ids | omitted_ids)
         other_ids = converter_ids if identifier in segment_ids else segment_ids
         reached = {sections[node] for other_id in other_ids for node in nodes[other_id]}
         return sum(sections[node] in reached for node in nodes[identifier])

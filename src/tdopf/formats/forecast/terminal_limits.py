@@ -1,0 +1,56 @@
+"""The permanent limits at the terminals of loads and generators, which a forecast could otherwise exceed."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.formats.tables.problems import ProblemList
+from tdopf.model.arrays import FloatArray
+from tdopf.model.forecast import override_values
+from tdopf.model.transmission import Buses, Generators
+
+_ROUNDING_TOLERANCE = 1e-9  # Relative.
+_LISTED_GENERATOR_COUNT = 8
+
+
+def check_load_limits(buses: Buses, values: dict[str, FloatArray], problems: ProblemList) -> None:
+    """Check the forecast's ``buses``. ``values`` is per target of the transmission network."""
+    if (limits := buses.load_limits) is None:
+        return
+    scale = override_values(np.ones(len(limits)), values["scale"][: len(limits)] if "scale" in values else None)
+    actual = np.abs([buses.load_mw, buses.load_mw + 1j * buses.load_mvar, scale]).T
+    is_excess = buses.in_service[:, None] & (actual > limits * (1 + _ROUNDING_TOLERANCE))
+    units = ("MW", "MVA", "times the model's")
+
+    def describe_excess(row: int) -> str:
+        column = is_excess[row].argmax()
+        return (
+            f"bus.{buses.number[row]}: its load is {actual[row, column]:g} {units[column]}, but the permanent limits "
+            f"of its loads' terminals allow {limits[row, column]:g} {units[column]}"
+        )
+
+    problems.add_where(np.asarray(is_excess.any(axis=1)), describe_excess)
+
+
+def apply_generator_limits(generators: Generators, problems: ProblemList) -> tuple[Generators, list[str]]:
+    """Narrow each range of active power to its terminal's limit; also return a warning about those."""
+    if (limit_mw := generators.terminal_limit_mw) is None:
+        return generators, []
+    p_min_mw, p_max_mw, allowed_mw = generators.p_min_mw, generators.p_max_mw, limit_mw * (1 + _ROUNDING_TOLERANCE)
+    required_mw = np.maximum(p_min_mw, -p_max_mw)
+    problems.add_where(
+        generators.in_service & (required_mw > allowed_mw),
+        lambda k: (
+            f"gen.{k + 1}: it must run at {required_mw[k]:g} MW, but the permanent limit of its terminal allows "
+            f"{limit_mw[k]:g} MW with its reactive power"
+        ),
+    )
+    rows = np.flatnonzero(generators.in_service & (np.maximum(-p_min_mw, p_max_mw) > allowed_mw))
+    warnings = [
+        f"gen.{row + 1} is limited to {limit_mw[row]:g} MW by the permanent limit of its terminal"
+        for row in rows[:_LISTED_GENERATOR_COUNT]
+    ]
+    if len(rows) > _LISTED_GENERATOR_COUNT:
+        warnings.append(f"{len(rows) - _LISTED_GENERATOR_COUNT} more generators are limited by their terminals")
+    p_min_mw, p_max_mw = np.clip([p_min_mw, p_max_mw], -limit_mw, limit_mw)
+    return replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw), warnings

@@ -1,0 +1,108 @@
+"""The limits of CGMES injections and units under a forecast, and those of DC terminals."""
+
+import zipfile
+
+import pytest
+
+from tdopf.formats.bus_branch.network import ConversionTask
+from tdopf.formats.powsybl.conversion import convert_model
+from tdopf.model.errors import InputError
+from tests.formats.powsybl.test_cgmes_topology import apply_forecast
+from tests.formats.powsybl.test_powsybl import build_archive, format_object
+from tests.support.cgmes_files import CgmesModel
+
+pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
+
+
+@pytest.mark.parametrize(
+    ("class_name", "valid_row", "invalid_row", "expected"),
+    [
+        ("ApparentPowerLimit", "bus.*,1.15,,", "bus.*,1.5,,", "allow 350 MW"),
+        ("ApparentPowerLimit", "bus.1000002,,280,210", "bus.1000002,,280,211", "allow 350 MVA"),
+        ("ActivePowerLimit", "bus.1000002,,350,211", "bus.1000002,,-351,0", "allow 350 MW"),
+    ],
+)
+def test_forecast_above_the_limit_of_a_load_terminal_is_refused(tmp_path, class_name, valid_row, invalid_row, expected):
+    model = CgmesModel()
+    model.add_limit("LOAD_T1", 350, class_name)
+    assert apply_forecast(model, tmp_path, f"element,scale,p_mw,q_mvar\n{valid_row}\n").buses.load_mw[1] != 300
+    with pytest.raises(InputError, match=f"bus.1000002: .*{expected}"):
+        apply_forecast(model, tmp_path, f"element,scale,p_mw,q_mvar\n{invalid_row}\n")
+
+
+def test_limit_of_one_of_two_loads_bounds_only_the_scale_of_their_bus(tmp_path):
+    model = CgmesModel()
+    model.add_equipment("EnergyConsumer", "OTHER", ["B1"], {}, {"p": 40, "q": 30})
+    model.add_breaker("K", "B", "B1")
+    model.add_limit("K_T1", 60, "ApparentPowerLimit")
+    assert apply_forecast(model, tmp_path, "element,p_mw\nbus.1000002,600\n").buses.load_mw[1] == 600
+    with pytest.raises(InputError, match=r"1\.25 times the model's, .* allow 1\.2 times"):
+        apply_forecast(model, tmp_path, "element,scale\nbus.*,1.25\n")
+
+
+@pytest.mark.parametrize(("class_name", "expected_mw"), [("ApparentPowerLimit", 240), ("ActivePowerLimit", 260)])
+def test_available_power_ends_at_the_limit_of_the_generator_terminal(tmp_path, class_name, expected_mw):
+    model = CgmesModel()
+    model.add_machine("G3", "B", (0, 200))
+    model.add_limit("G3_T1", 260, class_name)
+    generators = apply_forecast(model, tmp_path, "element,scale\ngen.*,1.5\n").generators
+    assert generators.p_max_mw == pytest.approx([600, 600, expected_mw])
+
+
+def test_schedule_above_the_limit_of_its_terminal_is_refused(tmp_path):
+    model = CgmesModel()
+    model.add_injection("EQUIVALENT", "B", -40)
+    model.add_limit("EQUIVALENT_T1", 50, "ApparentPowerLimit")
+    assert apply_forecast(model, tmp_path, "element,p_mw\ngen.EQUIVALENT,50\n").generators.p_min_mw[0] == 50
+    with pytest.raises(InputError, match=r"gen\.1: it must run at 51 MW.* allows 50 MW"):
+        apply_forecast(model, tmp_path, "element,p_mw\ngen.EQUIVALENT,-51\n")
+
+
+@pytest.mark.parametrize(
+    ("rated_mva", "rows", "expected_mw"),
+    [
+        (None, "gen.G5,false,", [15, 60]),
+        (None, "gen.G4,false,\ngen.G5,false,", [30, 120]),
+        (None, "gen.G5,false,\ngen.G3,,0.5", [15, 30]),
+        (None, "gen.G1,false,", [10, 40]),
+        (50, "gen.G5,false,", [15, 50]),
+    ],
+)
+def test_machine_gets_the_share_of_one_that_a_forecast_stops(tmp_path, rated_mva, rows, expected_mw):
+    model = CgmesModel()
+    for identifier in ("G3", "G4", "G5"):
+        model.add_machine(identifier, "B", (30, 120), "PLANT")
+        if rated_mva:
+            model.update(identifier, {"RotatingMachine.ratedS": rated_mva}, "EQ")
+    generators = apply_forecast(model, tmp_path, f"element,in_service,scale\n{rows}\n").generators
+    assert [generators.p_min_mw[2], generators.p_max_mw[2]] == pytest.approx(expected_mw)
+
+
+def convert_with_dc_limit(powsybl, owner, class_name, value, kind="PATL"):
+    """HVDC1 takes 10 MW, of which 9.89 MW remain at 400 kV behind its rectifier VSC1."""
+    with zipfile.ZipFile(powsybl.create_four_substations_node_breaker_network().save_to_binary_buffer("CGMES")) as file:
+        files = {name: file.read(name).decode() for name in file.namelist()}
+    limit = {"OperationalLimit.OperationalLimitSet": "#_SET", "OperationalLimit.OperationalLimitType": "#_TYPE"}
+    objects = [
+        format_object("OperationalLimitType", "_TYPE", {"IdentifiedObject.name": kind}),
+        format_object("OperationalLimitSet", "_SET", {f"OperationalLimitSet.{owner[0]}": f"#_{owner[1]}"}),
+        format_object(class_name, "_LIMIT", limit | {f"{class_name}.value": str(value)}),
+    ]
+    eq_name = next(name for name in files if name.endswith("_EQ.xml"))
+    files[eq_name] = files[eq_name].replace("</rdf:RDF>", f"{''.join(objects)}</rdf:RDF>")
+    return convert_model(ConversionTask(build_archive(files), {}, (0.9, 1.1))).network.dc_lines
+
+
+@pytest.mark.parametrize(
+    ("owner", "class_name", "flow"),
+    [
+        (("Terminal", "HVDC1_DCLS_T_1"), "CurrentLimit", 24.725),
+        (("Terminal", "VSC1_DCCS_ACDCCDCT_1"), "CurrentLimit", 24.725),
+        (("Equipment", "HVDC1"), "ActivePowerLimit", 9.89),
+    ],
+)
+def test_dc_schedule_above_the_limit_of_its_terminal_is_refused(powsybl, owner, class_name, flow):
+    assert convert_with_dc_limit(powsybl, owner, class_name, 1.001 * flow).in_service.all()
+    assert convert_with_dc_limit(powsybl, owner, class_name, 0.5 * flow, "TATL").in_service.all()
+    with pytest.raises(InputError, match=f"{class_name} 'LIMIT'.* the schedule of 'HVDC1' needs"):
+        convert_with_dc_limit(powsybl, owner, class_name, 0.999 * flow)
