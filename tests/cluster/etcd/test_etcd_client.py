@@ -47,6 +47,22 @@ async def test_transaction_runs_exactly_one_branch(context):
         assert (result.succeeded, result.reads) == (expected, [[]] if expected else [[item]])
 
 
+async def test_reads_of_a_key_that_keeps_changing_never_go_back(context):
+    etcd, acknowledged_revisions = context.etcd, [await context.etcd.put("changing", b"", timeout=60)]
+
+    async def write_key():
+        for _ in range(100):
+            acknowledged_revisions.append(await etcd.put("changing", b"", timeout=60))
+
+    writes = asyncio.gather(*(write_key() for _ in range(4)))
+    while not writes.done():
+        revision = max(acknowledged_revisions)
+        result = await etcd.get_range(Get("changing"), timeout=60)
+        assert revision <= result.items[0].mod_revision <= result.revision
+        acknowledged_revisions.append(result.items[0].mod_revision)
+    await writes
+
+
 async def test_large_transaction_is_accepted(context):
     await context.etcd.transact([], [Put(f"large/{index}", bytes(1000)) for index in range(2400)], timeout=60)
     assert len((await context.etcd.get_prefix("large/", timeout=60)).items) == 2400

@@ -3,13 +3,15 @@
 import os
 import re
 import shlex
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from functools import partial
 
 import msgspec
 import pytest
 
+from tdopf.cluster.catalog.checked_reads import read_from_majority
 from tdopf.cluster.catalog.checksums import create_record_put
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Put, decode_items, encode_key_range, encode_transaction
+from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Put, decode_items, encode_key_range, encode_transaction
 from tdopf.cluster.etcd.recovery import survey_members
 from tdopf.cluster.etcd.repair_plan import StoreHash, StoreSample, find_corrupt_members, find_sources, is_store_verified
 from tdopf.cluster.transport.tasks import map_concurrently
@@ -217,16 +219,64 @@ def test_write_that_only_a_corrupt_member_would_apply_is_not_acknowledged(tmp_pa
             wait_until(lambda name=name: read_replica(cluster, name) == b"updated")
 
 
+def post_transaction(cluster, name, comparisons, operations):
+    """Send a transaction to one member, without the client's confirmation."""
+    address, body = cluster.config.get_node(name).address, encode_transaction(comparisons, operations, [])
+    return cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "kv/txn", body))
+
+
+def run_on_member(cluster, name, operation):
+    """Return the result of ``operation(etcd)``, with a client that asks the member ``name`` first."""
+
+    async def run_operation(context):
+        context.etcd.endpoints.prefer_member(cluster.config.get_node(name).address)
+        return await operation(context.etcd)
+
+    return cluster.run(run_operation)
+
+
+@contextmanager
+def start_cluster_with_corrupt_revision(tmp_path):
+    """Yield a cluster that repairs nothing, and the true ``mod_revision`` of ``key``. etcd-0 has a lower one."""
+    with start_compared_cluster(tmp_path, 3600) as cluster:
+        wait_until(lambda: len(list_witnesses(cluster)) == 3)
+        write_record(cluster, Put("key", b"saved value"))
+        supervisor = cluster.list_processes()[0]
+        supervisor.suspend()
+        try:
+            yield cluster, corrupt_revision(cluster, "etcd-0") + 1
+        finally:
+            supervisor.resume()
+
+
+def test_member_that_has_skipped_a_transaction_falsifies_no_read_or_write(tmp_path):
+    with start_cluster_with_corrupt_revision(tmp_path) as (cluster, revision):
+        run = partial(run_on_member, cluster, "etcd-0")
+        puts = [Put("key", b"updated"), Put("created", b"first")]
+        assert post_transaction(cluster, "etcd-1", [Compare.mod_revision("key", revision)], puts)["succeeded"]
+        assert run(lambda etcd: etcd.get("key", timeout=60)).value == b"updated"
+        assert run(lambda etcd: etcd.count_keys(["created"])) == [1]
+        assert len(run(lambda etcd: read_from_majority(etcd, [Get("created")]))[0]) == 1
+
+        is_absent = Compare.create_revision("created", 0)
+        result = run(lambda etcd: etcd.transact([is_absent], [Put("created", b"second")], [Get("created")], timeout=60))
+        assert (result.succeeded, [item.value for item in result.reads[0]]) == (False, [b"first"])
+
+
+def test_member_that_has_applied_a_transaction_alone_falsifies_no_read_or_write(tmp_path):
+    with start_cluster_with_corrupt_revision(tmp_path) as (cluster, revision):
+        run = partial(run_on_member, cluster, "etcd-0")
+        is_older = Compare.mod_revision("key", revision, "LESS")
+        assert not run(lambda etcd: etcd.transact([is_older], [Put("created", b"")], timeout=60)).succeeded
+        assert run(lambda etcd: etcd.get("created", timeout=60)) is None
+
+
 def test_member_that_has_skipped_a_transaction_is_repaired(tmp_path):
     with start_compared_cluster(tmp_path, 3600) as cluster:
         wait_until(lambda: len(list_witnesses(cluster)) == 3)
         write_record(cluster, Put("key", b"saved value"))
         condition = Compare.mod_revision("key", corrupt_revision(cluster, "etcd-1") + 1)
-        address, body = (
-            cluster.config.get_node("etcd-0").address,
-            encode_transaction([condition], [Put("key", b"new")], []),
-        )
-        cluster.run(lambda context: context.etcd.endpoints.post_to_member(address, "kv/txn", body))
+        post_transaction(cluster, "etcd-0", [condition], [Put("key", b"new")])
         with suppress(EtcdError):  # The repair may end the member before it answers.
             replace_database_file(cluster, "etcd-1")  # A new file is compared at once.
         wait_until(lambda: list_kept_directories(cluster) == ["etcd-1/replaced/1"])

@@ -4,8 +4,9 @@ import asyncio
 import ssl
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import aiohttp
@@ -13,6 +14,7 @@ import msgspec
 
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.admission import CONCURRENCY, RequestQueue, TrafficClass
+from tdopf.cluster.etcd.agreement import Responses
 from tdopf.cluster.etcd.messages import EtcdError, EtcdUnavailableError, Json
 from tdopf.cluster.transport.tasks import BackgroundTasks
 
@@ -33,11 +35,20 @@ _HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json
 OMITTED_HEADERS = ("Accept",)
 
 
+@dataclass
+class AdmittedRequest:
+    path: str
+    hedge_delay: float
+    queue: RequestQueue
+    failures: dict[Address, str] = field(default_factory=dict)  # Each member's last error.
+    attempt_count: int = 0
+
+
 class EtcdEndpoints:
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
         self._get_addresses = get_addresses
         self._tls_context = tls_context
-        self._last_responder: Address | None = None
+        self._ranks: dict[Address, int] = {}
         self._queues = {name: RequestQueue(concurrency) for name, concurrency in CONCURRENCY.items()}
         self._attempts = BackgroundTasks()
         self.response_times: dict[Address, float] = {}
@@ -50,22 +61,21 @@ class EtcdEndpoints:
         )
 
     def get_addresses(self) -> list[Address]:
-        """Return the members' addresses, starting with the one that answered last."""
-        return sorted(self._get_addresses(), key=lambda address: address != self._last_responder)
+        """Return the members' addresses, starting with those that answered last."""
+        return sorted(self._get_addresses(), key=lambda address: self._ranks.get(address, len(self._ranks)))
 
     def prefer_member(self, address: Address) -> None:
         """Send requests to ``address`` first, until another member answers in its stead."""
-        self._last_responder = address
+        self.prefer_members([address])
 
-    async def post_to_member(self, address: Address, path: str, body: Json, queue: RequestQueue | None = None) -> Json:
-        """Send one request to one member, within the member's capacity in ``queue``. The caller sets the timeout."""
-        data = msgspec.json.encode(body)
-        if queue is None:
-            attempt = self._start_attempt(address, path, data)
-        elif queue.has_capacity(address):
-            attempt = self._start_counted_attempt(address, path, data, queue)
-        else:
-            raise EtcdUnavailableError(f"etcd member {address} has too many unanswered requests")
+    def prefer_members(self, addresses: Collection[Address]) -> None:
+        """Move ``addresses`` before the other members. The order within both groups is kept."""
+        ranking = sorted(self.get_addresses(), key=lambda address: address not in addresses)
+        self._ranks = {address: rank for rank, address in enumerate(ranking)}
+
+    async def post_to_member(self, address: Address, path: str, body: Json) -> Json:
+        """Send one request to one member. The caller sets the timeout."""
+        attempt = self._start_attempt(address, path, msgspec.json.encode(body))
         try:
             return await asyncio.shield(attempt)
         finally:
@@ -81,25 +91,79 @@ class EtcdEndpoints:
         traffic_class: TrafficClass = TrafficClass.ORDINARY,
     ) -> tuple[Json, int]:
         """Return the first response of any member, and the number of attempts. ``timeout`` includes the queueing."""
-        queue = self._queues[traffic_class]
-        failures: dict[Address, str] = {}
-        try:
-            async with asyncio.timeout(timeout), queue.admit_request():
-                return await self._post_until_answered(path, msgspec.json.encode(body), hedge_delay, queue, failures)
-        except TimeoutError:
-            reason = "; ".join(failures.values()) or "no member answered"
-            raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s: {reason}") from None
+        async with self.admit_request(path, hedge_delay, timeout, traffic_class) as request:
+            return (await self.fetch_first_response(request, body))[1], request.attempt_count
 
     @asynccontextmanager
     async def admit_request(
-        self, path: str, timeout: float, traffic_class: TrafficClass
-    ) -> AsyncIterator[RequestQueue]:
-        """Hold one slot of the queue for calls of ``post_to_member``."""
+        self, path: str, hedge_delay: float, timeout: float, traffic_class: TrafficClass
+    ) -> AsyncIterator[AdmittedRequest]:
+        """Hold one slot of the queue. The end of ``timeout``, which includes the queueing, cancels the block."""
+        request = AdmittedRequest(path, hedge_delay, self._queues[traffic_class])
         try:
-            async with asyncio.timeout(timeout), self._queues[traffic_class].admit_request():
-                yield self._queues[traffic_class]
+            async with asyncio.timeout(timeout), request.queue.admit_request():
+                yield request
         except TimeoutError:
-            raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s") from None
+            reason = "; ".join(request.failures.values()) or "too few members answered"
+            raise EtcdUnavailableError(f"etcd request {path} did not complete within {timeout:g} s: {reason}") from None
+
+    async def fetch_first_response(self, request: AdmittedRequest, body: Json) -> tuple[Address, Json]:
+        ((address, response),) = (await self.fetch_responses(request, body, lambda found: 1 - len(found))).items()
+        if isinstance(response, EtcdError):
+            raise response
+        self.prefer_member(address)
+        return address, response
+
+    async def fetch_responses(
+        self, request: AdmittedRequest, body: Json, count_missing: Callable[[Responses], int]
+    ) -> Responses:
+        """Return the members' responses or rejections, once ``count_missing`` of them is 0.
+
+        That many members are asked at once. Another is tried when an attempt fails or, if the hedge budget permits,
+        after the request's ``hedge_delay``.
+        """
+        data, queue = msgspec.json.encode(body), request.queue
+        responses: dict[Address, Json | EtcdError] = {}
+        running: dict[asyncio.Future[Json], Address] = {}
+        send_counts: Counter[Address] = Counter()
+        resend_times: dict[Address, float] = {}
+        missing_count, hedge_time = count_missing(responses), 0.0
+        try:
+            while True:
+                now = time.monotonic()
+                members = sorted(self.get_addresses(), key=lambda member: send_counts[member])
+                ready = [
+                    member
+                    for member in members
+                    if member not in responses and resend_times.get(member, now) <= now and queue.has_capacity(member)
+                ]
+                if ready and (len(running) < missing_count or (now >= hedge_time and queue.take_hedge_token(now))):
+                    address, hedge_time = ready[0], now + request.hedge_delay
+                    resend_times[address] = now + _FIRST_RESEND_SECONDS * 2 ** list(running.values()).count(address)
+                    send_counts[address] += 1
+                    request.attempt_count += 1
+                    running[self._start_counted_attempt(address, request.path, data, queue)] = address
+                    continue
+                is_waiting_to_hedge = len(running) >= missing_count and now < hedge_time
+                wait_seconds = hedge_time - now if is_waiting_to_hedge else _RETRY_DELAY_SECONDS
+                if not running:
+                    await asyncio.sleep(wait_seconds)
+                    continue
+                finished, _ = await asyncio.wait(running, timeout=wait_seconds, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in finished:
+                    address = running.pop(attempt)
+                    try:
+                        responses[address] = attempt.result()
+                    except EtcdUnavailableError as error:
+                        request.failures[address], hedge_time = str(error), 0.0
+                        resend_times[address] = time.monotonic() + _RETRY_DELAY_SECONDS * min(send_counts[address], 4)
+                    except EtcdError as error:
+                        responses[address] = error
+                    if not (missing_count := count_missing(responses)):
+                        return responses
+        finally:
+            for attempt in running:
+                _abandon_attempt(attempt)
 
     async def stream_from_member(self, address: Address, path: str, body: Json) -> AsyncGenerator[Json, None]:
         """Yield the messages of a streaming call, one per line of the response."""
@@ -120,41 +184,6 @@ class EtcdEndpoints:
     async def close(self) -> None:
         await self._attempts.cancel_all()
         await self._session.close()
-
-    async def _post_until_answered(
-        self, path: str, data: bytes, hedge_delay: float, queue: RequestQueue, failures: dict[Address, str]
-    ) -> tuple[Json, int]:
-        """Try another member when an attempt fails or, if the hedge budget permits, after ``hedge_delay`` seconds."""
-        running: dict[asyncio.Future[Json], Address] = {}
-        send_counts: Counter[Address] = Counter()
-        resend_times: dict[Address, float] = {}
-        try:
-            while True:
-                now, wait_seconds = time.monotonic(), _RETRY_DELAY_SECONDS
-                members = sorted(self.get_addresses(), key=lambda member: send_counts[member])
-                ready = [item for item in members if resend_times.get(item, now) <= now and queue.has_capacity(item)]
-                if ready and (not running or queue.take_hedge_token(now)):
-                    address, wait_seconds = ready[0], hedge_delay
-                    resend_times[address] = now + _FIRST_RESEND_SECONDS * 2 ** list(running.values()).count(address)
-                    send_counts[address] += 1
-                    running[self._start_counted_attempt(address, path, data, queue)] = address
-                if not running:
-                    await asyncio.sleep(wait_seconds)
-                    continue
-                finished, _ = await asyncio.wait(running, timeout=wait_seconds, return_when=asyncio.FIRST_COMPLETED)
-                for attempt in finished:
-                    address = running.pop(attempt)
-                    try:
-                        response = attempt.result()
-                    except EtcdUnavailableError as error:
-                        failures[address] = str(error)
-                        resend_times[address] = time.monotonic() + _RETRY_DELAY_SECONDS * min(send_counts[address], 4)
-                    else:
-                        self._last_responder = address
-                        return response, send_counts.total()
-        finally:
-            for attempt in running:
-                _abandon_attempt(attempt)
 
     def _start_counted_attempt(
         self, address: Address, path: str, data: bytes, queue: RequestQueue

@@ -155,3 +155,9 @@ def decode_items(range_response: Json) -> list[KeyValue]:
 
 def decode_revision(response: Json) -> int:
     return int(response["header"]["revision"])
+
+
+def decode_transaction(response: Json, revision: int) -> TransactionResult:
+    ranges = [result["response_range"] for result in response.get("responses", ()) if "response_range" in result]
+    reads, counts = list(map(decode_items, ranges)), [int(each.get("count", 0)) for each in ranges]
+    return TransactionResult(response.get("succeeded", False), revision, reads, counts=counts)

@@ -1,0 +1,157 @@
+"""Sends a transaction, and returns only a result that a majority of the members confirms."""
+
+import logging
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+
+from tdopf.cluster.config.schema import compute_majority
+from tdopf.cluster.etcd.admission import TrafficClass
+from tdopf.cluster.etcd.agreement import Responses, find_agreeing_members, list_revisions
+from tdopf.cluster.etcd.endpoints import AdmittedRequest, EtcdEndpoints
+from tdopf.cluster.etcd.messages import (
+    Compare,
+    Delete,
+    EtcdError,
+    EtcdOverloadedError,
+    EtcdUnavailableError,
+    Get,
+    Operation,
+    Put,
+    TransactionResult,
+    decode_revision,
+    decode_transaction,
+    encode_transaction,
+)
+
+logger = logging.getLogger(__name__)
+
+READ_HEDGE_SECONDS = 0.1
+WRITE_HEDGE_SECONDS = 0.3
+
+# A new etcd 3.4 leader drops read-index requests until its first commit, which blocks every linearizable read of the
+# requesting member for 6 s. Reads then go through the Raft log instead, as any transaction that contains a write does.
+_READ_INDEX_TIMEOUT_SECONDS = 0.7
+_READ_INDEX_STALL_SECONDS = 7.0
+NO_OP_WRITE = Delete("etcd/absent")
+
+
+class TransactionSender:
+    def __init__(self, endpoints: EtcdEndpoints, needs_majority: bool) -> None:
+        self._endpoints = endpoints
+        self._needs_majority = needs_majority
+        self._read_index_retry_time = 0.0
+
+    async def send_read(
+        self,
+        comparisons: Sequence[Compare],
+        success: Sequence[Operation],
+        failure: Sequence[Operation],
+        timeout: float,
+        traffic_class: TrafficClass,
+    ) -> TransactionResult:
+        if time.monotonic() >= self._read_index_retry_time:
+            read_timeout = min(timeout / 2, _READ_INDEX_TIMEOUT_SECONDS)
+            try:
+                async with self._endpoints.admit_request(
+                    "kv/txn", READ_HEDGE_SECONDS, read_timeout, traffic_class
+                ) as request:
+                    return await self._read_from_majority(request, comparisons, success, failure)
+            except EtcdOverloadedError:
+                raise
+            except EtcdUnavailableError:
+                self._read_index_retry_time = time.monotonic() + _READ_INDEX_STALL_SECONDS
+                timeout -= read_timeout
+        async with self._endpoints.admit_request("kv/txn", WRITE_HEDGE_SECONDS, timeout, traffic_class) as request:
+            return await self._read_from_majority(request, comparisons, success, [*failure, NO_OP_WRITE])
+
+    async def _read_from_majority(
+        self,
+        request: AdmittedRequest,
+        comparisons: Sequence[Compare],
+        success: Sequence[Operation],
+        failure: Sequence[Operation],
+    ) -> TransactionResult:
+        """Return what a majority of the members answers. Later requests go to those members first."""
+        member_count, majority = len(self._endpoints.get_addresses()), self._count_confirmations()
+        revision = 0  # If a concurrent write separates the responses, they are requested again at the newest revision.
+
+        def count_missing(responses: Responses) -> int:
+            is_separated = (
+                not (comparisons or revision) and len(responses) >= majority and len(list_revisions(responses)) > 1
+            )
+            if is_separated or len(responses) >= member_count:
+                return 0
+            return max(majority - len(find_agreeing_members(responses)), 0)
+
+        while True:
+            gets = [
+                replace(each, revision=each.revision or revision) if isinstance(each, Get) else each for each in success
+            ]
+            body = encode_transaction(comparisons, gets, failure)
+            responses = await self._endpoints.fetch_responses(request, body, count_missing)
+            agreed = {address: responses[address] for address in find_agreeing_members(responses)}
+            if len(agreed) >= majority:
+                self._endpoints.prefer_members(agreed)
+                if not isinstance(response := next(iter(agreed.values())), EtcdError):
+                    # A member that has skipped a transaction reports too low a revision.
+                    return decode_transaction(response, revision or max(list_revisions(agreed)))
+                if not revision:
+                    raise response
+            elif revision or len(list_revisions(responses)) < 2:
+                raise EtcdUnavailableError(
+                    f"fewer than {majority} of {member_count} etcd members returned the same values"
+                )
+            # A majority rejects a revision that only a damaged member has reached.
+            revision = 0 if revision or comparisons else max(list_revisions(responses))
+
+    async def send_write(
+        self,
+        comparisons: Sequence[Compare],
+        success: Sequence[Operation],
+        failure: Sequence[Operation],
+        timeout: float,
+        traffic_class: TrafficClass,
+    ) -> TransactionResult:
+        """Send the transaction again if a majority contradicts the member that has evaluated its ``comparisons``."""
+        body, send_count = encode_transaction(comparisons, success, [*failure, NO_OP_WRITE]), 0
+        async with self._endpoints.admit_request("kv/txn", WRITE_HEDGE_SECONDS, timeout, traffic_class) as request:
+            while True:
+                request.attempt_count = 0
+                address, response = await self._endpoints.fetch_first_response(request, body)
+                send_count += request.attempt_count
+                result = replace(decode_transaction(response, decode_revision(response)), was_retried=send_count > 1)
+                if not comparisons or await self._confirm_outcome(request, result, success, failure):
+                    return result
+                logger.error("a majority contradicts an etcd member's transaction", extra={"member": str(address)})
+                self._endpoints.prefer_members(set(self._endpoints.get_addresses()) - {address})
+
+    async def _confirm_outcome(
+        self,
+        request: AdmittedRequest,
+        result: TransactionResult,
+        success: Sequence[Operation],
+        failure: Sequence[Operation],
+    ) -> bool:
+        """Return whether a majority has one put of ``result``, or its failure branch's reads, at its revision."""
+        puts = [each for each in success if isinstance(each, Put)]
+        if result.succeeded:
+            put = min(puts, key=lambda each: len(each.value), default=None)
+            gets = [Get(put.key)] if put else []
+        else:
+            put, gets = None, [each for each in failure if isinstance(each, Get)]
+        if not gets or self._count_confirmations() == 1:
+            return True
+        gets = [replace(get, revision=get.revision or result.revision) for get in gets]
+        try:
+            reads = (await self._read_from_majority(request, [], gets, [])).reads
+        except EtcdUnavailableError:
+            raise
+        except EtcdError:  # The majority lacks that revision.
+            return False
+        if put is None:
+            return reads == result.reads
+        return [(item.value, item.mod_revision) for item in reads[0]] == [(put.value, result.revision)]
+
+    def _count_confirmations(self) -> int:
+        return compute_majority(len(self._endpoints.get_addresses())) if self._needs_majority else 1
