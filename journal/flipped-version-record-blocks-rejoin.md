@@ -1,13 +1,12 @@
-# A damaged version record keeps an etcd member down (open)
+# A damaged version record kept an etcd member down
 
 **Found by** an independent test of the fixes to etcd's supervision.
 
 **Symptom.** One flipped bit turned `etcd-version` from 3.5.30 into 3.7.30. The member stayed down with "data of etcd 3.7 needs
-etcd 3.7 or 3.8". No data is lost.
+etcd 3.7 or 3.8". No data was lost.
 
-**Cause.** The record has no checksum, and data that a later etcd has written must be refused untouched.
+**Cause.** The record had no checksum, and data that a later etcd has written must be refused untouched.
 
-**Not fixed.** A checksum in the record would tell the two apart. Until then, delete `nodes/NAME/data/etcd-version`; the version
-is then read from the database.
+**Fix.** The record has a CRC-32. If that is wrong or absent, the version is read from the database. Earlier releases ignore the CRC.
 
-**Test.** `test_member_with_a_damaged_version_record_rejoins` in `tests/cluster/etcd/test_etcd_versions.py`, an expected failure.
+**Test.** `test_member_with_a_damaged_version_record_rejoins` in `tests/cluster/etcd/test_etcd_versions.py`.

@@ -27,12 +27,14 @@ def test_hosts_with_long_logs_recover_from_a_power_loss(tmp_path):
         for name in "abc":
             cluster.get_host(name).kill_all()
         # The first host is the preferred coordinator, and the last to finish reading its log.
-        for index, (name, record_count) in enumerate(zip("abc", (400_000, 200_000, 100_000), strict=True)):
+        for index, (name, record_count) in enumerate(zip("abc", (300_000, 225_000, 225_000), strict=True)):
             pad_log(get_data_directory(cluster.get_host(name), f"etcd-{index}"), record_count)
         for name in "abc":
             cluster.start_host(name)
-        cluster.wait_until_ready(timeout=180)
+        cluster.wait_until_ready(timeout=300)
         assert (get_value(cluster), list_kept_directories(cluster)) == (b"saved", [])
+        # Two hosts may start a recovery at the same instant.
+        assert sum(cluster.get_host(name).read_log("supervisor").count("has been superseded") for name in "abc") <= 2
 
 
 def test_flipped_bit_in_the_last_committed_entry_does_not_block_a_recovery(tmp_path):

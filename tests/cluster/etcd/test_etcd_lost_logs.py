@@ -10,6 +10,7 @@ from tdopf.cluster.etcd.directories import get_database_path, mark_as_original
 from tdopf.cluster.etcd.wal import read_log_state
 from tdopf.cluster.supervisor.status import ClusterError
 from testbed.cluster import start_cluster, wait_until
+from testbed.deployment import start_deployment
 from testbed.service import run_tdopf
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value, read_replica
 from tests.cluster.etcd.test_etcd_rejoin import list_kept_directories
@@ -73,6 +74,23 @@ def test_write_survives_two_disk_images_and_a_late_host(tmp_path):
         with suppress(ClusterError):  # A cluster that waits for the late host loses nothing.
             cluster.wait_until_ready("etcd-0", timeout=60)
         cluster.start_node("etcd-2")
+        assert get_value(cluster) == b"saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot cannot be told from a restored disk image")
+def test_one_of_three_hosts_reboots_while_another_is_down(tmp_path):
+    settings = {"etcd": {"absent_member_timeout_seconds": 0}}
+    with start_deployment(tmp_path, "abc", roles=["etcd"], settings=settings) as cluster:
+        cluster.get_host("a").kill_all()
+        put_value(cluster, b"saved")
+        cluster.get_host("b").kill_all()
+        cluster.start_host("b")
+
+        def is_recovery_blocked():
+            return "recovery is blocked" in cluster.get_process_state("etcd-1").problem
+
+        wait_until(lambda: is_recovery_blocked() or cluster.get_process_state("etcd-1").pid)
+        assert not is_recovery_blocked()
         assert get_value(cluster) == b"saved"
 
 

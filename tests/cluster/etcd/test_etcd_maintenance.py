@@ -1,7 +1,10 @@
 """Members that hang, reach their quota, or share a full disk; and the settings that etcd would refuse."""
 
 import asyncio
+import itertools
+import os
 import shutil
+import subprocess
 from collections import namedtuple
 from types import SimpleNamespace
 
@@ -17,7 +20,7 @@ from tdopf.cluster.etcd.repair import RepairMonitor
 from tdopf.cluster.etcd.repair_plan import Repair
 from tdopf.cluster.etcd.wal import list_segments
 from testbed.cluster import start_cluster, wait_until
-from tests.cluster.etcd.test_etcd_availability import get_value, put_value
+from tests.cluster.etcd.test_etcd_availability import get_value, put_value, read_replica
 from tests.cluster.etcd.test_etcd_rejoin import list_kept_directories
 from tests.support.simulated_cluster import simulate
 
@@ -64,6 +67,28 @@ async def test_hung_member_is_restarted_with_or_without_a_leader(answering_names
     assert [task.result() for task in finished] == [Repair.RESTART] * is_restarted
 
 
+@simulate
+async def test_member_is_restarted_only_after_its_defragmentation():
+    own, leader = (SimpleNamespace(name=name, address=name) for name in ("own", "leader"))
+    leader_indices, is_defragmented = itertools.count(10), asyncio.Event()
+
+    async def read_status(address):
+        return MemberStatus("3.5.30", next(leader_indices) if address == "leader" else 1, 1, address == "leader", True)
+
+    async def post_to_member(_, path, __):
+        if path == "maintenance/defragment":
+            await asyncio.sleep(300)
+            is_defragmented.set()
+        return {"errors": ["NOSPACE"], "alarms": [{"alarm": "NOSPACE"}], "dbSize": "100"}
+
+    monitor = RepairMonitor(own, lambda: [leader], SimpleNamespace(read_status=read_status))
+    endpoints = SimpleNamespace(post_to_member=post_to_member)
+    defragmentation = asyncio.create_task(clear_space_alarms(endpoints, "own", 100, monitor.suspend_checks))
+    assert await monitor.wait_for_lag(lambda: True) is Repair.RESTART
+    assert is_defragmented.is_set()
+    await defragmentation
+
+
 def test_space_alarm_ends_once_the_database_has_room(tmp_path):
     with start_cluster(tmp_path, roles=["etcd"], settings={"etcd": {"history_retention": "1s"}}) as cluster:
         address = cluster.config.get_node("etcd-0").address
@@ -100,6 +125,35 @@ def test_space_alarm_ends_once_the_database_has_room(tmp_path):
         raise_alarm()
         wait_until(lambda: not post_request("maintenance/status", {}).get("errors"))
         assert get_value(cluster) == b"accepted"
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    command = ["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "tmpfs", tmp_path]
+    if subprocess.run(command, capture_output=True).returncode:
+        pytest.skip("needs the permission to mount a file system")
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_stopped_member_on_a_full_disk_serves_reads_without_a_quorum(small_disk):
+    with start_cluster(small_disk, roles=["etcd"]) as cluster:
+        for _ in range(3):  # A later write makes the commit index of the first durable.
+            put_value(cluster, b"saved")
+        wait_until(lambda: read_replica(cluster, "etcd-0") == b"saved")
+        for name in ("etcd-0", "etcd-1", "etcd-2"):
+            cluster.stop_node(name)
+        for path in list_segments(cluster.directory.get_node_directory("etcd-0") / "data"):
+            path.touch()  # This voids the supervisor's evidence, as a reboot does.
+        cluster.start_node("etcd-0", wait=False)
+        wait_until(lambda: "recovery is blocked" in cluster.get_process_state("etcd-0").problem)
+        (filler_path := small_disk / "filler").touch()
+        with filler_path.open("r+b") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free)
+        try:
+            assert read_replica(cluster, "etcd-0") == b"saved"
+        finally:
+            filler_path.unlink()
 
 
 def test_replaced_directories_are_deleted_from_a_full_disk_and_diverged_ones_are_not(tmp_path):

@@ -7,7 +7,6 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.etcd.binary import EtcdBinary, find_etcd
 from tdopf.cluster.etcd.process import build_common_options
 from tdopf.cluster.etcd.versions import EtcdVersion, compute_data_version, read_data_version, record_data_version
-from tdopf.cluster.supervisor.messages import ClusterError
 from tdopf.model.errors import InputError
 from testbed.cluster import start_cluster, wait_until
 from tests.support.stored_directory import ARCHIVE_DIRECTORY
@@ -93,12 +92,14 @@ def test_version_is_recorded_and_newer_data_is_refused_untouched(tmp_path):
         assert read_data_version(data_directory) == (3, 99, 0) and any(data_directory.glob("member/wal/*.wal"))
 
 
-@pytest.mark.xfail(strict=True, raises=ClusterError, reason="the version record has no checksum, so it is trusted")
-def test_member_with_a_damaged_version_record_rejoins(tmp_path):
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_member_with_a_damaged_version_record_rejoins(tmp_path, has_checksum):
     with start_cluster(tmp_path, roles=["etcd"]) as cluster:
-        data_directory = cluster.directory.get_node_directory("etcd-2") / "data"
-        wait_until((data_directory / "etcd-version").exists)
+        record_path = cluster.directory.get_node_directory("etcd-2") / "data" / "etcd-version"
+        wait_until(record_path.exists)
         cluster.stop_node("etcd-2")
-        version = read_data_version(data_directory)
-        (data_directory / "etcd-version").write_text(f"{version._replace(minor=version.minor | 8)}\n")
+        version = read_data_version(record_path.parent)
+        record = record_path.read_text() if has_checksum else f"{version}\n"
+        record_path.write_text(record.replace(str(version), str(version._replace(minor=version.minor | 8))))
         cluster.start_node("etcd-2")
+        wait_until(lambda: read_data_version(record_path.parent) == version)

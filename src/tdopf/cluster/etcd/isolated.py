@@ -1,6 +1,7 @@
 """An etcd process outside the cluster: it tests an executable, or serves a copy of a member's directory."""
 
 import asyncio
+import hashlib
 import shutil
 import socket
 import tempfile
@@ -19,10 +20,35 @@ from tdopf.cluster.etcd.wal import list_segments, parse_file_index
 _POLL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 600.0
 _PEER_URL = "unix://peer:0"  # A socket in the working directory.
+_MEMORY_DIRECTORY = Path("/dev/shm")
+_PREALLOCATED_BYTES = 128 << 20  # etcd's current log file, and the next.
 
 
 def get_scratch_directory(directory: ClusterDirectory) -> Path:
     return directory.path / "etcd-scratch"
+
+
+def delete_scratch_copies(directory: ClusterDirectory) -> None:
+    """Delete what a killed supervisor of ``directory`` has left."""
+    for path in [get_scratch_directory(directory), *_MEMORY_DIRECTORY.glob(f"{_format_prefix(directory)}*")]:
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def _format_prefix(directory: ClusterDirectory) -> str:
+    return f"tdopf-etcd-{hashlib.sha256(bytes(directory.path.resolve())).hexdigest()[:16]}-"
+
+
+def _choose_parent_directory(directory: ClusterDirectory, source_directory: Path | None) -> Path:
+    """A copy that does not fit on the disk goes to ``/dev/shm``, if it needs under half of the free space there."""
+    if source_directory:
+        snapshot_directory = source_directory / "member" / "snap"
+        paths = [*snapshot_directory.iterdir(), *_list_needed_segments(source_directory, snapshot_directory)]
+        required_bytes = _PREALLOCATED_BYTES + sum(path.stat().st_size for path in paths)
+        is_disk_full = shutil.disk_usage(directory.path).free < required_bytes
+        if is_disk_full and 2 * required_bytes < shutil.disk_usage(_MEMORY_DIRECTORY).free:
+            return _MEMORY_DIRECTORY
+    get_scratch_directory(directory).mkdir(mode=0o700, exist_ok=True)
+    return get_scratch_directory(directory)
 
 
 @asynccontextmanager
@@ -30,8 +56,10 @@ async def run_isolated_etcd(
     directory: ClusterDirectory, binary: EtcdBinary, client: MemberClient, source_directory: Path | None = None
 ) -> AsyncIterator[Address]:
     """Yield the loopback address of a one-member cluster, which is empty or a copy of ``source_directory``."""
-    get_scratch_directory(directory).mkdir(mode=0o700, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=get_scratch_directory(directory), ignore_cleanup_errors=True) as name:
+    parent_directory = _choose_parent_directory(directory, source_directory)
+    with tempfile.TemporaryDirectory(
+        prefix=_format_prefix(directory), dir=parent_directory, ignore_cleanup_errors=True
+    ) as name:
         options = build_common_options(directory, binary)
         if source_directory:
             await asyncio.to_thread(_copy_member_files, source_directory, Path(name, "data"))
@@ -65,11 +93,15 @@ def _copy_member_files(source: Path, destination: Path) -> None:
     # The database comes first: the log must not be behind it.
     snapshot_directory = destination / "member" / "snap"
     shutil.copytree(source / "member" / "snap", snapshot_directory, ignore=shutil.ignore_patterns("*.tmp"))
+    (destination / "member" / "wal").mkdir()
+    for path in _list_needed_segments(source, snapshot_directory):
+        shutil.copyfile(path, destination / "member" / "wal" / path.name)
+
+
+def _list_needed_segments(source: Path, snapshot_directory: Path) -> list[Path]:
     # etcd starts from the second newest snapshot if the log does not record the newest yet.
     indices = sorted([0, *map(parse_file_index, snapshot_directory.glob("*.snap"))])
-    (destination / "member" / "wal").mkdir()
-    for path in list_segments(source, from_index=indices[-2:][0]):
-        shutil.copyfile(path, destination / "member" / "wal" / path.name)
+    return list_segments(source, from_index=indices[-2:][0])
 
 
 async def _is_answering(client: MemberClient, address: Address) -> bool:

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 
 from tdopf.cluster.config.schema import Address
@@ -17,19 +18,25 @@ _RETRY_INTERVAL_SECONDS = 600.0
 _TIMEOUT_SECONDS = 600.0
 _MAX_SIZE_FRACTION = 0.9
 
+SuspendRepairs = Callable[[], AbstractContextManager[None]]
 
-async def clear_space_alarms_periodically(endpoints: EtcdEndpoints, address: Address) -> None:
+
+async def clear_space_alarms_periodically(
+    endpoints: EtcdEndpoints, address: Address, suspend_repairs: SuspendRepairs
+) -> None:
     interval_seconds = _MIN_INTERVAL_SECONDS
     while True:
         await asyncio.sleep(interval_seconds)
         with suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(_TIMEOUT_SECONDS):
-                has_room = await clear_space_alarms(endpoints, address, QUOTA_BYTES)
+                has_room = await clear_space_alarms(endpoints, address, QUOTA_BYTES, suspend_repairs)
             # The member answers no read during a defragmentation.
             interval_seconds = _MIN_INTERVAL_SECONDS if has_room else _RETRY_INTERVAL_SECONDS
 
 
-async def clear_space_alarms(endpoints: EtcdEndpoints, address: Address, quota_bytes: int) -> bool:
+async def clear_space_alarms(
+    endpoints: EtcdEndpoints, address: Address, quota_bytes: int, suspend_repairs: SuspendRepairs = nullcontext
+) -> bool:
     """If there is an alarm, shrink the database at ``address`` and end the alarm. Return False if it stays too large.
 
     Another member whose database is too large raises the alarm again. etcd's count of the used bytes is of no help,
@@ -41,7 +48,8 @@ async def clear_space_alarms(endpoints: EtcdEndpoints, address: Address, quota_b
     response = await post_request("maintenance/alarm", {"action": "GET"})
     alarms = [alarm for alarm in response.get("alarms", ()) if alarm["alarm"] == "NOSPACE"]
     if alarms and int(status["dbSize"]) > max_bytes:
-        await post_request("maintenance/defragment", {})
+        with suspend_repairs():  # A restart would discard the work, which takes longer with a larger database.
+            await post_request("maintenance/defragment", {})
         if int((await post_request("maintenance/status", {}))["dbSize"]) > max_bytes:
             logger.error("etcd's database has reached its quota", extra={"member": str(address)})
             return False

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from tdopf.cluster.config.schema import NodeConfig
 from tdopf.cluster.etcd.member_client import MemberClient, MemberStatus
@@ -33,6 +34,16 @@ class RepairMonitor:
         self._client = client
         self._repair_count = 0
         self._applied_index, self._has_leader = 0, True  # As the member has last reported them.
+        self._is_suspended = False
+
+    @contextmanager
+    def suspend_checks(self) -> Iterator[None]:
+        """Report no lag or hang during the block, in which the member is expected to apply nothing."""
+        self._is_suspended = True
+        try:
+            yield
+        finally:
+            self._is_suspended = False
 
     def record_status(self, status: MemberStatus) -> None:
         self._applied_index, self._has_leader = status.applied_index, status.has_leader
@@ -49,7 +60,9 @@ class RepairMonitor:
                 await asyncio.sleep(_START_ALLOWANCE_SECONDS)
             if not (later := await self._sample_lag()):
                 continue
-            if earlier:
+            if self._is_suspended:
+                later = None
+            elif earlier:
                 if repair := plan_lag_repair(earlier, later, self._repair_count):
                     details = {"node": self._config.name, "repair": repair, **later._asdict()}
                     logger.warning("etcd member stays behind the leader", extra=details)
@@ -64,7 +77,7 @@ class RepairMonitor:
         answer_time = asyncio.get_running_loop().time()
         while True:
             await asyncio.sleep(_HANG_POLL_SECONDS)
-            if await self._client.read_statuses([self._config]):
+            if self._is_suspended or await self._client.read_statuses([self._config]):
                 answer_time = asyncio.get_running_loop().time()
                 continue
             # Without a leader, the member's slowness may be the whole machine's, which a restart would add to.

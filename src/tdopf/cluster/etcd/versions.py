@@ -2,6 +2,7 @@
 
 import mmap
 import re
+import zlib
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -53,7 +54,11 @@ def compute_data_version(executable_version: EtcdVersion, cluster_version: EtcdV
 
 
 def record_data_version(data_directory: Path, version: EtcdVersion) -> None:
-    write_durably(data_directory / _VERSION_FILE_NAME, f"{version}\n".encode())
+    write_durably(data_directory / _VERSION_FILE_NAME, _encode_version_record(version))
+
+
+def _encode_version_record(version: EtcdVersion) -> bytes:
+    return f"{version} {zlib.crc32(str(version).encode()):08x}\n".encode()
 
 
 def has_version_record(data_directory: Path) -> bool:
@@ -64,10 +69,13 @@ def read_data_version(data_directory: Path) -> EtcdVersion | None:
     """Return the version of the data in ``data_directory``, or None if it holds none."""
     record_path, database_path = data_directory / _VERSION_FILE_NAME, get_database_path(data_directory)
     with suppress(FileNotFoundError, ValueError):  # A corrupt record must not keep the member from rejoining.
-        return EtcdVersion.parse(record_path.read_text())
+        record = record_path.read_bytes()
+        if record == _encode_version_record(version := EtcdVersion.parse(record.decode())):
+            return version
     if not database_path.exists() or not database_path.stat().st_size:
         return None
-    # Directory version 1 has no record. etcd stores this key next to its value; a freed page may hold an older one.
+    # Directory versions 1 to 3 have no record with a checksum.
+    # etcd stores this key next to its value; a freed page may hold an older one.
     with database_path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database:
         texts = re.findall(rb"clusterVersion(3\.[4-9]\.0)", database)
     return max((EtcdVersion.parse(text.decode()) for text in texts), default=None)

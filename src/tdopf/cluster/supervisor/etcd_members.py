@@ -13,7 +13,7 @@ from tdopf.cluster.etcd import recovery
 from tdopf.cluster.etcd.directories import delete_replaced_directories, is_witness
 from tdopf.cluster.etcd.evidence import DiskEvidence
 from tdopf.cluster.etcd.gate import EtcdGate
-from tdopf.cluster.etcd.isolated import get_scratch_directory
+from tdopf.cluster.etcd.isolated import delete_scratch_copies
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.process import get_data_directory
 from tdopf.cluster.etcd.replica_reads import ReplicaReader
@@ -40,7 +40,7 @@ class EtcdMembers:
         self._host_name = host_name
         self._enabled: dict[str, _EnabledMember] = {}
         self._evidence: dict[NodeConfig, DiskEvidence] = {}  # Outlives `cluster stop-node`.
-        shutil.rmtree(get_scratch_directory(context.directory), ignore_errors=True)
+        delete_scratch_copies(context.directory)
 
     def get_handlers(self) -> Handlers:
         return {
