@@ -2,7 +2,7 @@
 
 import socket
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 
 from msgspec.structs import replace
 
@@ -15,13 +15,18 @@ from testbed.cluster import RunningCluster
 
 
 class RunningDeployment(RunningCluster):
-    """The administrator's view of the cluster."""
+    """The administrator's view of the cluster. With a ``VirtualNetwork``, each host runs in its namespace."""
+
+    def __init__(self, path, network=None):
+        super().__init__(path)
+        self.network = network
 
     def get_host(self, name):
         return RunningCluster(self.path / "hosts" / name)
 
     def start_host(self, name):
-        spawn_supervisor(self.get_host(name).directory, stop_with_caller=True)
+        with self.network.enter_namespace(name) if self.network else nullcontext():
+            spawn_supervisor(self.get_host(name).directory, stop_with_caller=True)
 
     @contextmanager
     def isolate_host(self, name):
@@ -48,13 +53,16 @@ def create_loopback_host(name):
 
 @contextmanager
 def start_deployment(
-    parent_directory, host_names="abc", workers_per_host=1, roles=tuple(Role), settings=None, **options
+    parent_directory, host_names="abc", workers_per_host=1, roles=tuple(Role), settings=None, network=None, **options
 ):
-    hosts = [create_loopback_host(name) for name in host_names]
+    hosts = [
+        layout.parse_host(f"{name}={network.addresses[name]}") if network else create_loopback_host(name)
+        for name in host_names
+    ]
     config = layout.plan_deployment(hosts, workers_per_host, gateway_port=7380, **options)
     config = layout.remove_nodes(config, {node.name for node in config.nodes if node.role not in roles})
     config = layout.merge_settings(config, settings or {})
-    deployment = RunningDeployment(parent_directory / "deployment")
+    deployment = RunningDeployment(parent_directory / "deployment", network)
     initialize_deployment(deployment.directory, config)
     try:
         for name in host_names:

@@ -6,7 +6,7 @@ from collections import defaultdict
 from datetime import datetime
 from itertools import accumulate
 
-from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Operation, Phase, split_case_id
+from testbed.history.events import FINAL_STATUSES, RESULT_FILES, Operation, Phase, join_case_id, split_case_id
 
 _STALE_AFTER_SECONDS = 600.0  # Two default intervals.
 
@@ -32,6 +32,7 @@ class CaseHistory:
             (event.started for event in withdrawals if event.status_code not in (404, 409)), default=math.inf
         )
         self.withdrawn_before = min((event.ended for event in withdrawals if event.is_success), default=math.inf)
+        self.has_expired = any(event.status_code == 410 for event in events)
         self.final_record = next((event.body for event in finals if "deadline_seconds" in event.body), None)
 
     def select_successes(self, operation):
@@ -101,8 +102,51 @@ def check_final_status(cases):
             yield f"{case_id} was pending at {case.final_after} after it was final at {case.final_before}"
 
 
+def check_withdrawals(cases):
+    """Only a request withdraws a case. It is refused only for a published case, or for a corrected bare time."""
+    for case_id, case in cases.items():
+        if "withdrawn" in case.final_statuses and case.withdrawn_after > case.final_before:
+            yield f"{case_id} was withdrawn at {case.final_before} without a request"
+        for event in case.events:
+            if event.operation is not Operation.WITHDRAW:
+                continue
+            if event.is_success and event.case_status not in FINAL_STATUSES:
+                yield f"the withdrawal of {case_id} at {event.started} left it {event.case_status}"
+            correction = cases.get(f"{case_id}-r1")
+            may_be_corrected = correction and correction.submitted_after < event.ended
+            if event.status_code == 409 and not case.is_published and not may_be_corrected:
+                yield f"the withdrawal of the unpublished {case_id} at {event.started} was refused: {event.body}"
+
+
+def check_conflicts(cases):
+    """A correction follows the previous revision. A first revision is refused only for another table of its time, or
+    for a newer case that is not withdrawn."""
+    for case_id, case in cases.items():
+        time, revision = split_case_id(case_id)
+        if revision:
+            previous = cases.get(join_case_id(time, revision - 1))
+            if case.successes and not (previous and previous.submitted_after < case.accepted_before):
+                yield f"{case_id} was accepted before revision {revision - 1} was submitted"
+            continue
+        for event in case.submissions:
+            if event.status_code != 409:
+                continue
+            has_other_table = any(
+                other.started < event.ended and other.digest != event.digest for other in case.submissions
+            )
+            has_newer_case = any(
+                other_id > case_id and other.submitted_after < event.ended and event.started < other.withdrawn_before
+                for other_id, other in cases.items()
+            )
+            if not has_other_table and not has_newer_case:
+                yield f"{case_id} was refused at {event.started} without a conflict: {event.body}"
+
+
 def check_durability(cases):
-    """Whatever was acknowledged or published stays readable, with the same bytes, to the end of the history."""
+    """Whatever was acknowledged or published stays readable, with the same bytes, to the end of the history.
+
+    ``check_retention`` decides whether a 410 is permitted.
+    """
     for case_id, case in cases.items():
         digests = defaultdict(set)
         for event in case.select_successes(Operation.READ_FILE):
@@ -115,10 +159,11 @@ def check_durability(cases):
                 continue
             is_result = event.operation in (Operation.READ_FILE, Operation.READ_INFO)
             saved_before = published_before if is_result else case.accepted_before
-            if event.status_code in (404, 410) and event.started > saved_before:
+            if event.status_code == 404 and event.started > saved_before:
                 yield f"{event.operation} of {case_id} gave {event.status_code} at {event.started}, after it was saved"
 
-        read_back = [event for event in case.successes if event.phase is Phase.READ_BACK]
+        answers = [event for event in case.events if event.is_success or event.status_code == 410]
+        read_back = [event for event in answers if event.phase is Phase.READ_BACK]
         expected = {Operation.READ_STATUS, Operation.READ_TABLE, *(RESULT_FILES if case.is_published else ())}
         missing = expected - {event.file_name or event.operation for event in read_back}
         if case.successes and missing:
@@ -180,6 +225,8 @@ def check_outages(cases, outages):
 
 
 def check_status_codes(events):
+    """``check_tokens`` decides whether a 401 is permitted, and ``check_retention`` whether a 410 is."""
     for event in events:
-        if event.status_code not in (None, 200, 202, 404, 409, 429, 503):
+        success_codes = (204,) if event.operation in (Operation.DELETE_GRID, Operation.ROTATE_TOKEN) else (200, 202)
+        if event.status_code not in (None, *success_codes, 401, 404, 409, 410, 429, 503):
             yield f"{event.operation} of {event.case_id} at {event.started} gave {event.status_code}: {event.body}"

@@ -31,12 +31,17 @@ class Operation(StrEnum):
     READ_INFO = "read_info"
     READ_BY_TIME = "read_by_time"  # The result that a bare forecast time stands for.
     READ_FILE = "read_file"
+    ADD_GRID = "add_grid"
+    DELETE_GRID = "delete_grid"
+    SET_POLICY = "set_policy"
+    ROTATE_TOKEN = "rotate_token"
 
 
 class Phase(StrEnum):
     REFERENCE = "reference"  # Before any fault.
     LOAD = "load"
-    READ_BACK = "read_back"  # After the last fault.
+    READ_BACK = "read_back"  # After the last fault, or before the grid's deletion.
+    DELETION = "deletion"  # From the end of that read-back until the grid has been added again.
 
 
 class Event(msgspec.Struct, omit_defaults=True):
@@ -52,15 +57,18 @@ class Event(msgspec.Struct, omit_defaults=True):
     file_name: str = ""
     url: str = ""
     phase: Phase = Phase.LOAD
+    token: str = ""  # Empty for the recorder's own token, which is never rotated.
+    request: dict[str, Any] = {}  # The JSON body that was sent.
+    scope: str = ""  # Of ``token``; for ROTATE_TOKEN, of the new token.
 
     @property
     def is_success(self):
-        return self.status_code in (200, 202)
+        return self.status_code in (200, 202, 204)
 
     @property
     def case_status(self):
         """The status of ``case_id`` that the response implies, if any."""
-        if not self.is_success or self.operation is Operation.READ_TABLE:
+        if not self.is_success or not self.case_id or self.operation is Operation.READ_TABLE:
             return None
         has_status = self.operation in (Operation.SUBMIT, Operation.WITHDRAW, Operation.READ_STATUS)
         return self.body["status"] if has_status else "published"

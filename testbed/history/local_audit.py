@@ -1,31 +1,54 @@
 """Records and checks the history of a new, small grid on a ``RunningCluster``."""
 
+import threading
+import time
 import uuid
+from contextlib import suppress
 
+from tdopf.api.errors import UnavailableError
 from tdopf.client import Client
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.synthetic.generate import generate_grid
+from testbed.cluster import wait_until
 from testbed.history.checker import find_violations, summarize_history
-from testbed.history.events import History
+from testbed.history.events import Event, History, Operation
 from testbed.history.recorder import Recorder
 from testbed.history.result_checks import read_audit_rounds
 
+_ENGINE_LOCK = threading.Lock()  # The OpenDSS engine is not thread-safe.
+
 
 class LocalAudit(Recorder):
-    def __init__(self, cluster, directory, table_count=2):
+    def __init__(self, cluster, directory, table_count=2, feeder_count=8):
         self.cluster, self.grid_name = cluster, uuid.uuid4().hex
-        grid_directory = directory / "grid"
-        size = {"bus_count": 30, "feeder_count": 8, "node_range": (40, 120), "forecast_count": table_count}
-        generate_grid(grid_directory, name=self.grid_name, process_count=1, **size)
-        self.grid = read_grid_directory(grid_directory, process_count=1)
-        with Client(cluster.urls, cluster.tokens.admin) as client:
-            client.add_grid(grid_directory)
+        self.grid_directory = grid_directory = directory / "grid"
+        self._ca_file = cluster.directory.authority_certificate_path
+        size = {"bus_count": 30, "feeder_count": feeder_count, "node_range": (40, 120), "forecast_count": table_count}
+        with _ENGINE_LOCK:
+            generate_grid(grid_directory, name=self.grid_name, process_count=1, **size)
+            self.grid = read_grid_directory(grid_directory, process_count=1)
         tables = [path.read_bytes() for path in sorted(grid_directory.glob("forecasts/*"))]
-        super().__init__(History(directory / "history"), cluster.urls, cluster.tokens.admin, self.grid_name, tables)
+        history = History(directory / "history")
+        super().__init__(history, cluster.urls, cluster.tokens.admin, self.grid_name, tables, self._ca_file)
+        self.add_grid()
         self.record_reference()
 
+    def add_grid(self):
+        """Add the grid with the Python client, and record all of its attempts as one event."""
+
+        def try_addition():
+            with suppress(UnavailableError):
+                return client.add_grid(self.grid_directory)
+
+        started = time.time()
+        with Client(self.failover_urls, self.cluster.tokens.admin, ca_file=self._ca_file) as client:
+            wait_until(try_addition, timeout=180)
+        self.history.append_event(Event(Operation.ADD_GRID, started, time.time(), 200, phase=self.phase))
+
     def read_rounds(self):
-        return read_audit_rounds(self.cluster.path.glob("nodes/*/audit.jsonl*"), self.grid_name)
+        hosts = [self.cluster.path, *self.cluster.path.glob("hosts/*")]
+        paths = [path for host in hosts for path in host.glob("nodes/*/audit.jsonl*")]
+        return read_audit_rounds(paths, self.grid_name)
 
     def find_violations(self, outages=()):
         return find_violations(self.history, self.grid, self.read_rounds(), outages)

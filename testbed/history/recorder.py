@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import UTC, datetime
+from functools import partial
 
 import httpx
 
@@ -18,15 +19,19 @@ _FIRST_CASE_ID = "2025-01-01T00:00:00Z"
 _MAX_REVISION = 9  # Up to here, case IDs sort as text.
 _REQUEST_TIMEOUT_SECONDS = 3.0
 _RECOVERY_TIMEOUT_SECONDS = 180.0
-_PATHS = {
-    Operation.SUBMIT: "forecasts/{time}-r{revision}",
-    Operation.WITHDRAW: "forecasts/{case_id}",
-    Operation.READ_BY_TIME: "results/{time}",
-    Operation.READ_STATUS: "forecasts/{case_id}",
-    Operation.READ_LATEST: "latest",
-    Operation.READ_TABLE: "forecasts/{case_id}/table",
-    Operation.READ_INFO: "results/{time}-r{revision}",
-    Operation.READ_FILE: "results/{time}-r{revision}/{file_name}",
+_ROTATION_TIMEOUT_SECONDS = 10.0  # A revocation takes 1.5 s without any fault.
+_ROUTES = {
+    Operation.SUBMIT: ("PUT", "grids/{grid}/forecasts/{time}-r{revision}"),
+    Operation.WITHDRAW: ("DELETE", "grids/{grid}/forecasts/{case_id}"),
+    Operation.READ_BY_TIME: ("GET", "grids/{grid}/results/{time}"),
+    Operation.READ_STATUS: ("GET", "grids/{grid}/forecasts/{case_id}"),
+    Operation.READ_LATEST: ("GET", "grids/{grid}/latest"),
+    Operation.READ_TABLE: ("GET", "grids/{grid}/forecasts/{case_id}/table"),
+    Operation.READ_INFO: ("GET", "grids/{grid}/results/{time}-r{revision}"),
+    Operation.READ_FILE: ("GET", "grids/{grid}/results/{time}-r{revision}/{file_name}"),
+    Operation.DELETE_GRID: ("DELETE", "grids/{grid}"),
+    Operation.SET_POLICY: ("PATCH", "grids/{grid}/policy"),
+    Operation.ROTATE_TOKEN: ("PUT", "tokens/{scope}"),
 }
 
 
@@ -38,6 +43,7 @@ class Recorder:
         self.phase = Phase.LOAD
         self.published_ids = set()
         self.grid_name = grid_name
+        self.failover_urls = list(urls)  # The gateway that answered last is first.
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
             verify=ssl.create_default_context(cafile=ca_file),
@@ -45,8 +51,12 @@ class Recorder:
             trust_env=False,
         )
         self._case_ids = sorted({event.case_id for event in history.read_events()} - {""})
-        newest = datetime.fromisoformat(split_case_id(max(self._case_ids, default=_FIRST_CASE_ID))[0])
-        self._timestamps = itertools.count(int(newest.timestamp()) + 300, 300)
+        self.restart_case_ids(max(self._case_ids, default=_FIRST_CASE_ID))
+
+    def restart_case_ids(self, previous_id=_FIRST_CASE_ID):
+        """Allocate forecast times from the interval after ``previous_id``."""
+        previous_time = datetime.fromisoformat(split_case_id(previous_id)[0])
+        self._timestamps = itertools.count(int(previous_time.timestamp()) + 300, 300)
 
     def allocate_case_id(self):
         case_id = datetime.fromtimestamp(next(self._timestamps), UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
@@ -59,25 +69,32 @@ class Recorder:
         self._case_ids.append(case_id)
         return case_id
 
-    def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0):
+    def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, **fields):
+        """Send and record one request. ``fields`` are the event's ``token``, ``scope`` and ``request``."""
         forecast_time, revision = split_case_id(case_id)
         names = {"case_id": case_id, "time": forecast_time, "revision": revision, "file_name": file_name}
-        path = f"{url}/v1/grids/{self.grid_name}/" + _PATHS[operation].format(**names)
-        event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, phase=self.phase)
+        event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, **fields)
+        event.phase = self.phase
+        method, template = _ROUTES[operation]
+        path = f"{url}/v1/" + template.format(grid=self.grid_name, scope=event.scope, **names)
+        headers = {"Authorization": f"Bearer {event.token}"} if event.token else {}
+        timeout = _ROTATION_TIMEOUT_SECONDS if operation is Operation.ROTATE_TOKEN else _REQUEST_TIMEOUT_SECONDS
         try:
             if operation is Operation.SUBMIT:
                 event.digest = self.history.store_blob(table)
-                headers = {"Content-Type": "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"}
+                headers["Content-Type"] = "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"
                 response = self._http.put(path, content=table, params={"deadline": deadline}, headers=headers)
             else:
-                response = self._http.request("DELETE" if operation is Operation.WITHDRAW else "GET", path)
+                response = self._http.request(
+                    method, path, json=event.request or None, headers=headers, timeout=timeout
+                )
         except httpx.HTTPError as error:
             event.ended, event.body = time.time(), {"error": repr(error)}
         else:
             event.ended, event.status_code = time.time(), response.status_code
             if event.is_success and operation in (Operation.READ_TABLE, Operation.READ_FILE):
                 event.digest = self.history.store_blob(response.content)
-            else:
+            elif event.status_code != 204:
                 event.body = response.json() if event.is_success else {"error": response.text}
             if event.is_success and operation is Operation.READ_LATEST:
                 event.case_id = join_case_id(event.body["forecast_time"], event.body["revision"])
@@ -90,13 +107,16 @@ class Recorder:
 
     def retry_request(self, operation, case_id="", urls=None, **options):
         """Repeat a request until it has a definite response. ``urls`` is rotated in place at each failure."""
-        urls = urls or list(self.urls)
+        is_default = urls is None
+        urls = urls or list(self.failover_urls)
         expiry = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
         while (event := self.send_request(urls[0], operation, case_id, **options)).status_code in (None, 429, 500, 503):
             if time.monotonic() > expiry:
                 raise TimeoutError(f"no gateway answered within {_RECOVERY_TIMEOUT_SECONDS} s; last attempt: {event}")
             urls.append(urls.pop(0))
             time.sleep(0.05)
+        if is_default:
+            self.failover_urls = urls
         return event
 
     def wait_for_case(self, event, urls=None):
@@ -116,13 +136,15 @@ class Recorder:
         for table in self.tables:
             if (event := self.solve_table(table)).case_status != "published":
                 raise RuntimeError(f"a fault-free forecast was not published: {event}")
+            self.read_case(event.case_id)
         self.phase = Phase.LOAD
 
     @contextmanager
-    def record_load(self, seed, submitter_count=3, reader_count=4):
+    def record_load(self, seed, submitter_count=3, reader_count=4, max_read_delay=0.08):
         """Run the submitters and readers for the duration of the block."""
         is_stopped = threading.Event()
-        clients = [self._run_submitter] * submitter_count + [self._run_reader] * reader_count
+        run_reader = partial(self._run_reader, max_delay=max_read_delay)
+        clients = [self._run_submitter] * submitter_count + [run_reader] * reader_count
         with ThreadPoolExecutor(len(clients)) as executor:
             futures = [
                 executor.submit(client, index, random.Random(f"{seed}-{index}"), is_stopped)
@@ -135,16 +157,16 @@ class Recorder:
         for future in futures:
             future.result()
 
-    def record_read_back(self):
-        """Read every case's final status, table and result, and ``latest`` from every gateway."""
+    def record_read_back(self, case_ids=None, urls=None):
+        """Read the final status, table and result of ``case_ids``, and ``latest`` from ``urls``; by default, all."""
         self.phase = Phase.READ_BACK
         with ThreadPoolExecutor(8) as executor:
-            list(executor.map(self._read_case, self._case_ids))
-        for url in self.urls:
+            list(executor.map(self.read_case, dict.fromkeys(self._case_ids if case_ids is None else case_ids)))
+        for url in self.urls if urls is None else urls:
             self.retry_request(Operation.READ_LATEST, urls=[url])
         self.phase = Phase.LOAD
 
-    def _read_case(self, case_id):
+    def read_case(self, case_id):
         event = self.wait_for_case(self.retry_request(Operation.READ_STATUS, case_id))
         if event.is_success:
             self.retry_request(Operation.READ_TABLE, case_id)
@@ -173,10 +195,10 @@ class Recorder:
                 self.retry_request(Operation.WITHDRAW, case_id, urls)
             self.wait_for_case(event, urls)
 
-    def _run_reader(self, index, generator, is_stopped):
+    def _run_reader(self, index, generator, is_stopped, max_delay):
         """Read from one gateway only, so that a gateway that is cut off keeps receiving requests."""
         url = self.urls[index % len(self.urls)]
-        while not is_stopped.wait(generator.uniform(0.0, 0.08)):
+        while not is_stopped.wait(generator.uniform(0.0, max_delay)):
             latest = self.send_request(url, Operation.READ_LATEST)
             if self._case_ids and generator.random() < 0.3:
                 case_id = generator.choice(self._case_ids[-generator.choice([3, len(self._case_ids)]) :])

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tdopf.local.verify import verify_result_directory
 from tdopf.model.errors import InputError
-from testbed.history.events import Operation, Phase, split_case_id
+from testbed.history.events import RESULT_FILES, Operation, Phase, split_case_id
 
 OBJECTIVE_TOLERANCE = 1e-6
 
@@ -16,11 +16,17 @@ def collect_result_infos(cases):
     return {key: event.body for key, case in cases.items() for event in case.select_successes(Operation.READ_INFO)}
 
 
+def _list_file_names(case):
+    infos = case.select_successes(Operation.READ_INFO)
+    return infos[0].body["file_sizes"] if infos else [*RESULT_FILES, "initial_state.parquet"]
+
+
 def check_verification(cases, history, grid):
     """Each downloaded result passes ``tdopf verify`` against the submitted table. Its digest covers all its files."""
     for case_id, case in cases.items():
         tables = case.select_successes(Operation.READ_TABLE)
-        if not case.is_published or not tables:
+        was_read_whole = {event.file_name for event in case.successes} >= set(_list_file_names(case))
+        if not case.is_published or not tables or (case.has_expired and not was_read_whole):
             continue
         files = {event.file_name: event.digest for event in case.select_successes(Operation.READ_FILE)}
         with tempfile.TemporaryDirectory() as directory:
@@ -46,13 +52,13 @@ def check_summaries(cases, history):
                 yield f"{case_id}: summary.json is of {stored['forecast_time']}; responses differ in {sorted(fields)}"
 
 
-def compute_objective_errors(cases):
+def compute_objective_errors(cases, reference_cases):
     """Return each result's relative distance from the fault-free objective of the same table."""
     summaries = {case_id: info["summary"] for case_id, info in collect_result_infos(cases).items()}
     expected = {
-        summary["forecast_digest"]: summary["objective"]
-        for case_id, summary in summaries.items()
-        if any(event.phase is Phase.REFERENCE for event in cases[case_id].submissions)
+        info["summary"]["forecast_digest"]: info["summary"]["objective"]
+        for case_id, info in collect_result_infos(reference_cases).items()
+        if any(event.phase is Phase.REFERENCE for event in reference_cases[case_id].submissions)
     }
     return {
         case_id: abs(summary["objective"] / expected.get(summary["forecast_digest"], float("inf")) - 1)
@@ -60,8 +66,8 @@ def compute_objective_errors(cases):
     }
 
 
-def check_objectives(cases):
-    for case_id, error in compute_objective_errors(cases).items():
+def check_objectives(cases, reference_cases):
+    for case_id, error in compute_objective_errors(cases, reference_cases).items():
         if not error <= OBJECTIVE_TOLERANCE:
             yield f"the objective of {case_id} differs from the fault-free one by {error:.2e}"
 

@@ -71,6 +71,22 @@ def test_planted_acknowledgement_before_majority_fsync_is_reported(audit, cluste
     assert all(message.startswith(case_id) for message in violations["majority"])
 
 
+def test_changed_file_that_is_read_only_once_is_reported(audit, tmp_path):
+    case_id = audit.solve_table(audit.tables[0]).case_id
+    audit.record_read_back()
+    events = audit.history.read_events()
+    reads = {(event.case_id, event.file_name): event for event in events}
+    other_id = sorted(audit.published_ids)[-2]
+    for file_name in ("summary.json", "buses.parquet", "generators.parquet", "boundaries.parquet", "nodes.parquet"):
+        history = History(tmp_path / file_name)
+        shutil.copytree(audit.history.directory / "blobs", history.directory / "blobs", dirs_exist_ok=True)
+        for event in events:
+            is_changed = event is reads[case_id, file_name]
+            history.append_event(replace(event, digest=reads[other_id, file_name].digest) if is_changed else event)
+        violations = find_violations(history, audit.grid, audit.read_rounds())
+        assert "verification" in violations and "durability" not in violations, file_name
+
+
 def test_each_corruption_of_a_correct_history_is_reported(audit, tmp_path):
     corrected_id = audit.solve_table(audit.tables[1]).case_id
     published_id = audit.solve_table(audit.tables[0], is_correction=True).case_id

@@ -1,0 +1,39 @@
+"""Run the campaign of partitions and host failures with any seed and length. Requires root and iproute2.
+
+    python -m benchmarks.history_campaign OUTPUT_DIR --seed 2 --rounds 5
+
+The histories and the nodes' logs remain in OUTPUT_DIR. The exit status is 1 on a violation or a gap in the coverage.
+"""
+
+import argparse
+import json
+import sys
+from collections import Counter
+from pathlib import Path
+
+from testbed.history.campaign import run_campaign
+from testbed.history.coverage import find_coverage_gaps
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("output_directory", type=Path, help="must not exist")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault is injected")
+    options = parser.parse_args()
+    options.output_directory.mkdir(parents=True)
+    report = run_campaign(options.output_directory.resolve(), options.seed, options.rounds)
+    gaps = list(find_coverage_gaps(report))
+    summary = {
+        "status_codes": Counter(str(event.status_code) for events in report.events.values() for event in events),
+        "faults": [f"{fault.name} {fault.url} {fault.started:.1f} {fault.ended:.1f}" for fault in report.faults],
+        "backups": len(report.backups),
+        "coverage_gaps": gaps,
+        "violations": {name: {"count": len(found), "first": found[:5]} for name, found in report.violations.items()},
+    }
+    print(json.dumps(summary, indent=1))
+    sys.exit(bool(report.violations or gaps))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,213 @@
+"""Runs every workload, and backups, on three hosts during each fault; then reads back, restores and checks.
+
+Faults end on progress, not after a time: a minority's lasts until every workload has run one whole cycle within it,
+and a majority's until every gateway has failed to serve. A slow machine therefore runs longer, and covers the same.
+"""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import cast
+
+from testbed.cluster import RunningCluster, start_cluster, wait_until
+from testbed.deployment import RunningDeployment, start_deployment
+from testbed.history import workloads
+from testbed.history.backups import Backup, check_restoration, try_backup
+from testbed.history.checker import collect_messages
+from testbed.history.events import Event, History, Operation
+from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault
+from testbed.history.local_audit import LocalAudit
+from testbed.history.recorder import Recorder
+from testbed.network import create_network
+from testbed.service import run_tdopf
+from testbed.solving_cluster import get_leader
+
+_HOST_NAMES = "abc"
+_WORKLOAD_CLASSES = {
+    "forecasts": workloads.Workload,
+    "corrections": workloads.CorrectionWorkload,
+    "retention": workloads.RetentionWorkload,
+    "deletion": workloads.DeletionWorkload,
+    "tokens": workloads.TokenWorkload,
+}
+# Garbage collection runs during the faults and the backups.
+_SETTINGS = {"coordinator": {"garbage_collection_interval_seconds": 10.0, "garbage_grace_seconds": 30.0}}
+_MAX_CLIENT_DELAY_SECONDS = 0.6
+
+
+@dataclass
+class CampaignReport:
+    """``violations`` is by "WORKLOAD/GUARANTEE"; the events are by workload."""
+
+    violations: dict[str, list[str]]
+    events: dict[str, list[Event]]
+    restored_events: dict[str, list[Event]]
+    faults: list[Fault]
+    backups: list[Backup]
+    urls: list[str]
+
+
+class _Client:
+    """Repeats ``run_cycle`` in a thread, after a random delay each time."""
+
+    def __init__(self, run_cycle: Callable[[], object], generator: random.Random) -> None:
+        self._run_cycle, self._generator = run_cycle, generator
+        self._future: Future[None] = Future()
+        self._completed_cycle_start = 0.0
+
+    def has_completed_cycle(self, started_after: float) -> bool:
+        if self._future.done():
+            self._future.result()
+        return self._completed_cycle_start > started_after
+
+    def start_thread(self, executor: ThreadPoolExecutor, is_stopped: threading.Event) -> Future[None]:
+        self._future = executor.submit(self._repeat_cycles, is_stopped)
+        return self._future
+
+    def _repeat_cycles(self, is_stopped: threading.Event) -> None:
+        while not is_stopped.wait(self._generator.uniform(0.0, _MAX_CLIENT_DELAY_SECONDS)):
+            started = time.time()
+            self._run_cycle()
+            self._completed_cycle_start = started
+
+
+class _Campaign:
+    def __init__(self, deployment: RunningDeployment, directory: Path, seed: int) -> None:
+        self._deployment, self._directory, self._seed = deployment, directory, seed
+        self._generator = random.Random(seed)
+        self.faults: list[Fault] = []
+        self.outages: list[tuple[float, float]] = []
+        self.backups: list[Backup] = []
+        with ThreadPoolExecutor(len(_WORKLOAD_CLASSES)) as executor:
+            created = executor.map(self._create_workload, _WORKLOAD_CLASSES)
+            self.workloads = dict(zip(_WORKLOAD_CLASSES, created, strict=True))
+        cycles = {name: workload.run_cycle for name, workload in self.workloads.items()} | {"backup": self._take_backup}
+        self._writers = [_Client(cycle, self._derive_generator(f"{name}-delay")) for name, cycle in cycles.items()]
+
+    def _derive_generator(self, name: str) -> random.Random:
+        return random.Random(f"{self._seed}-{name}")
+
+    def _create_workload(self, name: str) -> workloads.Workload:
+        audit = LocalAudit(self._deployment, self._directory / name, feeder_count=3)
+        return _WORKLOAD_CLASSES[name](audit, self._derive_generator(name))
+
+    def _take_backup(self) -> None:
+        attempt = partial(try_backup, self._deployment, self._directory / "backup")
+        self.backups.append(wait_until(attempt, workloads.PROGRESS_TIMEOUT_SECONDS))
+
+    @contextmanager
+    def run_clients(self) -> Iterator[None]:
+        urls, is_stopped = self._deployment.urls, threading.Event()
+        generators = [self._derive_generator(f"probe-{index}") for index in range(len(urls))]
+        tokens = cast(workloads.TokenWorkload, self.workloads["tokens"])
+        clients = self._writers + [
+            _Client(partial(tokens.probe_gateway, url, generator), generator)
+            for url, generator in zip(urls, generators, strict=True)
+        ]
+        with ExitStack() as stack:
+            for workload in self.workloads.values():
+                counts = {"submitter_count": workload.submitter_count, "reader_count": len(urls)}
+                load = workload.audit.record_load(self._seed, **counts, max_read_delay=_MAX_CLIENT_DELAY_SECONDS)
+                stack.enter_context(load)
+            executor = stack.enter_context(ThreadPoolExecutor(len(clients)))
+            stack.callback(is_stopped.set)
+            futures = [client.start_thread(executor, is_stopped) for client in clients]
+            yield
+        for future in futures:
+            future.result()
+
+    def inject_faults(self) -> None:
+        """Inject each kind of fault once, in random order, on the host of a random grid's leader."""
+        injectors = list((MINORITY_FAULTS | MAJORITY_FAULTS).items())
+        self._generator.shuffle(injectors)
+        for name, inject_fault in injectors:
+            audit = self.workloads[self._generator.choice(["forecasts", "corrections", "retention", "tokens"])].audit
+            host_name = self._deployment.config.get_node(get_leader(self._deployment, audit.grid_name)).host
+            url = next(url for url in audit.urls if f"//{self._deployment.network.addresses[host_name]}:" in url)
+            time.sleep(self._generator.uniform(0.0, 1.0))
+            with inject_fault(self._deployment, host_name):
+                started = time.time()
+                if name in MINORITY_FAULTS:
+                    self._wait_for_cycles(started)
+                else:
+                    self._record_outage()
+                self.faults.append(Fault(name, url, started, time.time()))
+            self._deployment.wait_until_ready(timeout=workloads.PROGRESS_TIMEOUT_SECONDS)
+            self.workloads["forecasts"].run_cycle()
+
+    def _wait_for_cycles(self, started_after: float) -> None:
+        wait_until(
+            lambda: all(writer.has_completed_cycle(started_after) for writer in self._writers),
+            workloads.PROGRESS_TIMEOUT_SECONDS,
+        )
+
+    def _record_outage(self) -> None:
+        """Send a read and then a submission to every gateway. What was in flight at the fault ends during the read."""
+        audit = self.workloads["forecasts"].audit
+
+        def submit_forecast(url: str, case_id: str) -> None:
+            audit.send_request(url, Operation.SUBMIT, case_id, table=audit.tables[0])
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(partial(audit.send_request, operation=Operation.READ_LATEST), audit.urls))
+            started = time.time()
+            list(executor.map(submit_forecast, audit.urls, [audit.allocate_case_id() for _ in audit.urls]))
+        self.outages.append((started, time.time()))
+
+    def choose_backup(self) -> Backup:
+        """Return the last backup that lies wholly within a fault."""
+        return next(
+            backup
+            for backup in reversed(self.backups)
+            if any(fault.started < backup.started and backup.ended < fault.ended for fault in self.faults)
+        )
+
+
+def _read_restored_grid(cluster: RunningCluster, audit: LocalAudit) -> list[Event]:
+    history = History(audit.history.directory.with_name("restored"))
+    recorder = Recorder(history, cluster.urls, cluster.tokens.admin, audit.grid_name, audit.tables)
+    recorder.record_read_back(sorted({event.case_id for event in audit.history.read_events()} - {""}))
+    return history.read_events()
+
+
+def _read_restoration(directory: Path, backup: Backup, audits: dict[str, LocalAudit]) -> dict[str, list[Event]]:
+    """Restore ``backup`` into a new one-machine cluster, and read every case of ``audits`` from it."""
+    with start_cluster(directory) as cluster, ThreadPoolExecutor(len(audits)) as executor:
+        run_tdopf("cluster", "restore", directory / "backup", "--snapshot", backup.snapshot, "--data-dir", cluster.path)
+        return dict(zip(audits, executor.map(partial(_read_restored_grid, cluster), audits.values()), strict=True))
+
+
+def run_campaign(directory: Path, seed: int, round_count: int = 1) -> CampaignReport:
+    """Inject every kind of fault ``round_count`` times. The histories and the logs remain in ``directory``."""
+    with (
+        create_network(_HOST_NAMES) as network,
+        start_deployment(directory, _HOST_NAMES, settings=_SETTINGS, network=network) as deployment,
+        ThreadPoolExecutor(len(_WORKLOAD_CLASSES) + 1) as executor,
+    ):
+        campaign = _Campaign(deployment, directory, seed)
+        with campaign.run_clients():
+            for _ in range(round_count):
+                campaign.inject_faults()
+
+        audits = {name: workload.audit for name, workload in campaign.workloads.items()}
+        backup = campaign.choose_backup()
+        restoration = executor.submit(_read_restoration, directory, backup, audits)
+        list(executor.map(lambda workload: workload.record_read_back(), campaign.workloads.values()))
+        violations = {
+            f"{name}/{guarantee}": messages
+            for name, audit in audits.items()
+            for guarantee, messages in audit.find_violations(campaign.outages).items()
+        }
+
+    events = {name: audit.history.read_events() for name, audit in audits.items()}
+    restored_events = restoration.result()
+    violations |= collect_messages(
+        (f"{name}/restoration", check_restoration(events[name], restored_events[name], backup)) for name in audits
+    )
+    return CampaignReport(violations, events, restored_events, campaign.faults, campaign.backups, deployment.urls)

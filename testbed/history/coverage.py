@@ -1,0 +1,67 @@
+"""Checks that a campaign exercised each kind of request and fault, so that its lack of violations means something."""
+
+from collections.abc import Iterator
+
+from testbed.history.admin_checks import partition_by_revocation
+from testbed.history.campaign import CampaignReport
+from testbed.history.events import Event, Operation, split_case_id
+from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault
+
+_OUTCOMES_IN_EACH_MINORITY_FAULT = {
+    "forecasts": {"status published"},
+    "corrections": {"withdraw 409", "read_by_time 200", "published correction"},
+    "retention": {"set_policy 200", "read_file 410", "read_file 200"},
+    "deletion": {"delete_grid 204", "read_file 404", "add_grid 200", "status published"},
+    "tokens": {"rotate_token 204", "read_latest 401", "read_latest 200", "submit 202"},
+}
+_OUTCOMES_IN_CAMPAIGN = {"corrections": {"withdraw 200", "status withdrawn"}}
+_REVOKED_OPERATIONS = (Operation.READ_FILE, Operation.SUBMIT, Operation.WITHDRAW)
+
+
+def _collect_outcomes(events: list[Event]) -> set[str]:
+    outcomes = {f"{event.operation} {event.status_code}" for event in events}
+    outcomes |= {f"status {event.case_status}" for event in events}
+    if any(event.case_status == "published" and split_case_id(event.case_id)[1] for event in events):
+        outcomes.add("published correction")
+    return outcomes
+
+
+def _find_fault_gaps(report: CampaignReport, fault: Fault) -> Iterator[str]:
+    events = {
+        name: [event for event in history if fault.started < event.started and event.ended < fault.ended]
+        for name, history in report.events.items()
+    }
+    if fault.name in MAJORITY_FAULTS:
+        for operation in (Operation.READ_LATEST, Operation.SUBMIT):
+            failures = [event for event in events["forecasts"] if event.status_code in (None, 503)]
+            if len({event.url for event in failures if event.operation is operation}) < len(report.urls):
+                yield f"{operation} did not fail on every gateway"
+        return
+    for name, expected in _OUTCOMES_IN_EACH_MINORITY_FAULT.items():
+        yield from (f"{name} has no {outcome}" for outcome in sorted(expected - _collect_outcomes(events[name])))
+    if not any(fault.started < backup.started and backup.ended < fault.ended for backup in report.backups):
+        yield "no backup succeeded"
+    failures = [event for history in events.values() for event in history if event.status_code in (None, 503)]
+    # A cut link leaves every host with a majority, so it need not fail any request.
+    if fault.name != "cut_link" and fault.url not in {event.url for event in failures}:
+        yield f"no request to {fault.url} failed"
+
+
+def find_coverage_gaps(report: CampaignReport) -> Iterator[str]:
+    missing_faults = (MINORITY_FAULTS | MAJORITY_FAULTS).keys() - {fault.name for fault in report.faults}
+    yield from (f"{name} was not injected" for name in sorted(missing_faults))
+    for fault in report.faults:
+        yield from (f"during {fault.name} at {fault.started}: {gap}" for gap in _find_fault_gaps(report, fault))
+    for name, expected in _OUTCOMES_IN_CAMPAIGN.items():
+        yield from (f"{name} has no {outcome}" for outcome in sorted(expected - _collect_outcomes(report.events[name])))
+
+    revoked, _ = partition_by_revocation(report.events["tokens"])
+    refusals = {(event.url, event.operation) for event in revoked if event.status_code == 401}
+    for url in report.urls:
+        for operation in _REVOKED_OPERATIONS:
+            if (url, operation) not in refusals:
+                yield f"{url} never refused {operation} with a revoked token"
+    # The grid of the deletion workload may be absent from the snapshot.
+    for name in sorted(report.events.keys() - {"deletion"}):
+        if "read_file 200" not in _collect_outcomes(report.restored_events[name]):
+            yield f"no restored file of {name} was read"

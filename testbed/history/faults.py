@@ -1,0 +1,76 @@
+"""The faults of a campaign. Each is a context manager that takes the deployment and the host to affect."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass
+
+from tdopf.cluster.config.schema import Role
+from testbed.cluster import INFRASTRUCTURE_ROLES
+from testbed.deployment import RunningDeployment
+from testbed.solving_cluster import suspend_processes
+
+
+@dataclass
+class Fault:
+    """An injected fault, which was in effect between the Unix times ``started`` and ``ended``."""
+
+    name: str
+    url: str  # Of the affected host's gateway.
+    started: float
+    ended: float
+
+
+def _list_peers(deployment: RunningDeployment, host_name: str) -> list[str]:
+    return [host.name for host in deployment.config.hosts if host.name != host_name]
+
+
+def isolate_host(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
+    return deployment.network.cut_links((host_name, peer) for peer in _list_peers(deployment, host_name))
+
+
+def cut_link(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
+    """Separate the host from one other, preferably a coordinator's. The third host reaches both."""
+    coordinator_hosts = {node.host for node in deployment.config.get_nodes(Role.COORDINATOR)}
+    peer = max(_list_peers(deployment, host_name), key=lambda name: name in coordinator_hosts)
+    return deployment.network.cut_links([(host_name, peer)])
+
+
+def isolate_all_hosts(deployment: RunningDeployment, _host_name: str) -> AbstractContextManager[None]:
+    return deployment.network.cut_links(itertools.combinations(deployment.network.addresses, 2))
+
+
+def pause_host(deployment: RunningDeployment, host_name: str) -> AbstractContextManager[None]:
+    return suspend_processes(deployment.get_host(host_name).list_processes())
+
+
+@contextmanager
+def erase_host(deployment: RunningDeployment, host_name: str) -> Iterator[None]:
+    """Kill the host, and restart it without its etcd and storage data."""
+    host = deployment.get_host(host_name)
+    host.kill_all()
+    for node in deployment.config.get_host_nodes(host_name):
+        if node.role in INFRASTRUCTURE_ROLES:
+            host.erase_disk(node.name)
+    yield
+    deployment.start_host(host_name)
+
+
+@contextmanager
+def kill_all_hosts(deployment: RunningDeployment, _host_name: str) -> Iterator[None]:
+    names = list(deployment.network.addresses)
+    for name in names:
+        deployment.get_host(name).kill_all()
+    yield
+    for name in names:
+        deployment.start_host(name)
+
+
+Injector = Callable[[RunningDeployment, str], AbstractContextManager[None]]
+MINORITY_FAULTS: dict[str, Injector] = {
+    "isolate_host": isolate_host,
+    "cut_link": cut_link,
+    "pause_host": pause_host,
+    "erase_host": erase_host,
+}
+MAJORITY_FAULTS: dict[str, Injector] = {"isolate_all_hosts": isolate_all_hosts, "kill_all_hosts": kill_all_hosts}

@@ -1,0 +1,151 @@
+"""Sequences of writes that a campaign repeats, each on a grid of its own. The checks, not these, judge the replies."""
+
+import random
+import secrets
+
+from testbed.cluster import wait_until
+from testbed.history.events import RESULT_FILES, Event, Operation, Phase
+from testbed.history.local_audit import LocalAudit
+
+PROGRESS_TIMEOUT_SECONDS = 300.0
+# Later than every allocated time, so that only the token can be the reason to refuse it.
+_REVOKED_CASE_ID = "2025-12-01T00:00:00Z"
+
+
+class Workload:
+    """Waits for one publication by the random submitters of ``Recorder.record_load``."""
+
+    submitter_count = 2
+
+    def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
+        self.audit, self.generator = audit, generator
+
+    def run_cycle(self) -> None:
+        count = len(self.audit.published_ids)
+        wait_until(lambda: len(self.audit.published_ids) > count, PROGRESS_TIMEOUT_SECONDS)
+
+    def record_read_back(self) -> None:
+        self.audit.record_read_back()
+
+    def submit_forecast(self, **fields: str) -> Event:
+        table = self.generator.choice(self.audit.tables)
+        case_id = self.audit.allocate_case_id()
+        return self.audit.retry_request(Operation.SUBMIT, case_id, table=table, deadline=600.0, **fields)
+
+    def publish_forecast(self) -> str:
+        return self.audit.wait_for_case(self.submit_forecast()).case_id
+
+
+class CorrectionWorkload(Workload):
+    """Withdraws a pending and a published case, and corrects a withdrawn and a published one."""
+
+    submitter_count = 0
+
+    def run_cycle(self) -> None:
+        audit = self.audit
+        earlier_id = audit.allocate_case_id()
+        withdrawal = audit.retry_request(Operation.WITHDRAW, self.submit_forecast().case_id)
+        # The earlier time is accepted if the withdrawal preceded the publication, and refused otherwise.
+        audit.wait_for_case(audit.retry_request(Operation.SUBMIT, earlier_id, table=audit.tables[0], deadline=600.0))
+        for table in audit.tables:
+            correction = audit.solve_table(table, is_correction=True)
+            audit.retry_request(Operation.READ_BY_TIME, withdrawal.case_id)
+        for case_id in (withdrawal.case_id, correction.case_id):
+            audit.retry_request(Operation.WITHDRAW, case_id)
+
+
+class RetentionWorkload(Workload):
+    """Shortens the retention periods until a result has expired, and then removes them."""
+
+    submitter_count = 0
+
+    def run_cycle(self) -> None:
+        previous_id = max(self.audit.published_ids)
+        older_id, latest_id = self.publish_forecast(), self.publish_forecast()
+        for case_id in (previous_id, older_id):
+            self.audit.read_case(case_id)
+        self._set_periods(self.generator.uniform(2.5, 3.5), self.generator.uniform(0.1, 1.0))
+        for file_name in ("nodes.parquet", "summary.json"):
+            self._wait_for_expiry(older_id, file_name)
+            self.audit.retry_request(Operation.READ_FILE, latest_id, file_name=file_name)
+        self._set_periods(None, None)
+
+    def _set_periods(self, result_seconds: float | None, nodes_seconds: float | None) -> None:
+        request = {"result_retention_seconds": result_seconds, "nodes_retention_seconds": nodes_seconds}
+        self.audit.retry_request(Operation.SET_POLICY, request=request)
+
+    def _wait_for_expiry(self, case_id: str, file_name: str) -> None:
+        wait_until(
+            lambda: not self.audit.retry_request(Operation.READ_FILE, case_id, file_name=file_name).is_success,
+            PROGRESS_TIMEOUT_SECONDS,
+        )
+
+
+class DeletionWorkload(Workload):
+    """Deletes the grid while a case is pending, adds it again, and submits the same forecast times."""
+
+    submitter_count = 0
+
+    def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
+        super().__init__(audit, generator)
+        self._case_ids = sorted(audit.published_ids)
+
+    def run_cycle(self) -> None:
+        audit = self.audit
+        audit.record_read_back(self._case_ids, urls=[])
+        audit.phase = Phase.DELETION
+        self._case_ids.append(self.submit_forecast().case_id)
+        audit.retry_request(Operation.DELETE_GRID)
+        audit.retry_request(Operation.READ_FILE, self._case_ids[0], file_name=self.generator.choice(RESULT_FILES))
+        audit.add_grid()
+        audit.phase = Phase.LOAD
+        for case_id in self._case_ids:
+            audit.retry_request(Operation.READ_STATUS, case_id)
+        audit.restart_case_ids()
+        self._case_ids = [self.publish_forecast() for _ in range(self.generator.randint(1, 3))]
+
+
+class TokenWorkload(Workload):
+    """Replaces the read and the submit token, at once or after an overlap, and keeps using the revoked ones."""
+
+    submitter_count = 0
+
+    def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
+        super().__init__(audit, generator)
+        self._tokens = {"read": audit.cluster.tokens.read, "submit": audit.cluster.tokens.submit}
+        self._revoked_tokens: dict[str, list[str]] = {"read": [], "submit": []}
+        self._newest_id = max(audit.published_ids)
+
+    def run_cycle(self) -> None:
+        for scope, previous_token in list(self._tokens.items()):
+            token = secrets.token_hex(16)
+            for overlap_seconds in self.generator.choice([(0,), (86_400, 0)]):
+                self._use_token(scope, previous_token)
+                request = {"token": token, "overlap_seconds": overlap_seconds}
+                self.audit.retry_request(Operation.ROTATE_TOKEN, scope=scope, request=request)
+            self._tokens[scope] = token
+            self._revoked_tokens[scope].append(previous_token)
+            self.audit.retry_request(Operation.READ_LATEST, scope=scope, token=previous_token)
+            self._use_token(scope, token)
+
+    def probe_gateway(self, url: str, generator: random.Random) -> None:
+        """Send one request of each kind to ``url`` with a recently revoked token."""
+        for scope, operation, case_id in (
+            ("read", Operation.READ_FILE, self._newest_id),
+            ("submit", Operation.WITHDRAW, self._newest_id),
+            ("submit", Operation.SUBMIT, _REVOKED_CASE_ID),
+        ):
+            if tokens := self._revoked_tokens[scope][-2:]:
+                file_name = generator.choice(RESULT_FILES) if operation is Operation.READ_FILE else ""
+                fields = {"scope": scope, "token": generator.choice(tokens)}
+                self.audit.send_request(url, operation, case_id, file_name, self.audit.tables[0], **fields)
+
+    def record_read_back(self) -> None:
+        super().record_read_back()
+        self.audit.read_case(_REVOKED_CASE_ID)
+
+    def _use_token(self, scope: str, token: str) -> None:
+        if scope == "read":
+            self.audit.retry_request(Operation.READ_LATEST, scope=scope, token=token)
+        else:
+            self._newest_id = self.submit_forecast(scope=scope, token=token).case_id
