@@ -6,7 +6,7 @@ from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.coordinator.membership import Membership
 from tdopf.cluster.coordinator.rounds import round as rounds
 from tdopf.cluster.protocol.work import EXECUTE_WORK, Exchange, WorkRequest
-from tdopf.cluster.storage import replica_group
+from tdopf.cluster.storage import group_call
 from tdopf.formats.codec import decode_value
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.interface import Operation
@@ -64,8 +64,8 @@ def _plant_old_linearization(switch):
 
 def _plant_minority_acknowledgement(switch):
     """A write is acknowledged after one replica's fsync."""
-    compute_majority = replica_group.compute_majority
-    replica_group.compute_majority = lambda count: 1 if switch.exists() else compute_majority(count)
+    compute_majority = group_call.compute_majority
+    group_call.compute_majority = lambda count: 1 if switch.exists() else compute_majority(count)
 
 
 def _plant_cached_latest(switch):
