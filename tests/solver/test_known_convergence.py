@@ -12,21 +12,11 @@ from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.transmission_only import solve_transmission
 from testbed.grids import write_grid_directory
 from testbed.loads import scale_loads
-from tests.solver.test_degraded_results import STIFF_TRANSMISSION, create_congested_grid, read_summary
+from tests.solver.test_degraded_results import create_congested_grid, read_summary
 from tests.solver.test_discrete_controls import write_regulator_chain
 from tests.solver.test_excess_prices import solve_table
 from tests.solver.test_verdicts import NETWORK_DIRECTORY
 from tests.support.known_failures import bisect_feasibility, mark_known_failure
-
-FLOATING_WYE_FEEDER = """New Circuit.f basekv=12.47 bus1=a MVAsc3=1500 MVAsc1=1500
-New Line.ab bus1=a bus2=b r1=0.25 x1=0.5 r0=0.6 x0=1.5 c1=0 c0=0 length=3 units=km normamps=400
-New Load.b bus1=b kV=12.47 kW=1500 kvar=400
-New Load.single bus1=b.1 phases=1 kV=7.2 kW=250
-New Transformer.t buses=[b c] conns=[wye delta] kvs=[12.47 0.48] kvas=[750 750] xhl=5
-New Load.c bus1=c kV=0.48 kW={load_kw} conn=wye
-Set VoltageBases=[12.47 0.48]
-CalcVoltageBases
-"""
 
 
 @mark_known_failure("beside a reactance of 1e-5 pu, the primal residual stays above its tolerance", ConvergenceError)
@@ -35,16 +25,6 @@ def test_network_with_a_bus_tie_is_solved(tmp_path):
     outages = "gen.4,,0,\nbranch.7,,,false\ngen.2,,,false\n"
     for scale in (0.95, 0.972, 1.0):
         assert read_summary(solve_table(grid, f"element,scale,p_mw,in_service\nbus.*,{scale},,\n{outages}"))
-
-
-@mark_known_failure("no run converges with a load on a floating neutral", ConvergenceError)
-def test_wye_load_behind_a_delta_winding_is_solved(tmp_path):
-    (tmp_path / "stiff.m").write_text(STIFF_TRANSMISSION)
-    rows = [{"feeder": "f", "bus": 2, "model": "f.dss"}]
-    write_grid_directory(tmp_path, "stiff.m", rows, voltage_min_pu=0.85, voltage_max_pu=1.15)
-    for load_kw in (60, 90, 120):
-        (tmp_path / "f.dss").write_text(FLOATING_WYE_FEEDER.format(load_kw=load_kw))
-        assert read_summary(solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1))
 
 
 @mark_known_failure("no run converges at the network's limit, within the diagnosis's tolerance", ConvergenceError)

@@ -50,3 +50,15 @@ def test_der_beside_a_large_impedance_load_is_imported_with_a_warning(tmp_path):
     commands = "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.large bus1=plant kv=0.48 kw=300 model=2"
     (warning,) = import_commands(tmp_path, commands).warnings
     assert "conn=delta" in warning and warning.endswith("generator.unit, load.large")
+
+
+@pytest.mark.parametrize("properties", ["kw=90", "kw=400", "kw=90 model=6", "kw=90 vminpu=0.8 vmaxpu=1.2"])
+def test_constant_power_load_on_a_floating_neutral_of_an_unbalanced_feeder_is_refused(tmp_path, properties):
+    with pytest.raises(InputError, match=r"load\.unit is connected in wye to a floating neutral.*conn=delta"):
+        import_commands(tmp_path, f"New Load.unit bus1=plant kv=0.48 {properties}")
+
+
+@pytest.mark.parametrize("properties", ["model=2", "model=5", "vminpu=1.3 vmaxpu=1.4", "\nDisable Load.lane"])
+def test_wye_load_with_a_stable_floating_neutral_is_imported_with_a_warning(tmp_path, properties):
+    (warning,) = import_commands(tmp_path, f"New Load.unit bus1=plant kv=0.48 kw=90 {properties}").warnings
+    assert "conn=delta" in warning and warning.endswith("load.unit")

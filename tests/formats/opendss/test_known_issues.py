@@ -28,6 +28,22 @@ def test_der_on_a_floating_neutral_replays_when_a_forecast_removes_its_load(tmp_
     assert SolvedModel(tmp_path, commands, "feeder,element,scale\nf,load.large,0").compute_export_error() < 1e-6
 
 
+@mark_open(
+    "the import sees only the model's own balance, in which the floating neutral is stable",
+    (AssertionError, SolveError),
+)
+def test_wye_load_on_a_floating_neutral_replays_when_a_forecast_unbalances_its_feeder(tmp_path):
+    commands = (
+        "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[750 750] xhl=5\n"
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=0 kvar=0\nNew Load.large bus1=plant kv=0.48 kw=400"
+    )
+    forecast = "feeder,element,p_mw,q_mvar\nf,load.lane,0.25,0.135"
+    assert (
+        SolvedModel(tmp_path, commands, forecast, voltage_min_pu=0.85, voltage_max_pu=1.15).compute_export_error()
+        < 1e-6
+    )
+
+
 @mark_open("the engine has no power flow for a load that rests on a jump of its model")
 def test_load_on_a_jump_replays_in_the_engine(tmp_path):
     commands = (

@@ -104,7 +104,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
 
     is_supplied = node_data.geometry.find_supplied_loads(load_data.loads, voltage_pu)
     ports, port_warnings = check_ports(
-        load_data.loads, ders, is_supplied, node_data.floating_mode_kv, node_data.compute_mode
+        load_data.loads, ders, is_supplied, voltage_pu, node_data.floating_mode_kv, node_data.compute_mode
     )
     warnings += port_warnings
     is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)
