@@ -22,7 +22,9 @@ def list_voter_ids(cluster):
 
 
 def list_kept_directories(cluster):
-    paths = [path for name in ("replaced", "diverged") for path in cluster.path.glob(f"**/nodes/*/{name}/*")]
+    # A recursive pattern would enter the directories, which the supervisor may be deleting.
+    patterns = [f"{prefix}nodes/*/{name}/*" for prefix in ("", "hosts/*/") for name in ("replaced", "diverged")]
+    paths = [path for pattern in patterns for path in cluster.path.glob(pattern)]
     return sorted(str(path.relative_to(path.parents[2])) for path in paths)
 
 
