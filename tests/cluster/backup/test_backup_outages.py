@@ -4,6 +4,7 @@ import asyncio
 import os
 import shlex
 import shutil
+from unittest.mock import patch
 
 import pytest
 
@@ -13,6 +14,8 @@ from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.catalog.tokens import TokenRotation, compute_token_digest, encode_rotation_file
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config.schema import Role
+from tdopf.cluster.etcd.recovery_plan import Assurance
+from tdopf.cluster.supervisor import operations
 from tdopf.cluster.supervisor.operations import add_storage_group
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
 from testbed.deployment import start_deployment
@@ -124,6 +127,35 @@ def test_hosts_that_are_rebuilt_from_saved_files_replace_their_tokens_by_default
         wait_until(lambda: read_status_code(cluster.get_status().token) == 200)
         saved_tokens = (cluster.tokens.read, cluster.tokens.submit, cluster.tokens.admin)
         assert list(map(read_status_code, saved_tokens)) == [200 if options else 401] * 3
+
+
+def test_interrupted_resume_admits_no_saved_token_and_its_repetition_replaces_them(tmp_path):
+    def list_gateway_problems():
+        return [node.problem for node in cluster.get_status().nodes if node.role == Role.GATEWAY]
+
+    def read_status_codes(token):
+        with open_http(cluster, token) as session:
+            return {session.get(f"{url}/v1/grids").status_code for url in cluster.urls}
+
+    with start_deployment(tmp_path, "abcd", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster:
+        cluster.run(lambda context: operations.move_node(context, "gateway-0", "d"))
+        rebuild_hosts(cluster, "abc")
+        resume_arguments = shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:]
+        interruption = patch.object(operations, "_replace_saved_tokens", side_effect=InterruptedError)
+        with interruption, pytest.raises(InterruptedError):
+            cluster.run(lambda context: operations.resume_cluster(context, Assurance.LOSS_IS_ACCEPTED))
+        cluster.get_host("b").kill_all()
+        cluster.start_host("b")
+        for path in cluster.get_host("d").path.iterdir():
+            if path.name not in SAVED_NAMES:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        cluster.start_host("d")
+        wait_until(lambda: all("tdopf cluster resume" in problem for problem in list_gateway_problems()))
+
+        run_tdopf(*resume_arguments)
+        cluster.wait_until_ready()
+        wait_until(lambda: read_status_codes(cluster.get_status().token) == {200})
+        assert read_status_codes(cluster.tokens.admin) == {401}
 
 
 @pytest.mark.parametrize("command", ["resume", "restore"])

@@ -42,6 +42,7 @@ class ClusterDirectory:
         self.config_vote_path = self.path / "config-vote.json"
         self.host_name_path = self.path / "host-name"
         self.common_format_version_path = self.path / "common-format-version"
+        self.token_replacement_path = self.path / "token-replacement-pending"
         self.lock_path = self.path / "supervisor.lock"
         self.nodes_directory = self.path / "nodes"
         self.log_directory = self.path / "logs"

@@ -91,9 +91,11 @@ class ForkClient:
                 self._record_exit(event.node_name, event.exit_status)
                 continue
             child = self._children[event.node_name]
-            child.state.record_start(event.pid)
-            if child.is_terminating:
-                child.send_signal(signal.SIGKILL)
+            if child.is_terminating:  # Its state keeps the reason for the stop.
+                with suppress(ProcessLookupError):
+                    os.kill(event.pid, signal.SIGKILL)
+            else:
+                child.state.record_start(event.pid)
         exit_status = await server.wait()
         self._server = None
         for node_name in list(self._children):

@@ -26,10 +26,11 @@ from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
+from tdopf.cluster.supervisor.token_replacement import is_token_replacement_pending
 from tdopf.cluster.transport.method import Method, RefusedError, RpcError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks
-from tdopf.filesystem.durability import remove_durably
+from tdopf.filesystem.durability import remove_durably, write_durably
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,7 @@ _CONFIG_PULL_INTERVAL_SECONDS = 15.0
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
 # An earlier release calls these without the vote and the checks that protect a majority's data.
 _UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
+_TOKEN_REPLACEMENT_PROBLEM = "the saved tokens may have been revoked; run `tdopf cluster resume` to replace them"
 
 
 class Supervisor:
@@ -52,12 +54,14 @@ class Supervisor:
         self._states: dict[str, ProcessState] = {}
         self._etcd_members = EtcdMembers(context, self._host_name)
         self._stopped_names: frozenset[str] = frozenset()
-        self._reconciled: tuple[ClusterConfig, frozenset[str]] | None = None
+        self._reconciled: tuple[ClusterConfig, dict[str, str]] | None = None
         self._reconcile_lock = asyncio.Lock()
 
     async def run(self) -> None:
         """Supervise until cancelled, then stop every node."""
         host = self._context.config.get_host(self._host_name)
+        if not self._directory.has_adopted_config() and await is_token_replacement_pending(self._context):
+            write_durably(self._directory.token_replacement_path)  # This host was rebuilt after the others.
         # A host that was replaced while it was down must not start the nodes that have moved.
         await adopt_newest_config(self._context)
         await confirm_upgrade(self._context, self._host_name)
@@ -98,6 +102,8 @@ class Supervisor:
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
             messages.REQUEST_VOTE: lambda request: cast_vote(self._directory, request),
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
+            messages.GET_TOKEN_REPLACEMENT: lambda _: self._directory.token_replacement_path.exists(),
+            messages.SET_TOKEN_REPLACEMENT: self._set_token_replacement,
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
@@ -114,6 +120,10 @@ class Supervisor:
         self._stopped_names = self._stopped_names | {node_name} if is_stopped else self._stopped_names - {node_name}
         return self._reconcile_nodes()
 
+    def _set_token_replacement(self, is_pending: bool) -> Awaitable[None]:
+        (write_durably if is_pending else remove_durably)(self._directory.token_replacement_path)
+        return self._reconcile_nodes()
+
     def _get_state(self, node_name: str) -> ProcessState:
         return self._states.get(node_name) or ProcessState(
             node_name, str(self._directory.get_node_directory(node_name))
@@ -124,22 +134,24 @@ class Supervisor:
             config = self._context.config
             # A later node of the same name is another node.
             self._stopped_names &= {node.name for node in config.get_host_nodes(self._host_name)}
-            stopped_names = self._stopped_names
-            if self._reconciled == (config, stopped_names):
+            stop_reasons = dict.fromkeys(self._stopped_names, messages.STOPPED_PROBLEM)
+            if self._directory.token_replacement_path.exists():
+                stop_reasons |= {node.name: _TOKEN_REPLACEMENT_PROBLEM for node in config.get_nodes(Role.GATEWAY)}
+            if self._reconciled == (config, stop_reasons):
                 return
             # Any change to a node other than draining restarts it.
             assigned = [replace(node, draining=False) for node in config.get_host_nodes(self._host_name)]
-            enabled = [node for node in assigned if node.name not in stopped_names]
+            enabled = [node for node in assigned if node.name not in stop_reasons]
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
             self._remove_marks_of_moved_nodes(config)
             self._states = {node.name: self._get_state(node.name) for node in assigned}
             self._etcd_members.drop_evidence_except(assigned)
-            for name in stopped_names & self._states.keys():
-                self._states[name].record_problem(messages.STOPPED_PROBLEM)
+            for name in stop_reasons.keys() & self._states.keys():
+                self._states[name].record_problem(stop_reasons[name])
             for node in enabled:
                 if node not in self._tasks:
                     self._tasks[node] = asyncio.create_task(self._keep_running(node, self._states[node.name]))
-            self._reconciled = (config, stopped_names)
+            self._reconciled = (config, stop_reasons)
 
     def _remove_marks_of_moved_nodes(self, config: ClusterConfig) -> None:
         """Make a storage node that is moved back catch up as from an empty disk. Its blobs stay."""

@@ -5,7 +5,6 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import astuple, replace
@@ -28,7 +27,8 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
-from tdopf.cluster.transport.method import Method, UnavailableError
+from tdopf.cluster.supervisor.token_replacement import is_token_replacement_pending, set_token_replacement
+from tdopf.cluster.transport.method import Method
 
 logger = logging.getLogger(__name__)
 
@@ -49,26 +49,27 @@ async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps
     """Start etcd from the reachable members, on the operator's ``assurance``. A serving cluster is left alone.
 
     If every log is lost, so is the record of the revoked tokens. All tokens are then replaced, unless ``keeps_tokens``.
+    A repetition completes a replacement that was interrupted.
     """
     await pull_config(context)
     survey = await survey_members(context.config, context.rpc)
-    replaces_tokens = False
     if survey.needs_recovery(is_election_overdue=True):
         has_history = any(probe.disk.has_entries or probe.disk.may_bootstrap for probe in survey.probes.values())
         try:
             survey.check_feasibility(assurance)
             if not has_history:
                 await announce_upgrade(context)
-            if replaces_tokens := not (has_history or keeps_tokens):
-                await _call_gateway_supervisors(context, STOP_NODE)
+            if not (has_history or keeps_tokens):
+                await set_token_replacement(context, is_pending=True)
             await recover_cluster(context.config, context.rpc, survey.probes, assurance)
         except RecoveryBlockedError as error:
             advice = "pass --accept-data-loss to resume anyway" if error.required_assurance else "start more hosts"
             raise ClusterError(f"cannot resume: {error}; {advice}") from error
     await wait_until_ready(context, [context.config.get_node(name) for name in survey.probes])
-    if replaces_tokens:
-        await _replace_saved_tokens(context)
-        await _call_gateway_supervisors(context, START_NODE)
+    if await is_token_replacement_pending(context):
+        if not keeps_tokens:
+            await _replace_saved_tokens(context)
+        await set_token_replacement(context, is_pending=False)
 
 
 async def apply_edited_config(context: ClusterContext) -> list[str]:
@@ -169,17 +170,6 @@ async def _call_node_supervisor(context: ClusterContext, method: Method[str, Non
     await pull_config(context)
     host = context.config.get_host(context.config.get_node(node_name).host)
     await context.rpc.call(host.address, method, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
-
-
-async def _call_gateway_supervisors(context: ClusterContext, method: Method[str, None]) -> None:
-    """Call ``method`` for each gateway whose host is reachable."""
-
-    async def call_supervisor(gateway: NodeConfig) -> None:
-        with suppress(UnavailableError):
-            address = context.config.get_host(gateway.host).address
-            await context.rpc.call(address, method, gateway.name, timeout=_COMMAND_TIMEOUT_SECONDS)
-
-    await asyncio.gather(*map(call_supervisor, context.config.get_nodes(Role.GATEWAY)))
 
 
 async def _replace_saved_tokens(context: ClusterContext) -> None:
