@@ -199,10 +199,7 @@ def delete_grid(client: "Client", grid: str, is_confirmed: bool, as_json: bool) 
     if not is_confirmed:
         click.confirm(f"Delete grid {grid} and all of its results?", abort=True, err=True)
     client.delete_grid(grid)
-    if as_json:
-        print_json({"deleted": grid})
-    else:
-        click.echo(f"Deleted grid {grid}.")
+    _print_deletion(grid, as_json)
 
 
 @command.command("acknowledge-loss")
@@ -213,11 +210,25 @@ def acknowledge_loss(client: "Client", grid: str, as_json: bool) -> None:
 
     The grid has no latest result until its next forecast is published.
     """
+    from tdopf.api.errors import NotFoundError
+
     client.acknowledge_metadata_loss(grid)
+    try:
+        info = client.get_grid(grid)
+    except NotFoundError:  # etcd had lost the grid's deletion.
+        _print_deletion(grid, as_json)
+        return
     if as_json:
-        print_json(client.get_grid(grid))
+        print_json(info)
     else:
-        _print_grid(client.get_grid(grid))
+        _print_grid(info)
+
+
+def _print_deletion(grid: str, as_json: bool) -> None:
+    if as_json:
+        print_json({"deleted": grid})
+    else:
+        click.echo(f"Deleted grid {grid}.")
 
 
 def _print_grid(grid: "GridInfo", imported_feeder_count: int | None = None) -> None:

@@ -18,7 +18,7 @@ from tdopf.cluster.catalog.manifests import Extent, ModelManifest, ResultManifes
 from tdopf.cluster.catalog.records import GridPolicy, Publication
 from tdopf.cluster.catalog.replica_fallback import CaseFinder
 from tdopf.cluster.collection.collector import collect_garbage
-from tdopf.cluster.etcd.messages import EtcdUnavailableError
+from tdopf.cluster.etcd.messages import Delete, EtcdUnavailableError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.model.case_status import CaseKind, CaseStatus
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
@@ -293,6 +293,30 @@ async def test_rolled_back_etcd_is_refused_until_the_loss_is_acknowledged(grid):
     with pytest.raises(errors.ConflictError):
         await grid.submit_case(5)
     assert await grid.publish_case(await grid.submit_case(15)) == (await grid.get_latest()).case
+
+
+@run_with_grid
+async def test_forecast_time_does_not_name_the_revision_that_a_lost_correction_replaced(grid):
+    earlier = await grid.publish_case(await grid.submit_case(0))
+    replaced = await grid.publish_case(await grid.submit_case(5))
+    old_record = await grid.etcd.get(keys.GRIDS + grid.name)
+    correction = await grid.submit_case(5, "correction", accept=partial(grid.catalog.accept_forecast, revision=1))
+    await grid.publish_case(correction)
+    await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
+    await grid.etcd.put(old_record.key, old_record.value)
+    await grid.etcd.transact([], [Delete(keys.format_case_key(grid.name, correction.case_id))])
+    grid.catalog = grid.create_catalog()
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+    for member in grid.etcd.endpoints.get_addresses():
+        assert await grid.etcd.is_member_serving(member, timeout=30)
+
+    assert await grid.reload_case(replaced) == replaced
+    assert await grid.catalog.get_current_revision(grid.name, earlier.forecast_time) == earlier
+    with pytest.raises(errors.NoResultError, match="correction"):
+        await grid.catalog.get_current_revision(grid.name, replaced.forecast_time)
+    outage = patch.object(grid.catalog, "get_current_revision", side_effect=EtcdUnavailableError)
+    with outage, pytest.raises(errors.NoResultError, match="correction"):
+        await CaseFinder(grid.context, grid.catalog).find_current_revision(grid.name, replaced.forecast_time)
 
 
 @run_with_grid

@@ -24,7 +24,7 @@ from tdopf.cluster.catalog.evidence import format_policy_counter, read_current_m
 from tdopf.cluster.catalog.grid_store import decode_grid
 from tdopf.cluster.catalog.marks import Mark, compute_mark
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
-from tdopf.cluster.catalog.transitions import apply_retention
+from tdopf.cluster.catalog.transitions import apply_retention, check_correction_not_lost
 from tdopf.cluster.config.schema import NodeConfig, Role
 from tdopf.cluster.etcd.messages import EtcdError, EtcdOverloadedError, EtcdUnavailableError, Get
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
@@ -108,6 +108,8 @@ class CaseFinder:
             if record.follows_corrections and not (grid.latest and case.forecast_time < grid.latest.case.forecast_time):
                 raise _NoFinalRecordError
             grid = replace(grid, latest=None)
+        if record.follows_corrections:
+            check_correction_not_lost(grid, case)
         bounds, state = CLUSTER_CLOCK.get_bounds(), CLUSTER_CLOCK.state
         now = CLUSTER_CLOCK.get_time() if state and state.is_confirmed else bounds.latest
         if (current := apply_retention(grid, case, bounds.earliest)) != apply_retention(grid, case, now):

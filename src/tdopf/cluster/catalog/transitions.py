@@ -10,17 +10,18 @@ applies the ``mark_`` functions to studies.
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
 
 from msgspec.structs import replace
 
-from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError
+from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, NoResultError
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
 
 _MAX_REASON_LENGTH = 4000
+_REVISION_RANGE = timedelta(microseconds=1000)  # The sequence times of one forecast: a revision has three digits.
 
 
 @dataclass(frozen=True, slots=True)
@@ -122,6 +123,12 @@ def attach_contingencies(grid: GridRecord, case_id: str, report: BlobRef) -> Cha
 
 def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) -> Change:
     return write_cases(grid, [mark_missed(case, now) for case in overdue])
+
+
+def check_correction_not_lost(grid: GridRecord, case: CaseRecord) -> None:
+    """Raise if ``case`` is the current revision of its forecast only because etcd has lost a published later one."""
+    if grid.lost_until and case.sequence_time < grid.lost_until < case.forecast_time + _REVISION_RANGE:
+        raise NoResultError(f"case {case.case_id} of grid {grid.name!r} was replaced by a correction, which is lost")
 
 
 def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence[CaseRecord], now: float) -> Change:
