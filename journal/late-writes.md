@@ -28,7 +28,7 @@ A handler read the present state, so its compare-and-swap could not tell that th
 ## What no server can detect
 
 A proxy that holds a request and then delivers it on an open connection presents the same bytes as a client that sends it
-then. So does the network, for a suspended virtual machine whose client still waits. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
+then. So does the network, if it delivers a request after a suspended virtual machine has resumed. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
 code until its host is upgraded: that of 2ed56e9 ignores cancellations, and neither it nor 09ab128 has these conditions.
 
 ## Costs

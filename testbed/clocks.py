@@ -1,7 +1,11 @@
-"""Wrong wall clocks for the hosts of a test cluster."""
+"""Wrong clocks for the hosts of a test cluster."""
 
 import os
+import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+import psutil
 
 from tdopf.filesystem.durability import write_durably
 
@@ -13,3 +17,20 @@ def enable_clock_faults(monkeypatch):
 
 def set_clock_error(host, error_seconds):
     write_durably(host.path / "clock-error", str(error_seconds).encode())
+
+
+@contextmanager
+def suspend_host(host):
+    """Stop the processes and the monotonic clock of ``host``, as in a virtual machine. Use it once for each host."""
+    processes = host.list_processes()
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.suspend()
+    start_time = time.monotonic()
+    try:
+        yield
+    finally:
+        write_durably(host.path / "monotonic-error", str(start_time - time.monotonic()).encode())
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.resume()

@@ -148,7 +148,14 @@ class _Dispatcher:
         overwrites = not is_cancellation and (route.access is Access.ADMIN or route.method == "DELETE")
         conflict_keys = ConflictKeys() if is_cancellation else list_conflict_keys(request, overwrites=overwrites)
         fence = WriteFence(
-            gateway.access, gateway.arrival_clock, request, request_id, arrival, conflict_keys, overwrites
+            gateway.context,
+            gateway.access,
+            gateway.arrival_clock,
+            request,
+            request_id,
+            arrival,
+            conflict_keys,
+            overwrites,
         )
         if not is_cancellation:
             await fence.confirm_arrival()

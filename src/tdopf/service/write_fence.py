@@ -19,6 +19,9 @@ from aiohttp import web
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient, Transact
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, TransactionResult, WriteCancelledError
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.runtime.clock_exchange import measure_current_time
+from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_revision
 from tdopf.service.access import AccessControl, reauthorize_request
@@ -37,6 +40,7 @@ _DISPATCH_ITERATION_COUNT = 12  # Twice the event loop's iterations from a new c
 
 class Arrival(NamedTuple):
     time: float  # Monotonic.
+    cluster_time: float
     etcd_revision: int  # One that etcd had reached by then.
 
 
@@ -45,7 +49,7 @@ class ArrivalClock:
 
     def __init__(self, access: AccessControl) -> None:
         self._access = access
-        self._sample = Arrival(time.monotonic(), 0)
+        self._sample = Arrival(time.monotonic(), CLUSTER_CLOCK.get_time(), 0)
 
     def estimate_arrival(self) -> Arrival:
         """Return the present or, until the requests from a stall have been dispatched, the start of that stall."""
@@ -68,7 +72,7 @@ class ArrivalClock:
         return time.monotonic() - self._sample.time > _STALL_SECONDS
 
     def _take_sample(self) -> Arrival:
-        return Arrival(time.monotonic(), self._access.etcd_revision)
+        return Arrival(time.monotonic(), CLUSTER_CLOCK.get_time(), self._access.etcd_revision)
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,6 +120,7 @@ async def record_write(etcd: EtcdClient) -> None:
 class WriteFence:
     """The fence of one request, for ``fence_writes``."""
 
+    context: ClusterContext
     access: AccessControl
     clock: ArrivalClock
     request: web.Request
@@ -133,8 +138,8 @@ class WriteFence:
         await asyncio.gather(self.access.refresh_rotations(), reauthorize_request(needs_new_evidence=True))
         if (seconds := time.monotonic() - self.arrival.time) > DEFAULT_TIMEOUT:
             raise HttpError(503, f"this gateway was paused or cut off for {seconds:.0f} s with this write; repeat it")
-        if seconds < _CONCURRENCY_SECONDS:
-            self._revision = self.access.etcd_revision
+        if (revision := self.access.etcd_revision) > self._revision and await self._is_recent():
+            self._revision = revision
         self._check_connection()
 
     async def run_transaction(
@@ -178,10 +183,16 @@ class WriteFence:
                 return replace(result, reads=result.reads[: -len(gets)], counts=result.counts[: -len(gets)])
             # A retransmission finds the keys that its first transmission wrote.
             own_revisions = {item.mod_revision for item in items.values() if item.value == self._attempt_id}
-            is_concurrent = time.monotonic() - self.arrival.time < _CONCURRENCY_SECONDS
-            if not is_concurrent and any(item.mod_revision not in own_revisions for item in newer):
+            if any(item.mod_revision not in own_revisions for item in newer) and not await self._is_recent():
                 raise HttpError(503, "a conflicting write has taken effect since this one arrived, so it was refused")
             self._revision = result.revision
+
+    async def _is_recent(self) -> bool:
+        """Return whether all writes so far count as concurrent. The monotonic clock stops in a suspended host."""
+        return (
+            time.monotonic() - self.arrival.time < _CONCURRENCY_SECONDS
+            and await measure_current_time(self.context) - self.arrival.cluster_time < _CONCURRENCY_SECONDS
+        )
 
     def _check_connection(self) -> None:
         if self.request.transport is None:

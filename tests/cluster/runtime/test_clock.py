@@ -107,6 +107,19 @@ def test_lower_bound_keeps_up_with_one_host_down_and_another_wrong(error):
     assert all(-2 <= get_cluster_bounds(state).earliest <= 0 for state in states.values())
 
 
+@pytest.mark.parametrize("error", [-DAY, -35.0, -4.0, 4.0])
+def test_two_of_three_hosts_keep_one_time_after_both_clocks_of_one_have_stopped_or_drifted(error):
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    states = {"a": states["a"], "b": replace(states["b"], offset=error)}
+    exchange_clocks(states, {"a": 0.0, "b": error, "c": 0.0})
+    assert [state.offset for state in states.values()] == [max(error, 0.0)] * 2
+    states["c"] = None
+    exchange_clocks(states, {"a": 0.0, "b": error, "c": 0.0})
+    assert [state.offset for state in states.values()] == [0.0] * 3
+    assert all(get_cluster_bounds(state) == (0.0, 0.0) for state in states.values())
+
+
 def test_resumed_host_without_a_majority_has_no_upper_bound_in_the_past():
     states = dict.fromkeys("abc")
     exchange_clocks(states, dict.fromkeys("abc", 0.0))

@@ -4,7 +4,6 @@ Each supervisor compares the clocks of all hosts. Its gateways and coordinators 
 advance it with the host's monotonic clock, so reading the time never blocks.
 """
 
-import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
@@ -75,17 +74,18 @@ def compute_bounds(readings: Sequence[TimeRange], host_count: int) -> TimeRange:
 
 
 def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockSample], host_count: int) -> ClockState:
-    """Move the previous cluster time as little as the new bounds require.
+    """Move the latest time that an answering host remembers as little as the new bounds require.
 
-    So it stays right while the answering hosts disagree. A host that starts in that state takes over the time of a
-    host that remembers an agreement. If none does, it takes the upper bound, which makes no later event look old.
+    So it stays right while the wall clocks disagree, also on a host that starts or was suspended, and hosts whose
+    monotonic clocks drift keep one time. If none remembers an agreement, the latest clock makes no event look old.
     The known lower bound decreases only if a majority of clocks contradicts it.
     """
     readings = [sample.wall_offset for sample in samples.values()]
     bounds = compute_bounds(readings, host_count)
-    confirmed_offsets = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
-    remembered = [previous.offset] if previous and previous.is_confirmed else confirmed_offsets
-    offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
+    remembered = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
+    if previous and previous.is_confirmed:
+        remembered.append(previous.offset)
+    offset = bounds.clamp_time(max(remembered, default=max(readings).latest))
     errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
     earliest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS
     if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:

@@ -24,6 +24,7 @@ from tdopf.cluster.runtime.clock import (
 from tdopf.cluster.runtime.clock_history import read_clock_history, write_clock_history
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.method import Method, RpcError
+from tdopf.cluster.transport.tasks import AttemptsFailedError, gather_quorum
 
 _INTERVAL_SECONDS = 2.0
 _RETRY_SECONDS = 0.25
@@ -126,6 +127,26 @@ async def measure_time_bounds(context: ClusterContext) -> tuple[TimeRange, tuple
     return bounds, tuple(gap for reading in readings for gap in reading.gaps)
 
 
+async def measure_current_time(context: ClusterContext) -> float:
+    """Return the latest cluster time on this host and a majority of the etcd members' hosts; infinity without one.
+
+    Unlike this host's clocks, it has advanced while this host was suspended.
+    """
+    if len(context.config.hosts) == 1:
+        return CLUSTER_CLOCK.get_time()
+    calls = _request_member_clocks(context)
+    try:
+        readings = await gather_quorum(calls, compute_majority(len(calls)))
+    except AttemptsFailedError:
+        return math.inf
+    return max(CLUSTER_CLOCK.get_time(), *(reading.confirmed_time or -math.inf for reading in readings))
+
+
+def _request_member_clocks(context: ClusterContext) -> list[asyncio.Future[ClockReading]]:
+    hosts = [context.config.get_host(member.host) for member in context.config.get_nodes(Role.ETCD)]
+    return [context.rpc.call(host.address, READ_CLOCKS, None, timeout=2 * _TIMEOUT_SECONDS) for host in hosts]
+
+
 async def _confirm_clock_state(context: ClusterContext) -> None:
     try:
         async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
@@ -142,9 +163,8 @@ async def _is_time_confirmed(context: ClusterContext) -> bool:
     A time that was once confirmed can only have fallen behind. If that majority remembers no agreement, its answers
     confirm the best estimate, which is the latest clock.
     """
-    hosts = [context.config.get_host(member.host) for member in context.config.get_nodes(Role.ETCD)]
-    start_time, majority = time.monotonic(), compute_majority(len(hosts))
-    calls = [context.rpc.call(host.address, READ_CLOCKS, None, timeout=2 * _TIMEOUT_SECONDS) for host in hosts]
+    start_time, calls = time.monotonic(), _request_member_clocks(context)
+    majority = compute_majority(len(calls))
     readings, match_count = list[ClockReading](), 0
     for call in asyncio.as_completed(calls):
         with suppress(RpcError):
