@@ -17,7 +17,8 @@ method. It does not use the solver, because the gateway and `tdopf verify` must 
 alone. It runs only for an idle island whose shutdown would affect others, and for one without load under ramp limits.
 
 **Measured.** On 602 random islands of up to 12 buses, it agreed with each of Ipopt's 590 verdicts. In the other 12, Ipopt
-reached neither its tolerance nor a verdict. Of 4,000 random networks with such islands, 09ab128 published 911, and the sums of limits
+reached neither its tolerance nor a verdict. It also finds a power flow for each of eight PGLib cases of 14 to 2,000 buses, within 2 s.
+Of 4,000 random networks with such islands, 09ab128 published 911, and the sums of limits
 lost 25 of those. Now 1,800 are published, among them all that either rule published.
 
 **Cost.** About 0.1 s when such a forecast is read, and up to 5 s on a loaded machine for islands at the edge of feasibility.

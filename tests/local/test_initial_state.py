@@ -7,7 +7,8 @@ import pytest
 from tdopf.formats.forecast.initial_state import read_initial_state, set_interval_length
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.formats.result.files import SUMMARY_FILE, decode_table
+from tdopf.formats.result.encoding import encode_table
+from tdopf.formats.result.files import SUMMARY_FILE, decode_table, write_result_directory
 from tdopf.local.solve import solve_grid
 from tdopf.local.verify import verify_result
 from tdopf.model.element_index import index_grid
@@ -15,7 +16,9 @@ from tdopf.model.errors import InputError
 from tdopf.model.generator_identity import NO_MATCH, GeneratorIdentity, match_generators
 from tdopf.results.lifecycle import derive_initial_state
 from testbed.grids import write_grid_directory
+from testbed.service import run_tdopf
 from tests.support.opendss import write_storage_grid
+from tests.support.original_models import SolvedModel
 
 # Name, Pmax and $/MWh.
 BASE, PEAKER, INSERTED = ("base", 400, 20), ("peaker", 400, 60), ("new", 400, 10)
@@ -157,3 +160,17 @@ def test_stored_energy_just_outside_its_range_is_clamped(storage_grid, reading, 
     assert not parse_reading(expected).warnings
     with pytest.raises(InputError, match="by more than 5% of kWhRated"):
         parse_reading(refused)
+
+
+@pytest.mark.parametrize(("dropped_columns", "is_warned"), [(["model_setting"], True), ([], False)])
+def test_command_warns_about_a_fixed_tap_of_unknown_origin(tmp_path, dropped_columns, is_warned):
+    commands = (
+        "New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=0.1\nNew Load.b bus1=b kv=12.47 kw=100\n"
+        "New RegControl.t transformer=t winding=2 maxtapchange=0\n"
+    )
+    first = SolvedModel(tmp_path, commands, optimize_discrete_controls=True)
+    devices = decode_table(first.files["devices.parquet"]).drop_columns(dropped_columns)
+    write_result_directory(tmp_path / "first", first.files | {"devices.parquet": encode_table(devices)})
+    first.path.write_text(first.path.read_text() + "Edit Transformer.t wdg=2 tap=1.025\n")
+    output = run_tdopf("solve", tmp_path, "--initial-state", tmp_path / "first", "--output", tmp_path / "second")
+    assert ("feeder f: a fixed device keeps its setting" in output) == is_warned

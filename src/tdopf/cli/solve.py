@@ -53,9 +53,10 @@ def read_grid(
 
 
 def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> bytes | None:
-    from tdopf.formats.forecast.initial_state import read_initial_state
+    from tdopf.formats.forecast.initial_state import list_undecided_feeders, read_initial_state, read_interval_seconds
     from tdopf.formats.result.decoding import decode_summary
     from tdopf.formats.result.files import read_result_directory
+    from tdopf.model.element_index import index_grid
     from tdopf.model.errors import InputError
     from tdopf.model.forecast_time import parse_time
     from tdopf.results.lifecycle import derive_initial_state, scale_ramp_limits
@@ -71,7 +72,15 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
         )
     if summary.get("grid") != grid.header.name:
         click.echo(f"Warning: {path} is a result of grid {summary.get('grid')!r}, not {grid.header.name!r}", err=True)
-    return scale_ramp_limits(settings, derive_initial_state(settings, files), origin, end)
+    state = derive_initial_state(settings, files)
+    if state is not None and settings.optimize_discrete_controls:
+        for name in sorted(list_undecided_feeders(index_grid(grid), state, read_interval_seconds(state))):
+            click.echo(
+                f"Warning: feeder {name}: a fixed device keeps its setting in {path}, which differs from the model's. "
+                "An earlier release wrote that result; if the model has changed since, give setting in the forecast",
+                err=True,
+            )
+    return scale_ramp_limits(settings, state, origin, end)
 
 
 def _remove_regular_file(path: Path) -> None:

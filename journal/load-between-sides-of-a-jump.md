@@ -1,0 +1,20 @@
+# A result can hold a load between the sides of a jump (open)
+
+**Found by** a comparison with the OpenDSS engine.
+
+**Symptom.** Within 1e-4 pu of `vminpu` or `vmaxpu`, the release check accepts any P and any Q between the two sides of a load of
+model 3, 4 or 6. The engine's replay was 6.5e-3 pu off.
+
+**Cause.** Where each side's power moves the voltage to the other side, the load's equations have no solution, and the engine cycles. The
+solver publishes the mean of that cycle.
+
+**Attempts.** Both were run on 30 feeders without controls, with one or two such loads on a bus. All 30 are published today.
+
+| Stricter check | Outcome |
+|---|---|
+| Accept only either side | It refuses 20. Those feeders have nothing to move, so the whole grid would have no result |
+| Require one fraction for P and Q, as the solver has | It refuses one right result, with two loads of similar power factors. It changes no published value, and the engine still has no such power flow |
+
+Where a feeder has controls, a fix must keep each such load out of a range of voltages around its edge, which is a discrete choice for each port.
+
+**Test.** `test_load_on_a_jump_replays_in_the_engine` in `tests/formats/opendss/test_known_issues.py` is expected to fail.
