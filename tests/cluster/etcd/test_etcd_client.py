@@ -1,9 +1,11 @@
 import asyncio
+import socket
 from contextlib import aclosing
 
 import pytest
 
-from tdopf.cluster.config.schema import Role
+from tdopf.cluster.config.schema import Address, Role
+from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, EtcdUnavailableError, Get, Put, get_prefix_end
 from testbed.cluster import find_etcd_leader, wait_until_async
 
@@ -97,6 +99,28 @@ async def test_held_lease_outlives_its_time_to_live_until_revoked(context):
     await context.etcd.revoke_lease(lease)
     await asyncio.wait_for(holder, 60)
     assert await context.etcd.get("held") is None
+
+
+async def test_client_that_reaches_one_member_neither_keeps_nor_gets_a_lease(cluster, context):
+    lease = await context.etcd.grant_lease(3, timeout=60)
+    await context.etcd.put("minority", b"", lease=lease, timeout=60)
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        addresses = [
+            context.etcd.endpoints.get_addresses()[0],
+            *(Address(*each.getsockname()) for each in (first, second)),
+        ]
+        etcd = EtcdClient(lambda: addresses, cluster.directory.create_tls_context(server_side=False))
+        try:
+            await asyncio.wait_for(etcd.hold_lease(lease, 3), 30)
+            with pytest.raises(EtcdUnavailableError):
+                await etcd.grant_lease(3, timeout=1)
+        finally:
+            await etcd.close()
+
+    async def is_expired():
+        return await context.etcd.get("minority") is None
+
+    await wait_until_async(is_expired)
 
 
 async def test_requests_continue_while_the_leader_is_paused(cluster, context):

@@ -73,7 +73,7 @@ class TransactionSender:
         failure: Sequence[Operation],
     ) -> TransactionResult:
         """Return what a majority of the members answers. Later requests go to those members first."""
-        member_count, majority = len(self._endpoints.get_addresses()), self._count_confirmations()
+        member_count, majority = len(self._endpoints.get_addresses()), self.count_confirmations()
         revision = 0  # If a concurrent write separates the responses, they are requested again at the newest revision.
 
         def count_missing(responses: Responses) -> int:
@@ -140,7 +140,7 @@ class TransactionSender:
             gets = [Get(put.key)] if put else []
         else:
             put, gets = None, [each for each in failure if isinstance(each, Get)]
-        if not gets or self._count_confirmations() == 1:
+        if not gets or self.count_confirmations() == 1:
             return True
         gets = [replace(get, revision=get.revision or result.revision) for get in gets]
         try:
@@ -153,5 +153,5 @@ class TransactionSender:
             return reads == result.reads
         return [(item.value, item.mod_revision) for item in reads[0]] == [(put.value, result.revision)]
 
-    def _count_confirmations(self) -> int:
+    def count_confirmations(self) -> int:
         return compute_majority(len(self._endpoints.get_addresses())) if self._needs_majority else 1
