@@ -12,4 +12,5 @@ only one. A coordinator that reached one serving member created its leader key, 
 **Cost.** Each renewal goes to a majority, and a grant is followed by one. Such a node's keys last for up to three times the lease's
 time to live. Its gateway answers 503 until the link returns.
 
-**Test.** `test_client_that_reaches_one_member_neither_keeps_nor_gets_a_lease` in `tests/cluster/etcd/test_etcd_client.py`.
+**Test.** `test_client_that_reaches_one_member_neither_keeps_nor_gets_a_lease` in `tests/cluster/etcd/test_etcd_client.py`, and
+`tests/cluster/coordinator/test_cut_link.py`, which cuts the link between real hosts.
