@@ -297,23 +297,36 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Found in the fixes
 
+[acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
 [cgmes-converter-limit](cgmes-converter-limit.md),
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
 [cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
+[cgmes-terminal-limit-exceeded](cgmes-terminal-limit-exceeded.md),
 [comparison-after-bus-insert](comparison-after-bus-insert.md),
+[comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),
+[competing-recoveries-never-finish](competing-recoveries-never-finish.md),
 [configuration-command-gaps](configuration-command-gaps.md),
 [continuation-after-like](continuation-after-like.md),
+[exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
 [flipped-commit-index-blocks-recovery](flipped-commit-index-blocks-recovery.md),
+[flipped-entry-blocks-recovery](flipped-entry-blocks-recovery.md),
 [flipped-revision-loses-published-result](flipped-revision-loses-published-result.md),
+[flipped-revision-serves-stale-reads](flipped-revision-serves-stale-reads.md),
+[floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
+[full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
 [full-disks-fail-studies](full-disks-fail-studies.md),
 [full-storage-nodes-cannot-move](full-storage-nodes-cannot-move.md),
+[history-campaign](history-campaign.md),
+[idle-island-misjudged](idle-island-misjudged.md),
 [import-island-infeasible](import-island-infeasible.md),
 [intact-fuse-locks-capacitor](intact-fuse-locks-capacitor.md),
+[interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
+[load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
@@ -321,9 +334,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
 [piped-correction-refused](piped-correction-refused.md),
+[pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md),
 [raw-padded-generator-id](raw-padded-generator-id.md),
+[reboot-beside-a-dead-host](reboot-beside-a-dead-host.md),
 [rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
+[repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
 [reused-feeder-warnings](reused-feeder-warnings.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
@@ -333,6 +349,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
+[suspended-gateway-applies-late-write](suspended-gateway-applies-late-write.md),
+[suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
+[unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
 [upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),
 [upgrade-changes-saved-export](upgrade-changes-saved-export.md),
 [upgrade-ignores-new-fixed-tap](upgrade-ignores-new-fixed-tap.md),
