@@ -37,9 +37,12 @@ def list_stages(result):
         "warm:rejected cold:converged",
         "warm:state_lost warm:failed diagnosis:state_lost diagnosis:infeasible",
         "warm:rejected cold:failed diagnosis:feasible tightened:converged",
-        "warm:failed diagnosis:failed cold:failed tightened:failed feasible_start:rejected",
+        "warm:failed diagnosis:failed cold:failed tightened:failed feasible_start:rejected "
+        "strict_diagnosis:failed relaxed:rejected",
+        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed strict_diagnosis:infeasible",
+        "cold:failed diagnosis:failed tightened:failed feasible_start:rejected strict_diagnosis:rejected",
         "cold:failed diagnosis:feasible tightened:failed feasible_start:failed devices_held:failed "
-        "devices_released:failed",
+        "devices_released:failed strict_diagnosis:feasible relaxed:converged",
         "cold:negative_prices second_start:converged",
         "warm:negative_prices second_start:rejected",
         "warm:negative_prices second_start:state_lost warm:negative_prices second_start:rejected",

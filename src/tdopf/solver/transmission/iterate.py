@@ -32,6 +32,12 @@ class MasterIterate:
     def copy(self) -> "MasterIterate":
         return MasterIterate(self.x.copy(), self.y.copy(), self.s.copy(), self.z.copy())
 
+    def add_multiple(self, factor: float, other: "MasterIterate") -> "MasterIterate":
+        """Return ``self + factor * other``."""
+        return MasterIterate(
+            self.x + factor * other.x, self.y + factor * other.y, self.s + factor * other.s, self.z + factor * other.z
+        )
+
 
 def compute_step_lengths(iterate: MasterIterate, direction: MasterIterate, fraction: float) -> tuple[float, float]:
     """Return the largest primal and dual lengths, at most 1, that reduce no s or z by more than ``fraction`` of it."""

@@ -1,0 +1,49 @@
+"""Cases that are infeasible by about as little as the diagnosis tolerates; see journal/edge-of-feasibility.md.
+
+No run converges on them, however small the violation, because the multipliers diverge. A diagnosis with a stiffer
+penalty gives most of them a verdict. For the rest, the last run relaxes the constraints that conflict.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.solver.master.certificate import Certificate
+from tdopf.solver.options import SolverOptions
+from tdopf.solver.transmission.formulation import Formulation
+from tdopf.solver.transmission.problem import MasterPoint, compute_max_norm
+from tdopf.solver.units import PRICE_SCALE
+
+
+def restrict_feasibility_tolerance(options: SolverOptions) -> SolverOptions:
+    return replace(options, feasibility_tolerance=options.strict_feasibility_tolerance)
+
+
+def is_marginal_violation(certificate: Certificate, bus_count: int, options: SolverOptions) -> bool:
+    """Return whether ``certificate`` agrees with a point within ``feasibility_tolerance``, or is of another minimum.
+
+    A stricter search can concentrate the tolerated imbalances in P and Q of all buses at one bus or in one feeder.
+    """
+    total_imbalance = certificate.master_penalty / PRICE_SCALE  # The slope of the master's Huber penalty.
+    largest = max(total_imbalance, certificate.feeder_violations.max(initial=0.0))
+    return bool(largest <= 2 * bus_count * options.feasibility_tolerance)
+
+
+def shift_constraints(point: MasterPoint, options: SolverOptions) -> Formulation:
+    """Return the full formulation with each load and branch limit relaxed in proportion to its multiplier at ``point``.
+
+    Diverging multipliers are proportional to the least violations. No shift exceeds half of ``feasibility_tolerance``
+    in per unit, so a result passes the release check against the original constraints.
+    """
+    problem, prices = point.problem, point.iterate.y
+    model, duals = problem.full_formulation, np.zeros(len(problem.is_selected))
+    duals[problem.is_selected] = point.iterate.z
+    largest_shift, rating = options.feasibility_tolerance / 2, model.flow_weight**-0.5
+    scale = largest_shift / compute_max_norm(prices)
+    angle_shift = np.minimum(scale * duals[model.angle_start : model.flow_start], largest_shift)
+    rating_shift = np.minimum(scale * duals[model.flow_start :] * rating / 2, largest_shift)
+    return model._replace(
+        load=model.load - scale * (prices[:, 0] + 1j * prices[:, 1]),
+        angle_limit=model.angle_limit + angle_shift,
+        flow_weight=(rating + rating_shift) ** -2,
+    )
