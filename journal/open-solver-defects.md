@@ -23,10 +23,7 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | A surplus is called infeasible | Seeds 178 and 3923, of the first 5,000. Seed 178 is solved with 0.1% more or less load, but not with 1% less |
 | A branch that needs a feeder beyond its emergency limits is called infeasible | One feeder of 3 MW at 0.89 pu or less. At 0.895 pu it is published |
-| Prices that only a small feeder can answer | A feeder of 300 kW at 0.92 pu does not converge; one of 3 MW takes 14 iterations |
-| The edge of feasibility | A bisection of the load meets a failure on each of ten PGLib networks, within about 1e-5 of the limit. Most reasons say that the limits can hold, which suggests the gap between `feasibility_tolerance` and `primal_tolerance`. `case500_goc` takes 248 iterations just inside |
-| A feeder's threshold, seed 241 | Published up to 1.0204 pu and infeasible from 1.0207 pu; failures lie between |
-| A bus tie of 1e-5 pu | The primal residual stays at 2.5e-7 at each of five loads |
+| The edge of feasibility | [Mostly fixed](edge-of-feasibility.md). A generated grid of two feeders, seed 5, still fails at a feeder's threshold |
 | A wye load behind a delta winding | It fails at 60, 90 and 120 kW |
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |
 | A feeder without a power flow | The reason names it, but is no verdict |
@@ -40,7 +37,6 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 
 | Defect | Attempt |
 |---|---|
-| The real day with 200 feeders, seed 9504, at 01:20 | It repeats, after 1,099 iterations, but only in the chain from 00:00. Chains from 00:30 and 01:00 publish it at a cost about 10% below that chain's 01:15, so it is probably the trap of the ramp limits. Four nights with 24 feeders published everything |
 | `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. Not rerun at full scale |
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |

@@ -21,8 +21,7 @@ Its certificate must pass the same test. It follows every run, so no iterate of 
 Every published case keeps its objective, path and voltages exactly. `benchmarks.verdicts --max-buses 200 --scales 0.27 0.48 1.27 1.7 --ipopt-seconds 3`
 has the same 32 solutions and 32 verdicts as 09ab128, and Ipopt finds all 32 infeasible. Nothing was run at full scale.
 
-**Still open.** The one remaining network has a surplus of 9 kW and is feasible with 1% more load. It has no verdict on 1, 10 or 100 MVA.
-09ab128 gave it one on 1 MVA only.
+The one remaining network has a surplus of 9 kW and is feasible with 1% more load. The [strict diagnosis](edge-of-feasibility.md) gives its verdict.
 
 **Cost.** Such a verdict waits for every run, about 200 iterations, and for one more diagnosis.
-**Tests.** `tests/solver/test_verdicts.py`; the open part is in `tests/solver/test_known_verdicts.py`.
+**Tests.** `tests/solver/test_verdicts.py`.

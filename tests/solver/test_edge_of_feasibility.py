@@ -1,5 +1,6 @@
 """Cases that are barely feasible or barely infeasible have a result or a verdict."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -11,12 +12,15 @@ from tdopf.formats.matpower.reader import read_matpower
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.master import two_stage
+from tdopf.solver.transmission.power_base import convert_to_base
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.synthetic.generate import generate_grid
 from tdopf.verification.findings import Findings
 from tdopf.verification.transmission import check_transmission
 from testbed.infeasible_grids import create_limits_forecast
 from testbed.loads import scale_loads
+from tests.solver.test_degraded_results import create_congested_grid, read_summary
+from tests.solver.test_verdicts import NETWORK_DIRECTORY
 from tests.support.known_failures import bisect_feasibility
 
 
@@ -80,3 +84,21 @@ def test_voltage_limit_within_the_tolerance_of_its_threshold_has_a_result_or_a_v
 def test_voltage_limit_that_raises_the_prices_of_a_whole_grid_has_a_result(tmp_path):
     generate_grid(tmp_path, bus_count=300, feeder_count=60, forecast_count=0, seed=241, process_count=2)
     assert solve_with_voltage_minimum(read_grid_directory(tmp_path, process_count=2), "f0009", 1.0205)
+
+
+def test_branch_that_only_a_small_feeder_can_relieve_gives_a_degraded_result(tmp_path):
+    """The rating admits the feeder's constant impedance at ``voltage_pu``, which is within its emergency limits."""
+    for load_kw in (300, 200, 100):
+        for voltage_pu in (0.92, 0.91, 0.93):
+            grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)
+            assert read_summary(solve_grid(grid, None, process_count=1))["degraded"]
+
+
+def test_marginal_surplus_behind_an_angle_limit_has_a_verdict():
+    """A load that is 1% larger is feasible. On 300 or 1,000 MVA, the surplus has its verdict."""
+    network = scale_loads(convert_to_base(read_matpower(NETWORK_DIRECTORY / "small_base.m"), 100), 0.0946)
+    reactance_pu = network.branches.reactance_pu * [1.1182, 1.29294, 1.25801, 0.61769, 1.08606, 1.41102]
+    network = replace(network, branches=replace(network.branches, reactance_pu=reactance_pu))
+    for base_mva in (300, 1000, 1, 100):
+        with pytest.raises(InfeasibleError, match="surplus"):
+            solve_transmission(convert_to_base(network, base_mva))

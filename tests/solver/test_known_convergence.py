@@ -6,19 +6,9 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.synthetic.generate import generate_grid
-from tests.solver.test_degraded_results import create_congested_grid, read_summary
 from tests.solver.test_discrete_controls import write_regulator_chain
 from tests.solver.test_edge_of_feasibility import solve_with_voltage_minimum
 from tests.support.known_failures import mark_known_failure
-
-
-@mark_known_failure("no run converges at the prices that relieve the branch", ConvergenceError)
-def test_branch_that_only_a_small_feeder_can_relieve_gives_a_degraded_result(tmp_path):
-    """The rating admits the feeder's constant impedance at ``voltage_pu``, which is within its emergency limits."""
-    for load_kw in (300, 200, 100):
-        for voltage_pu in (0.92, 0.91, 0.93):
-            grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)
-            assert read_summary(solve_grid(grid, None, process_count=1))["degraded"]
 
 
 @mark_known_failure("neither whole positions nor evidence that there are none is found", ConvergenceError)

@@ -1,19 +1,13 @@
 """Open defects: feasible cases that are called infeasible, and verdicts that are missing or incomplete."""
 
-from dataclasses import replace
-
 import pytest
 
-from tdopf.formats.matpower.reader import read_matpower
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
-from tdopf.solver.transmission.power_base import convert_to_base
 from tdopf.solver.transmission_only import solve_transmission
-from testbed.loads import scale_loads
 from tests.solver.test_degraded_results import create_congested_grid, read_summary, set_limits
 from tests.solver.test_excess_prices import create_grid, solve_table
 from tests.solver.test_reactive_surplus import create_surplus_network, get_export_mw
-from tests.solver.test_verdicts import NETWORK_DIRECTORY
 from tests.support.known_failures import mark_known_failure
 from tests.support.solving import update_conditions
 from tests.support.transmission_networks import add_island, create_network, update_rows
@@ -32,17 +26,6 @@ def test_branch_that_a_feeder_can_relieve_beyond_its_emergency_limits_gives_a_de
     for voltage_pu in (0.89, 0.88, 0.85):
         grid = create_congested_grid(tmp_path, 10 + 3 * voltage_pu**2, 3000)
         assert read_summary(solve_grid(grid, None, process_count=1))["emergency_feeder_count"] == 1
-
-
-@mark_known_failure("a surplus of 9 kW behind an angle limit is at the edge of feasibility", ConvergenceError)
-def test_marginal_surplus_behind_an_angle_limit_has_a_verdict():
-    """A load that is 1% larger is feasible. On 300 or 1,000 MVA, the surplus has its verdict."""
-    network = scale_loads(convert_to_base(read_matpower(NETWORK_DIRECTORY / "small_base.m"), 100), 0.0946)
-    reactance_pu = network.branches.reactance_pu * [1.1182, 1.29294, 1.25801, 0.61769, 1.08606, 1.41102]
-    network = replace(network, branches=replace(network.branches, reactance_pu=reactance_pu))
-    for base_mva in (300, 1000, 1, 100):
-        with pytest.raises(InfeasibleError, match="surplus"):
-            solve_transmission(convert_to_base(network, base_mva))
 
 
 @mark_known_failure("a feeder without a power flow has no certificate", ConvergenceError)
