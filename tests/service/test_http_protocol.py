@@ -20,6 +20,7 @@ from aiohttp.test_utils import RawTestServer
 from tdopf.api.errors import InvalidRequestError
 from tdopf.cluster.transport.method import RpcError
 from tdopf.service import grid_upload, responses
+from tdopf.service.content_encoding import decode_body
 from tdopf.service.errors import HttpError
 from tdopf.service.limits import GatewaySettings
 from testbed.service import encode_forecast, format_interval, publish_forecast, run_tdopf
@@ -31,6 +32,7 @@ from testbed.service import encode_forecast, format_interval, publish_forecast, 
         ("gzip", gzip.compress),
         ("GZIP", lambda data: gzip.compress(data[:30]) + gzip.compress(data[30:])),
         ("deflate", zlib.compress),
+        ("deflate", lambda data: zlib.compress(data, wbits=-zlib.MAX_WBITS)),
     ],
 )
 def test_compressed_table_is_accepted_only_whole(client, http, grid, encoding, compress):
@@ -40,6 +42,21 @@ def test_compressed_table_is_accepted_only_whole(client, http, grid, encoding, c
         assert http.put(path, content=damaged, headers=headers).status_code == 400
     assert http.put(path, content=body, headers=headers).status_code == 202
     assert client.read_forecast(grid, format_interval(0)) == table
+
+
+@pytest.mark.parametrize("surplus_size", [0, 1, 2, 100, 257])
+@pytest.mark.parametrize("window_bits", [zlib.MAX_WBITS, -zlib.MAX_WBITS])
+def test_deflate_body_that_ends_just_after_an_output_chunk_is_whole(window_bits, surplus_size):
+    expected = b"\n" * ((1 << 18) + surplus_size)
+
+    async def generate_chunks():
+        yield b""
+        yield zlib.compress(expected, wbits=window_bits)
+
+    async def read_body():
+        return b"".join([chunk async for chunk in decode_body(generate_chunks(), "deflate")])
+
+    assert asyncio.run(read_body()) == expected
 
 
 @pytest.mark.parametrize(
