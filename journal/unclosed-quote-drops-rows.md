@@ -14,6 +14,6 @@ A table without any line break is refused if it has unknown columns.
 An independent test of this fix got past it with short rows, and with `echo $table`, which ends the joined line. A delimiter without a following
 space now marks a row too, and so does an unknown column that looks like a number or an element in a table without rows.
 
-**Cost.** A note of several lines with such delimiters is refused too.
+**Cost.** A note is refused too if one of its several lines [reads like a row](note-with-commas-refused.md).
 
 **Test.** `test_bad_table_names_the_cause` in `tests/formats/tables/test_table.py`.

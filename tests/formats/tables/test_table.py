@@ -1,3 +1,5 @@
+import csv
+import io
 import re
 
 import numpy as np
@@ -52,6 +54,25 @@ def test_spreadsheet_variants_give_the_same_records(text):
     assert parse_records(text) == RECORDS
 
 
+@pytest.mark.parametrize("note_index", range(5))
+@pytest.mark.parametrize("delimiter", ",;")
+@pytest.mark.parametrize(
+    "note",
+    [
+        "Holiday load.\nAgreed with North, East, West, Centre, and South.",
+        "Holiday, and storm.\r\nSee e.g. the log, page 4, line 2, as agreed, today.\nNorth, East, West, South, all",
+        "Holiday load.\nAt most 1,000 MW, as agreed with North, East, and South.",
+        "Checked:\nnorth side; east side; west side; south side; centre",
+    ],
+)
+def test_note_of_several_lines_with_delimiters_is_ignored(note, delimiter, note_index):
+    rows = [["feeder", "bus", "source_ratio", "hold"], ["007", 1, 1.025, "true"], ["NA", 20, "", ""]]
+    for row, cell in zip(rows, ("note", note, ""), strict=True):
+        row.insert(note_index, cell)
+    csv.writer(text := io.StringIO(), delimiter=delimiter).writerows(rows)
+    assert parse_records(text.getvalue().replace("1.025", "1.0250")) == RECORDS
+
+
 @pytest.mark.parametrize("types", [{}, {"feeder": "category", "bus": "float32"}, {"bus": "str", "hold": "float"}])
 def test_parquet_column_types_give_the_same_records(types):
     assert parse_records(pd.DataFrame(RECORDS, index=[5, 3]).astype(types).to_parquet(row_group_size=1)) == RECORDS
@@ -80,6 +101,12 @@ def test_header_alone_is_an_empty_table(text):
         ('note,feeder,bus\r",a,1\r",b,2\r', "data row 1: a quoted cell is not closed"),
         ('note,feeder,bus,source_ratio,hold\n",a,1\n",b,2\n', "data row 1: a quoted cell is not closed"),
         ('feeder,bus,note,hold\na,1,"storm\nb,2,snow 6"\n', "data row 1: a quoted cell is not closed"),
+        ('feeder, bus, note\na, 1,"\nNorth side, 2, "\n', "or write the cell on one line"),
+        ('feeder, note, bus\na,", 1\nb,", 2\n', "data row 1: a quoted cell is not closed"),
+        ('feeder,hold,note,bus\na,no,"\nNorth side,yes,",1\n', "data row 1: a quoted cell is not closed"),
+        ('feeder,note,bus\na,"\nload.Main Street,",1\n', "data row 1: a quoted cell is not closed"),
+        ('hold,note,bus,feeder\nno,"\n,",1,b\n', "data row 1: a quoted cell is not closed"),
+        ('feeder,bus,note\na,1,"\nb,,"\n', "data row 1: a quoted cell is not closed"),
         ("feeder,bus,note a,1,x b,2,y\n", "the table is one line"),
         ('feeder,note,bus\na,"peak,1', "data row 1: a quoted cell is not closed"),
         ("feeder,bus,source_ratio,a,1,1.02b,2,1.03", "the table is one line, with the unknown columns ['a', '1',"),
