@@ -14,8 +14,9 @@ from tdopf.formats.opendss.floating_neutrals import check_ports
 from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, list_grounding_ports, read_loads, split_energised
+from tdopf.formats.opendss.no_load import compute_no_load_volts
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES, Primitives, read_primitives
-from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_problem, solve_no_load, solve_reference
+from tdopf.formats.opendss.reference import DIVERGENCE_PROBLEM, find_power_flow_problem, solve_reference
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.star_points import eliminate_star_points, find_star_points
@@ -156,7 +157,8 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     is_energised = topology.find_energised_nodes(len(names), primitives, source, injections)
     is_energised[find_star_points(select_controlled(engine, "capacitor"), primitives, [source, *injections])] = False
     section = topology.label_sections(primitives, bus_index)
-    no_load_kv = solve_no_load(engine) / (1000 * source.get_floats("pu")[0])
+    source_ports = list_ground_ports(source.get_nodes())
+    no_load_kv = compute_no_load_volts(engine, primitives, bus_index, source_ports) / (1e3 * source.get_floats("pu")[0])
     needs_base = find_nodes_without_base(base_kv, bus_index, no_load_kv) & is_energised
     if needs_base.any():
         inferred_kv = infer_voltage_bases(engine, section, no_load_kv, source_node, _get_source_kv(source))
@@ -172,9 +174,7 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     grounding_ports = list_grounding_ports(injections[0], node_map, no_load_pu)
 
     def compute_mode(fixed_ports: IndexArray) -> FloatArray:
-        ports = np.vstack(
-            [list_ground_ports(source.get_nodes()), engine_node[grounding_ports], engine_node[fixed_ports]]
-        )
+        ports = np.vstack([source_ports, engine_node[grounding_ports], engine_node[fixed_ports]])
         return compute_floating_mode(primitives, len(names), ports)[engine_node]
 
     mode_kv = compute_mode(np.empty((0, 2), np.int32))

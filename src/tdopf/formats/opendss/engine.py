@@ -216,10 +216,14 @@ class Engine:
     def has_admittance_loads(self) -> bool:
         return lib.ctx_Solution_Get_LoadModel(self.context) == lib.SolutionLoadModels_Admittance
 
+    def get_object_count(self, class_name: str) -> int:
+        """Return the number of objects of a class, with the disabled ones."""
+        return lib.Obj_GetCount(self.context, get_schema().class_index[class_name])
+
     def get_batch(self, class_name: str) -> Batch:
         """Return the objects of a class, without the disabled ones."""
         schema = get_schema()
-        count = lib.Obj_GetCount(self.context, schema.class_index[class_name])
+        count = self.get_object_count(class_name)
         if count == 0:
             return Batch(class_name, [])
         handles = ffi.unpack(lib.Obj_GetListPointer(self.context, schema.class_index[class_name]), count)

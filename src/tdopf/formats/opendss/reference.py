@@ -99,27 +99,28 @@ def _zero_open_elements(engine: Engine) -> tuple[str, ...]:
     return tuple(open_names)
 
 
-def solve_no_load(engine: Engine) -> ComplexArray:
+def solve_no_load(engine: Engine, shunts: Sequence[tuple[int, int, complex]] = ()) -> ComplexArray:
     """Return the node volts without loads, DERs and shunt capacitors. This overwrites the engine's voltage bases.
 
-    The engine also omits a reactor within one bus, which may be what grounds a neutral, so lines stand in for those.
+    Each of ``shunts`` adds an admittance, in siemens, between two nodes of a bus. The engine omits a reactor within one
+    bus, which may be what grounds a neutral, so lines stand in for both.
     """
-    line_names: list[str] = []
     reactors = engine.get_batch("reactor")
     reactors = reactors.select_objects(reactors.get_integers("conn") == WYE_CONNECTION)
-    node_names = engine.get_node_names() if reactors else []
+    node_names, shunts = engine.get_node_names() if reactors or shunts else [], list(shunts)
     for reactor in map(reactors.select_object, range(len(reactors))):
         nodes = reactor.get_nodes()
         buses = {node_names[node].rpartition(".")[0] for node in nodes if node != GROUND}
         diagonal = reactor.get_admittances()[:: len(nodes) + 1].reshape(2, -1)
         for ends, siemens in zip(nodes.reshape(2, -1).T, diagonal.T, strict=True):
-            if len(buses) == 1 and np.abs(siemens).min() > OPEN_CONDUCTOR_SIEMENS:
-                first, second = (quote_text(f"{min(buses)}.0" if end == GROUND else node_names[end]) for end in ends)
-                ohms = complex(1 / siemens[0])
-                line_names.append(f"line.tdopf_no_load_{len(line_names)}")
-                engine.run_command(
-                    f"new {line_names[-1]} phases=1 bus1={first} bus2={second} r1={ohms.real} x1={ohms.imag} c1=0"
-                )
+            if len(buses) == 1 and ends.max() != GROUND and np.abs(siemens).min() > OPEN_CONDUCTOR_SIEMENS:
+                shunts.append((ends[0], ends[1], siemens[0]))
+    first_index = engine.get_object_count("line")
+    line_names = [f"line.tdopf_no_load_{first_index + index}" for index in range(len(shunts))]
+    for name, (*port, admittance) in zip(line_names, shunts, strict=True):
+        bus, ohms = node_names[max(port)].rpartition(".")[0], complex(1 / admittance)
+        first, second = (quote_text(f"{bus}.0" if end == GROUND else node_names[end]) for end in port)
+        engine.run_command(f"new {name} phases=1 bus1={first} bus2={second} r1={ohms.real} x1={ohms.imag} c1=0")
     engine.run_command("calcvoltagebases")
     volts = engine.get_node_voltages()
     for name in line_names:
