@@ -28,7 +28,7 @@ from tdopf.model.solution import FeederSolution
 from tdopf.verification.ders import compute_der_port_kva
 from tdopf.verification.loads import compute_port_powers, compute_port_voltages
 
-_REPLACED_CONTROLS = ("regcontrol", "capcontrol", *list_names(CLASSES, Treatment.REPLACED))
+_REPLACED_CONTROLS = ("regcontrol", *list_names(CLASSES, Treatment.REPLACED))
 _DISCONTINUOUS_MODELS = (3, 4, 6)
 _NEAR_EDGE_PU = 0.02
 _MAX_CLIPPED_FRACTION = 1e-4  # Of a DER's size; ten times the release check's tolerance.
@@ -90,6 +90,7 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
     lacks_taps = circuit.autotrans_taps is None and np.strings.startswith(circuit.elements.name, b"autotrans.").any()
     if lacks_taps or any(item.other_taps is None and item.tap_min == item.tap_max for item in circuit.regulators):
         yield SOLVE_AS_WRITTEN  # Only the controls reproduce a tap that the stored model lacks.
+    yield "disable capcontrol.*"  # An edit would close the terminal of each open capacitor.
     yield from (f"batchedit {class_name}..* enabled=no" for class_name in _REPLACED_CONTROLS)
     yield SOLVE_AS_WRITTEN
     for regulator in circuit.regulators:

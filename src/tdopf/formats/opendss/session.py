@@ -13,6 +13,7 @@ from tdopf.formats.opendss.generator_switches import list_closed_generators, res
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.switches import read_capacitor_states, record_capacitor_trips
 from tdopf.formats.opendss.syntax import quote_text
+from tdopf.formats.opendss.validation import find_isolated_star_points
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 
@@ -66,6 +67,8 @@ def compile_script(script: Script, path: str) -> Iterator[Engine]:
         for command, (source_path, line_number) in zip(script.commands, script.origins, strict=True):
             try:
                 if command.startswith("solve") and engine.has_circuit():
+                    if problems := list(find_isolated_star_points(engine)):
+                        raise InputError(*(f"{source_path}, line {line_number}: {problem}" for problem in problems))
                     reset_switch_flags(engine, list_closed_generators(engine, script))
                 run_command(engine, command)
             except EngineError as error:

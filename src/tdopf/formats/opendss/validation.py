@@ -5,10 +5,12 @@ from collections.abc import Iterator
 import numpy as np
 
 from tdopf.formats.opendss.ders import DER_KINDS, read_curve, read_generator_q_limits, read_generator_ratings
-from tdopf.formats.opendss.engine import Batch, Engine
+from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
+from tdopf.formats.opendss.primitives import NETWORK_CLASSES
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.treatments import CLASSES, Treatment, list_names
 from tdopf.model.arrays import BoolArray, expand_counts
+from tdopf.model.circuit import GROUND
 from tdopf.model.der_bounds import MAX_STORAGE_DC_PU, evaluate_curve
 
 _POSITIVE_PROPERTIES = {
@@ -43,6 +45,7 @@ def find_model_problems(engine: Engine, script: Script) -> list[str]:
         *_find_unsupported_features(engine, script),
         *_find_invalid_values(engine),
         *_find_zero_taps(engine),
+        *find_isolated_star_points(engine),
         *_find_unsupported_ders(engine),
         *_find_invalid_curves(engine),
     ]
@@ -127,6 +130,33 @@ def _find_zero_taps(engine: Engine) -> Iterator[str]:
     is_valid = np.bincount(owner[batch.get_float_arrays("taps") == 0], minlength=len(batch)) == 0
     problem = "tap=0 is not supported; replace a series winding in its neutral position by a Line with switch=yes"
     yield from _describe_invalid(batch, is_valid, problem)
+
+
+def find_isolated_star_points(engine: Engine) -> Iterator[str]:
+    """Open steps have no admittance, unlike an open terminal. The engine reports no error for a singular matrix."""
+    capacitors = engine.get_batch("capacitor")
+    capacitors = capacitors.select_objects(capacitors.get_integers("conn") == WYE_CONNECTION)
+    open_banks = [
+        bank
+        for bank in map(capacitors.select_object, range(len(capacitors)))
+        if not bank.get_integer_arrays("states").any()
+        and not any(is_terminal_open(bank.handles[0], terminal) for terminal in (1, 2))
+        and set(bank.get_texts("bus2")[0].split(".")[1:]) != {"0"}
+    ]
+    if not open_banks:
+        return
+    engine.run_command("makebuslist")
+    open_handles, used_nodes = {bank.handles[0] for bank in open_banks}, {GROUND}
+    for batch in map(engine.get_batch, (*NETWORK_CLASSES, "vsource", "load", *DER_KINDS)):
+        others = Batch(batch.class_name, [handle for handle in batch.handles if handle not in open_handles])
+        used_nodes.update(others.get_nodes().tolist())
+    for bank in open_banks:
+        if not used_nodes.issuperset(bank.get_nodes().reshape(2, -1)[1].tolist()):
+            (name,) = bank.get_names()
+            yield (
+                f"{name}: all of its states are 0 and nothing else connects to its bus2, so the engine's matrix is "
+                f"singular; add 'Open {name} 1' after its definition, and after the last edit of its CapControl"
+            )
 
 
 def _find_unsupported_ders(engine: Engine) -> Iterator[str]:

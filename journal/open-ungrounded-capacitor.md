@@ -1,0 +1,20 @@
+# Scripts with an open ungrounded capacitor did not replay
+
+**Found by** an independent test of the importers, in random feeders.
+
+**Symptom.** The engine gave NaN or voltages up to 26 pu off for the exported script, or the import failed with an unrelated message.
+
+**Cause.** A capacitor whose steps are all open has no admittance, so the star point of an ungrounded one makes the engine's matrix
+singular, unless a terminal is open too. The engine reports convergence, with stale or arbitrary voltages, on which the controls act. This arose in two ways:
+
+- The script disabled the `CapControl` objects with `BatchEdit`, and any edit of one closes its capacitor's terminal. Nothing opened a de-energised bank again.
+- The model itself had `states=[0]` on such a bank. Whether it imported was chance, and one import had a regulator at its top tap for that reason.
+
+**Fix.** The script uses `Disable`. The import refuses such a model, at its end or at a `Solve`, and names the `Open` command that repairs it.
+Opening the terminal in the importer was rejected, because the exported script runs after the unchanged model.
+
+**Cost.** Some of these models imported before.
+
+**Not fixed.** The engine corrupts its heap on a `Fuse` with `action`, also on the model alone.
+
+**Test.** `tests/formats/opendss/test_ungrounded_capacitors.py`.
