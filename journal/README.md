@@ -103,6 +103,7 @@ names; [docs/](../docs) describes the present.
 - [Checking the upgrade to directory version 3, and the installation](upgrade-check-version-3.md)
 - [Assumptions about etcd, OpenDSS, MATPOWER, Parquet and fsync](external-assumptions.md)
 - [Review of the installation and the structure](structure-review.md)
+- [The campaign of request histories](history-campaign.md)
 - [The cost of the correctness fixes](cost-of-the-fixes.md)
 
 ## Bugs found in 09ab128
@@ -120,7 +121,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [overload-and-dropped-connections](overload-and-dropped-connections.md),
 [feeder-warnings-reviewed](feeder-warnings-reviewed.md),
 [raw-stored-states](raw-stored-states.md),
-[flipped-version-record-blocks-rejoin](flipped-version-record-blocks-rejoin.md)
+[reboot-beside-a-dead-host](reboot-beside-a-dead-host.md),
+[load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
+[pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md)
 
 ### etcd
 
@@ -300,6 +303,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
+[bus-tie](bus-tie.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
 [cgmes-converter-limit](cgmes-converter-limit.md),
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
@@ -310,6 +314,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [competing-recoveries-never-finish](competing-recoveries-never-finish.md),
 [configuration-command-gaps](configuration-command-gaps.md),
 [continuation-after-like](continuation-after-like.md),
+[edge-of-feasibility](edge-of-feasibility.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
@@ -317,26 +322,27 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [flipped-entry-blocks-recovery](flipped-entry-blocks-recovery.md),
 [flipped-revision-loses-published-result](flipped-revision-loses-published-result.md),
 [flipped-revision-serves-stale-reads](flipped-revision-serves-stale-reads.md),
+[flipped-version-record-blocks-rejoin](flipped-version-record-blocks-rejoin.md),
 [floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
 [full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
 [full-disks-fail-studies](full-disks-fail-studies.md),
 [full-storage-nodes-cannot-move](full-storage-nodes-cannot-move.md),
-[history-campaign](history-campaign.md),
 [idle-island-misjudged](idle-island-misjudged.md),
 [import-island-infeasible](import-island-infeasible.md),
 [intact-fuse-locks-capacitor](intact-fuse-locks-capacitor.md),
 [interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
-[load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
+[note-with-commas-refused](note-with-commas-refused.md),
 [old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
+[open-delta-false-infeasible](open-delta-false-infeasible.md),
+[open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
 [piped-correction-refused](piped-correction-refused.md),
-[pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md),
+[raw-deflate-refused](raw-deflate-refused.md),
 [raw-padded-generator-id](raw-padded-generator-id.md),
-[reboot-beside-a-dead-host](reboot-beside-a-dead-host.md),
 [rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
