@@ -37,7 +37,7 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 
 | Defect | Attempt |
 |---|---|
-| `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. Not rerun at full scale |
+| `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. At full scale, seed 301, both publish the cold forecast: `exact` in 21 iterations, and `single-step` in 77, after its first run fails. Warm forecasts were not rerun |
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |
