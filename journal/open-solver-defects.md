@@ -21,17 +21,12 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 
 | Defect | What the reproduction showed |
 |---|---|
-| A surplus is called infeasible | Seeds 178 and 3923, of the first 5,000. Seed 178 is solved with 0.1% more or less load, but not with 1% less |
-| A branch that needs a feeder beyond its emergency limits is called infeasible | One feeder of 3 MW at 0.89 pu or less. At 0.895 pu it is published |
+| Prices that only a tiny feeder can answer | A feeder of 30 kW that alone must relieve a branch of 10 MW does not converge, at [any cost weight](excess-called-infeasible.md) from 0.1 to 10⁻⁶ |
 | The edge of feasibility | [Mostly fixed](edge-of-feasibility.md). A generated grid of two feeders, seed 5, still fails at a feeder's threshold |
 | A wye load behind a delta winding | It fails at 60, 90 and 120 kW |
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |
-| A feeder without a power flow | The reason names it, but is no verdict |
-| Causes are omitted | A feeder's smaller kind of violation, and an imbalance below a tenth of the largest. Listing them all would list consequences too; telling the two apart takes another search without the listed causes |
-| Limits are held above their price | A DER runs at about 4 $/h more than the overload that it prevents would cost |
-| An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit |
-| Moves cost more than holding | By up to 2.2e-5 with 20 generated feeders. One feeder showed none in 120 seeds |
-| Devices move under a repeated forecast | Until the fifth submission, even without a move limit |
+| A feeder without a power flow | The reason names it, but is no verdict. Its Newton iteration diverges in the diagnosis too, since only limits are soft there, so no multipliers exist. Divergence is no evidence; a certificate needs a load scale as a variable of the feeder's kernels, which was not built |
+| An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept |
 
 ## Without a small reproduction
 
@@ -39,6 +34,6 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. At full scale, seed 301, both publish the cold forecast: `exact` in 21 iterations, and `single-step` in 77, after its first run fails. Warm forecasts were not rerun |
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
+| IEEE's neutral-to-earth voltage feeder gets no verdict at limits of 0.8 and 1.2 pu | A displaced neutral puts one leg below and the other above the limits at any bus voltage. The diagnosis alternates between bus voltages for its 80 iterations. It was not traced further |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |
-| The diagnosis's third search has no regression test | No two-bus surplus network that was tried is solved by it |

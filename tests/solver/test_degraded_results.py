@@ -1,5 +1,6 @@
 """Cases whose feeders cannot meet their normal limits, in a grid that declares emergency limits."""
 
+import itertools
 import json
 from dataclasses import replace
 
@@ -200,10 +201,30 @@ def create_congested_grid(directory, rating_mva, load_kw):
     return set_limits(read_grid_directory(directory, process_count=1), EmergencyLimits(0.9, 1.1, 1.25))
 
 
-def test_branch_that_needs_a_feeder_beyond_its_emergency_limits_at_a_diverging_price_is_the_cause(tmp_path):
+@pytest.mark.parametrize(
+    ("load_kw", "voltage_pu"),
+    [
+        *itertools.product([3000], [0.89, 0.88, 0.85]),
+        (300, 0.8),
+        (300, 0.92),
+    ],
+)
+def test_branch_that_only_a_feeders_excess_relieves_gives_a_degraded_result(tmp_path, load_kw, voltage_pu):
+    """The rating admits the feeder at ``voltage_pu``. At 3 MW, its line's overload makes lower voltages cheaper."""
+    files = solve_and_verify(create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw), None)
+    assert read_summary(files)["degraded"]
+    lowest_pu = 0.7 if load_kw == 3000 else voltage_pu - 4e-3  # The branch's reactive losses use part of its rating.
+    assert lowest_pu <= read_rows(files, "buses.parquet")[1]["vm_pu"] <= voltage_pu + 1e-3
+
+
+@pytest.mark.parametrize(("load_kw", "voltage_pu"), [(300, 0.6), (3000, 0.68), (3000, 0.5)])
+def test_branch_that_no_excess_of_a_feeder_relieves_is_the_cause(tmp_path, load_kw, voltage_pu):
+    """The deficit is the one at the bus's minimum of 0.7 pu, and not at the feeder's emergency limit of 0.9 pu."""
+    grid = create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw)
     with pytest.raises(InfeasibleError, match=r"branch\.1") as failure:
-        solve_grid(create_congested_grid(tmp_path, 10 + 0.3 * 0.8**2, 300), None, process_count=1)
+        solve_grid(grid, None, process_count=1)
     assert failure.value.violations.keys() == {""}
+    assert failure.value.violations[""].value[0] == pytest.approx(load_kw / 1e3 * (0.7**2 - voltage_pu**2), rel=0.05)
 
 
 def test_emergency_limit_that_a_feeder_exceeds_by_itself_gives_no_verdict(tmp_path):

@@ -5,9 +5,9 @@ import pytest
 
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.solver.interface import InfeasibleError
-from tdopf.solver.master import two_stage
+from tdopf.solver.master import diagnosis, two_stage
 from tdopf.solver.transmission_only import solve_transmission
-from tests.support.transmission_networks import update_rows
+from tests.support.transmission_networks import add_island, update_rows
 
 
 def create_surplus_network(directory, seed):
@@ -59,6 +59,42 @@ def test_reason_has_the_smaller_surplus_if_both_directions_are_infeasible(
     assert expected in raised.value.violations[""].limit
 
 
+def test_large_surplus_is_solved_if_the_export_is_near_its_maximum(tmp_path):
+    network, flow_mw = create_surplus_network(tmp_path, 21381)
+    network = update_rows(network, "generators", 1, p_max_mw=1746.72)
+    assert get_export_mw(network, solve_transmission(network)) == pytest.approx(flow_mw, rel=1e-4)
+
+
+def test_surplus_is_solved_whichever_dispatch_the_diagnosis_starts_from(tmp_path, monkeypatch):
+    monkeypatch.setattr(two_stage, "has_new_negative_prices", lambda *_: False)
+    for seed in range(100):
+        network, flow_mw = create_surplus_network(tmp_path, seed)
+        assert get_export_mw(network, solve_transmission(network)) == pytest.approx(flow_mw, rel=1e-4)
+
+
+def create_two_surplus_islands(directory, seed):
+    """Return an island that must export, one that must import, and the size of both flows in MW."""
+    exporting, flow_mw = create_surplus_network(directory, seed)
+    importing = update_rows(exporting, "buses", 1, load_mw=1.2 * flow_mw)
+    importing = update_rows(importing, "generators", 1, p_max_mw=1.8 * flow_mw)
+    return add_island(exporting, importing), flow_mw
+
+
+def test_areas_that_need_opposite_flows_are_solved(tmp_path):
+    """The mirrored dispatch of all generators reverses both flows, so only that of one area is feasible."""
+    for seed in range(60):
+        network, flow_mw = create_two_surplus_islands(tmp_path, seed)
+        assert get_export_mw(network, solve_transmission(network)) == pytest.approx(flow_mw, rel=1e-4)
+
+
+def test_third_search_reverses_one_area(tmp_path, monkeypatch):
+    """Without its regional dispatch, these networks are called infeasible."""
+    monkeypatch.setattr(diagnosis, "_search_mirrored_dispatches", lambda *_: False)
+    for seed in (1, 8, 17, 33):
+        network, flow_mw = create_two_surplus_islands(tmp_path, seed)
+        assert get_export_mw(network, solve_transmission(network)) == pytest.approx(flow_mw, rel=1e-4)
+
+
 def test_second_start_finds_the_cheaper_minimum_with_the_reversed_flow(tmp_path, monkeypatch):
     network, flow_mw = create_surplus_network(tmp_path, 0)
     warm_start = solve_transmission(network).warm_start
@@ -71,3 +107,9 @@ def test_second_start_finds_the_cheaper_minimum_with_the_reversed_flow(tmp_path,
     assert result.statistics.solve_path[1].startswith("second_start:converged")
     assert get_export_mw(network, result) == pytest.approx(-1.5 * flow_mw, rel=1e-4)
     assert not result.statistics.warm_started
+
+
+def test_every_surplus_that_needs_an_export_is_solved(tmp_path):
+    for seed in (178, 3923, *range(40, 300)):
+        network, flow_mw = create_surplus_network(tmp_path, seed)
+        assert get_export_mw(network, solve_transmission(network)) == pytest.approx(flow_mw, rel=1e-4)

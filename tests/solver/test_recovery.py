@@ -43,6 +43,10 @@ def list_stages(result):
         "cold:failed diagnosis:failed tightened:failed feasible_start:rejected strict_diagnosis:rejected",
         "cold:failed diagnosis:feasible tightened:failed feasible_start:failed devices_held:failed "
         "devices_released:failed strict_diagnosis:feasible relaxed:converged",
+        "warm:failed diagnosis:beyond_emergency_limits rescaled:failed",
+        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed rescaled:converged",
+        "cold:failed diagnosis:feasible tightened:failed feasible_start:failed rescaled:failed "
+        "strict_diagnosis:feasible relaxed:converged",
         "cold:negative_prices second_start:converged",
         "warm:negative_prices second_start:rejected",
         "warm:negative_prices second_start:state_lost warm:negative_prices second_start:rejected",
@@ -53,6 +57,7 @@ def test_outcomes_lead_through_the_documented_stages(script):
         PathEntry(Stage(stage), Outcome(outcome)) for stage, outcome in (each.split(":") for each in script.split())
     ]
     facts = {"has_warm_start": script.startswith("warm"), "has_devices": "devices" in script}
+    facts["needs_rescaling"] = "rescaled" in script
     stages = [choose_next_stage(path[:length], **facts) for length in range(len(path) + 1)]
     assert stages == [*(entry.stage for entry in path), None]
 

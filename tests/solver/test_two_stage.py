@@ -174,7 +174,8 @@ def test_feeder_with_priced_limits_is_never_the_cause_of_infeasibility(grid, mon
     for solver, feeder in zip(pool.solvers, grid.feeders, strict=True):
         solver.begin_case(feeder.conditions, None, EmergencyLimits(0.8, 1.2, 1.5))
     fail_attempts(monkeypatch, failure_count=1)
-    monkeypatch.setattr(diagnosis, "minimize_violations", lambda *_: Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0))
+    certificate = Certificate(0.0, 0.0, ones, ones, 0.0, 0.0, 0.0)
+    monkeypatch.setattr(diagnosis, "minimize_violations", lambda *_, **__: certificate)
 
     path = pool.solve_grid(has_priced_limits=True).statistics.solve_path
 

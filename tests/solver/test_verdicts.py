@@ -15,7 +15,9 @@ from tdopf.solver.transmission_only import solve_transmission
 from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from testbed.loads import scale_loads
 from tests.solver.test_degraded_results import create_congested_grid, set_limits
-from tests.support.transmission_networks import update_rows
+from tests.solver.test_excess_prices import create_grid
+from tests.support.solving import update_conditions
+from tests.support.transmission_networks import add_island, create_network, update_rows
 
 NETWORK_DIRECTORY = FIXTURE_DIRECTORY / "networks"
 HEALTHY_FEEDER = """New Circuit.f basekv=12.47 mvasc3=300 mvasc1=250
@@ -176,3 +178,39 @@ def test_reason_names_no_move_limit_at_the_last_position(tmp_path):
     with pytest.raises(InfeasibleError, match="below voltage_min_pu") as raised:
         solve_grid(create_regulated_grid(tmp_path, 0.91, 16), None, process_count=1)
     assert "max_tap_moves" not in str(raised.value)
+
+
+def test_independent_voltage_and_current_violations_of_one_feeder_are_listed(tmp_path):
+    """The bus allows at most 1.05 pu, and the house overloads its transformer at any voltage."""
+    grid = set_limits(create_grid(tmp_path, ["Edit Load.house kw=48"]), None)
+    with pytest.raises(InfeasibleError) as raised:
+        solve_grid(update_conditions(grid, "f0", voltage_min_pu=1.06, voltage_max_pu=1.2), None, process_count=1)
+    assert set(raised.value.violations["f0"].limit) == {b"voltage_min", b"current_max"}
+
+
+def test_overvoltage_that_an_overload_causes_is_not_listed(tmp_path):
+    """A higher voltage lowers the current of the house's constant power, so the least violation has both kinds."""
+    grid = set_limits(create_grid(tmp_path, ["Edit Load.house kw=48"], load_mw=10), None)
+    with pytest.raises(InfeasibleError) as raised:
+        solve_grid(update_conditions(grid, "f0", voltage_min_pu=0.8, voltage_max_pu=0.98), None, process_count=1)
+    assert set(raised.value.violations["f0"].limit) == {b"current_max"}
+
+
+@pytest.mark.parametrize("load_mw", [70, 66, 60])
+def test_small_independent_deficit_is_listed_with_the_size_that_it_has_alone(load_mw):
+    """The leaf bus of each island has one branch of 65 MVA. A load of 60 MW is feasible."""
+
+    def find_deficits(first_load_mw):
+        network = update_rows(add_island(create_network()), "buses", [11, 23], load_mw=[first_load_mw, load_mw])
+        try:
+            solve_transmission(network)
+        except InfeasibleError as error:
+            limits = error.violations[""]
+            is_active = limits.limit == b"p_balance"
+            return dict(zip(limits.element[is_active], limits.value[is_active], strict=True))
+        return {}
+
+    deficits, expected = find_deficits(400), find_deficits(10)
+    assert deficits.pop(b"bus.112") > 300
+    assert deficits == pytest.approx(expected, rel=0.1)
+    assert (b"bus.124" in deficits) == (load_mw > 65)

@@ -144,8 +144,8 @@ def add_outages(network):
     return update_rows(network, "generators", 0, in_service=False)
 
 
-def add_island(network):
-    island = create_network(seed=1)
+def add_island(network, island=None):
+    island, bus_count = island or create_network(seed=1), len(network.buses.number)
     tables = {}
     for name in ("buses", "generators", "branches"):
         first, second = getattr(network, name), getattr(island, name)
@@ -154,7 +154,7 @@ def add_island(network):
             values = getattr(second, field.name)
             if values is None:
                 continue
-            shifted = values + BUS_COUNT if field.name.endswith(("_index", "number")) else values
+            shifted = values + bus_count if field.name.endswith(("_index", "number")) else values
             columns[field.name] = np.concatenate([getattr(first, field.name), shifted])
         tables[name] = replace(first, **columns)
     return replace(network, **tables)

@@ -21,6 +21,7 @@ from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.protocol import DevicePolicy
 
 _VOLTAGE_MARGIN_PU, _CURRENT_MARGIN = 1e-3, 1e-2
+_VOLTAGE_RELAXATION_PU = 0.2  # More than the range of a bus voltage's usual limits.
 
 
 def measure_limits(formulation: Formulation, subproblem: Subproblem) -> tuple[FloatArray, FloatArray]:
@@ -28,14 +29,17 @@ def measure_limits(formulation: Formulation, subproblem: Subproblem) -> tuple[Fl
     return np.abs(compute_limited_voltages(formulation, subproblem)), np.abs(compute_loadings(subproblem))
 
 
-def _compute_excess(problem: Problem, voltages: FloatArray, loadings: FloatArray) -> FloatArray:
-    """Return the excess of each voltage and then each current, or minus infinity for the kind with the smaller penalty.
+def _compute_excess(
+    problem: Problem, voltages: FloatArray, loadings: FloatArray, *, is_lesser_kind: bool = False
+) -> FloatArray:
+    """Return the excess of each voltage and then each current, or minus infinity for the kind that is not selected.
 
-    Minimizing the violations of one kind causes smaller ones of the other.
+    The default is the kind with the larger penalty. Minimizing its violations can cause smaller ones of the other.
     """
     voltage_excess = np.maximum(problem.voltage_bounds[0] - voltages, voltages - problem.voltage_bounds[1])
     current_violation = CURRENT_LIMIT_SCALE * np.maximum(loadings**2 - 1, 0.0) / 2
     is_current = np.linalg.norm(current_violation) > np.linalg.norm(np.maximum(voltage_excess, 0.0))
+    is_current ^= is_lesser_kind
     return np.append(np.where(is_current, -np.inf, voltage_excess), np.where(is_current, loadings - 1, -np.inf))
 
 
@@ -46,16 +50,41 @@ def list_violated_limits(
     voltages, loadings = measure_limits(formulation, subproblem)
     excess = _compute_excess(subproblem.problem, voltages, loadings)
     count = max(1, np.count_nonzero(excess > subproblem.options.feasibility_tolerance))
-    rows = np.argsort(-excess, kind="stable")[:count]
-    if rows[0] < len(voltages):
-        limits = _list_voltages(formulation, subproblem.problem, conditions, voltages, rows)
-    else:
-        limits = _list_currents(formulation, subproblem, conditions, loadings, rows - len(voltages))
+    limits = _list_rows(formulation, subproblem, conditions, np.argsort(-excess, kind="stable")[:count])
     is_held = find_held_devices(formulation.compiled.devices, conditions, DevicePolicy.OPTIMIZE)
     is_move_limited = find_move_limited_devices(subproblem, formulation.compiled.devices, conditions)
     names = get_device_names(formulation.circuit)
     held_names, limited_names = (tuple(name.decode() for name in names[mask]) for mask in (is_held, is_move_limited))
     return replace(limits, held_devices=held_names, move_limited_devices=limited_names)
+
+
+def list_lesser_violations(
+    formulation: Formulation, subproblem: Subproblem, conditions: FeederConditions
+) -> tuple[ViolatedLimits, FeederConditions, FeederConditions] | None:
+    """Return the violated limits of the kind with the smaller penalty, then conditions with only it and without it.
+
+    Voltage limits are widened and not removed, because a voltage near zero would meet every current limit.
+    """
+    voltages, loadings = measure_limits(formulation, subproblem)
+    excess = _compute_excess(subproblem.problem, voltages, loadings, is_lesser_kind=True)
+    if not (count := np.count_nonzero(excess > subproblem.options.feasibility_tolerance)):
+        return None
+    rows = np.argsort(-excess, kind="stable")[:count]
+    low, high = max(voltages.min() - _VOLTAGE_RELAXATION_PU, 0.0), voltages.max() + _VOLTAGE_RELAXATION_PU
+    with_voltages = replace(conditions, ampacity_scale=math.inf)
+    with_currents = replace(conditions, voltage_min_pu=low, voltage_max_pu=high, port_voltage_limits_pu=None)
+    limits = _list_rows(formulation, subproblem, conditions, rows)
+    return (limits, with_voltages, with_currents) if rows[0] < len(voltages) else (limits, with_currents, with_voltages)
+
+
+def _list_rows(
+    formulation: Formulation, subproblem: Subproblem, conditions: FeederConditions, rows: IntegerArray
+) -> ViolatedLimits:
+    """``rows`` are indices of ``_compute_excess``, all of one kind."""
+    voltages, loadings = measure_limits(formulation, subproblem)
+    if rows[0] < len(voltages):
+        return _list_voltages(formulation, subproblem.problem, conditions, voltages, rows)
+    return _list_currents(formulation, subproblem, conditions, loadings, rows - len(voltages))
 
 
 def _list_voltages(
@@ -125,6 +154,18 @@ def apply_emergency_limits(
         port_voltage_limits_pu=None,
         voltage_margin_pu=0.0,
         ampacity_scale=rating_scale * conditions.ampacity_scale,
+    )
+
+
+def remove_limits(conditions: FeederConditions) -> FeederConditions:
+    """Return ``conditions`` with voltage and current limits that no power flow reaches."""
+    return replace(
+        conditions,
+        voltage_min_pu=0.0,
+        voltage_max_pu=100.0,
+        port_voltage_limits_pu=None,
+        voltage_margin_pu=0.0,
+        ampacity_scale=math.inf,
     )
 
 

@@ -1,7 +1,10 @@
 """Why a case is infeasible: the causes that a certificate shows, without the limits that only resist them."""
 
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -18,12 +21,16 @@ from tdopf.solver.master.feasibility import minimize_violations
 from tdopf.solver.master.loop import Observer
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.protocol import Reply
+from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterProblem
 from tdopf.solver.transmission.report import list_violated_limits
 from tdopf.solver.transmission.start import mirror_dispatch
 
 _QUOTED_COUNT = 3
 _SEARCH_ATTEMPT_LIMIT = 2
+_AREA_LIMIT = 4  # Of the areas whose flows are reversed one after another.
+_FURTHER_SEARCH_LIMIT = 3  # Each finds causes that are at least ten times smaller than the last one's.
+_PERSISTENCE_FACTOR = 2.0  # An independent imbalance has the size that it had in the first search, within this factor.
 _RESISTING_FEEDER_LIMIT = 20  # Of the feeders without a violation whose devices are examined.
 
 
@@ -41,6 +48,8 @@ class Verdict(NamedTuple):
     error: SolveError
     certificate: Certificate
     dispatch: FloatArray
+    imbalances: FloatArray  # [bus, (P, Q)] in per unit. A deficit is positive.
+    ignores_feeder_limits: bool
 
 
 def _find_certificate(
@@ -49,13 +58,17 @@ def _find_certificate(
     dispatch: FloatArray | None,
     barrier: float | None = None,
     limit_softness_ratio: float = 1.0,
+    *,
+    ignores_feeder_limits: bool = False,
 ) -> Certificate | None:
     """Run ``minimize_violations``, and repeat it from its own dispatch if a branch's angle difference exceeds pi.
 
     Flows are periodic in the angles but angle limits are not, so such a point is a spurious local minimum.
     """
     for _ in range(_SEARCH_ATTEMPT_LIMIT):
-        certificate = minimize_violations(iterate, observe, dispatch, barrier, limit_softness_ratio)
+        certificate = minimize_violations(
+            iterate, observe, dispatch, barrier, limit_softness_ratio, ignores_feeder_limits=ignores_feeder_limits
+        )
         end_angles = iterate.master.angle[iterate.problem.formulation.terminal_bus].reshape(-1, 2)
         differences = np.ptp(end_angles[iterate.problem.formulation.angle_terminal >> 1], axis=1)
         if not certificate or (differences <= np.pi).all():
@@ -65,34 +78,70 @@ def _find_certificate(
 
 
 def diagnose_case(
-    iterate: CoupledIterate, observe: Observer | None = None, dispatch: FloatArray | None = None
+    iterate: CoupledIterate,
+    observe: Observer | None = None,
+    dispatch: FloatArray | None = None,
+    *,
+    ignores_feeder_limits: bool = False,
 ) -> Verdict | None:
     """Move ``iterate`` to a feasible point and return None, or return the verdict that names the causes.
 
     The first search starts near ``dispatch``. Raise ``ConvergenceError`` if it gives no verdict.
     """
-    if not (certificate := _find_certificate(iterate, observe, dispatch)):
+    find_certificate = partial(_find_certificate, iterate, observe, ignores_feeder_limits=ignores_feeder_limits)
+    if not (certificate := find_certificate(dispatch)):
         return None
     options, verdict = iterate.options, _build_verdict(iterate, certificate)
+    # A large surplus needs further losses of more than the 1 pu that loss_gain counts.
+    is_in_transmission = certificate.master_penalty > certificate.feeder_penalties.sum()
+    is_surplus = certificate.loss_gain > (0.0 if is_in_transmission else certificate.penalty)
+    first_point = iterate.master
     # The first search's barrier could draw the second one back into the same minimum.
     for is_regional, barrier in ((False, options.barrier_ratio * options.cold_barrier), (True, options.cold_barrier)):
         if certificate.loss_gain <= certificate.penalty:
             break
         dispatch = mirror_dispatch(iterate.problem, iterate.master, is_regional=is_regional)
         try:
-            if not (certificate := _find_certificate(iterate, observe, dispatch, barrier)):
+            if not (certificate := find_certificate(dispatch, barrier)):
                 return None
         except ConvergenceError:
             break
         if certificate.penalty < verdict.certificate.penalty:
             verdict = _build_verdict(iterate, certificate)
+    if is_surplus and _search_mirrored_dispatches(iterate, first_point, find_certificate):
+        return None
     if not verdict.certificate.is_conclusive(options.certificate_margin):
         raise ConvergenceError("did not converge: the search stopped where a redispatch still lowers the violation")
     return verdict
 
 
+def _search_mirrored_dispatches(
+    iterate: CoupledIterate, point: MasterIterate, find_certificate: Callable[[FloatArray, float], Certificate | None]
+) -> bool:
+    """Return whether a search that stays near its start finds a feasible point, at which it leaves ``iterate``.
+
+    At a larger barrier, the first steps move toward the center of the generators' ranges, whatever the start.
+    All flows of ``point`` are reversed first. Then each point with its largest surplus at a new bus has that area's.
+    """
+    barrier, reversed_buses = iterate.options.local_search_barrier, set[int]()
+    starts = deque([(point, False), (point, True)])
+    while starts and len(reversed_buses) < _AREA_LIMIT:
+        point, is_regional = starts.popleft()
+        if is_regional:
+            if (bus := int(point.y.min(axis=1).argmin())) in reversed_buses:
+                continue
+            reversed_buses.add(bus)
+        with suppress(ConvergenceError):
+            if not find_certificate(mirror_dispatch(iterate.problem, point, is_regional=is_regional), barrier):
+                return True
+            starts.append((iterate.master, True))
+    return False
+
+
 def _build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict:
-    return Verdict(_explain_infeasibility(iterate, certificate), certificate, iterate.master.generation[:, 0].copy())
+    error, dispatch = _explain_infeasibility(iterate, certificate), iterate.master.generation[:, 0].copy()
+    imbalances = iterate.point.softness.balance * iterate.master.y
+    return Verdict(error, certificate, dispatch, imbalances, iterate.weights.ignores_feeder_limits)
 
 
 def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdict: Verdict) -> SolveError:
@@ -109,13 +158,65 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
         return error
     ratio = fraction**2 * first.balance_penalty / first.limit_penalty
     with suppress(ConvergenceError, FeederStateLostError):
-        if not (second := _find_certificate(iterate, observe, verdict.dispatch, limit_softness_ratio=ratio)):
+        second = _find_certificate(
+            iterate, observe, verdict.dispatch, None, ratio, ignores_feeder_limits=verdict.ignores_feeder_limits
+        )
+        if not second:
             return ConvergenceError("did not converge: the first run failed, but the limits can hold")
         if second.limit_penalty < fraction * second.balance_penalty:
             corrected = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
             reason = str(error).replace(limits.description, corrected.description)
             return InfeasibleError(reason, {**error.violations, "": corrected})
     return error
+
+
+def add_independent_causes(
+    iterate: CoupledIterate, observe: Observer | None, verdict: Verdict, error: SolveError
+) -> SolveError:
+    """Return ``error`` with the transmission causes that are insignificant beside those that it lists.
+
+    A cause spreads small imbalances over its neighbours, so they cannot all be listed. The search is repeated with the
+    listed imbalances removed from the loads: their consequences vanish, and an independent cause keeps its size.
+    """
+    if not isinstance(error, InfeasibleError) or error.violations.keys() != {""}:
+        return error
+    network, options, latest = iterate.problem.network, iterate.problem.options, error.violations[""]
+    limits, is_listed = latest, np.zeros_like(verdict.imbalances, bool)
+    with suppress(ConvergenceError, FeederStateLostError):
+        for _ in range(_FURTHER_SEARCH_LIMIT):
+            # The margin keeps the search away from the edge of feasibility.
+            relief = (1 + options.significant_error_fraction) * _tabulate_imbalances(network, latest)
+            is_listed |= relief != 0
+            load_mw, load_mvar = np.array([network.buses.load_mw, network.buses.load_mvar]) - relief.T
+            network = replace(network, buses=replace(network.buses, load_mw=load_mw, load_mvar=load_mvar))
+            previous, iterate = (
+                iterate,
+                CoupledIterate(MasterProblem(network, options), iterate.attachment, iterate.pool),
+            )
+            iterate.iteration_count = previous.iteration_count
+            certificate = _find_certificate(
+                iterate, observe, verdict.dispatch, ignores_feeder_limits=verdict.ignores_feeder_limits
+            )
+            if not certificate or not certificate.is_conclusive(options.certificate_margin):
+                break
+            further = _build_verdict(iterate, certificate)
+            row = abs(further.imbalances).argmax()
+            ratio = verdict.imbalances.flat[row] / further.imbalances.flat[row]
+            if is_listed.flat[row] or not 1 / _PERSISTENCE_FACTOR < ratio < _PERSISTENCE_FACTOR:
+                break
+            further_error = correct_imbalances(iterate, observe, further)
+            if not isinstance(further_error, InfeasibleError) or further_error.violations.keys() != {""}:
+                break
+            latest = further_error.violations[""]
+            limits = limits.append_rows(replace(latest, description=f"without those imbalances, {latest.description}"))
+    return InfeasibleError(str(error).replace(error.violations[""].description, limits.description), {"": limits})
+
+
+def _tabulate_imbalances(network: TransmissionNetwork, limits: ViolatedLimits) -> FloatArray:
+    """Return the deficits that ``limits`` lists, as [bus, (MW, Mvar)]."""
+    values = dict(zip(zip(limits.element, limits.limit, strict=True), limits.value, strict=True))
+    names = [f"bus.{number}".encode() for number in network.buses.number.tolist()]
+    return np.array([[values.get((name, limit), 0.0) for limit in (b"p_balance", b"q_balance")] for name in names])
 
 
 def is_feasible(

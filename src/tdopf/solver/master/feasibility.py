@@ -27,6 +27,8 @@ def minimize_violations(
     dispatch: FloatArray | None = None,
     barrier: float | None = None,
     limit_softness_ratio: float = 1.0,
+    *,
+    ignores_feeder_limits: bool = False,
 ) -> Certificate | None:
     """Move ``iterate`` to a feasible point and return None, or to the least violation and return its certificate.
 
@@ -44,7 +46,8 @@ def minimize_violations(
     barrier = barrier or options.cold_barrier
     threshold = compute_huber_threshold(barrier, options)
     softness, final_weight, refinement_count = threshold / PRICE_SCALE, 0.0, 0
-    weights = ObjectiveWeights(0.0, softness, threshold / options.largest_limit_multiplier, limit_softness_ratio)
+    feeder_softness = threshold / options.largest_limit_multiplier
+    weights = ObjectiveWeights(0.0, softness, feeder_softness, limit_softness_ratio, ignores_feeder_limits)
     iterate.start(barrier, None, weights, dispatch=dispatch)
     barriers: deque[float] = deque(maxlen=options.stall_limit)
     for _ in range(options.search_iteration_limit):

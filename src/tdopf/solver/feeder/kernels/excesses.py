@@ -50,6 +50,7 @@ class Revision(IntEnum):
     START = 0  # Raise the band of a gross excess, which the duals do not show yet.
     RAISE = 1  # Raise a band whose duals are too large.
     ADAPT = 2  # Also lower a band whose excess has shrunk. Once per round, so that a feeder cannot cycle by itself.
+    RELEASE = 3  # Like RAISE, and stop holding any limits above their price. The duals must be those of a solution.
 
 
 @compile_inline
@@ -125,6 +126,16 @@ def find_largest_relative_price(arrays: PackedArrays, groups: RecordArray) -> fl
 
 
 @compile_subroutine
+def find_largest_held_price(arrays: PackedArrays, groups: RecordArray) -> float:
+    """Return the largest relative price of the groups whose limits hold. Above 1, an excess is cheaper."""
+    largest = 0.0
+    for group in groups:
+        if not group.band:
+            largest = max(largest, _compute_relative_price(arrays, group))
+    return largest
+
+
+@compile_subroutine
 def _compute_excess_norm(arrays: PackedArrays, group: Record) -> float:
     _, _, iterate, linearization, _ = unpack_arrays(arrays)
     total = 0.0
@@ -139,6 +150,9 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     options, band = unpack_arrays(arrays)[1].options[0], group.band
     tolerance = 2 * (options.band_hysteresis if barrier < options.rounding_barrier else 1.0)
     price = _compute_relative_price(arrays, group)
+    first_excess = min(options.first_excess_per_root_barrier * math.sqrt(barrier), 1.0)
+    if revision == Revision.RELEASE and not band and price > 1:
+        return first_excess
     ratio = _compute_ideal_band(group, band * price) / band if band else price / options.holding_price_factor
     is_lowered = revision == Revision.ADAPT and band > 0 and ratio < 1 / 2
     if not (revision == Revision.START or ratio > tolerance or is_lowered):
@@ -150,7 +164,7 @@ def _choose_band(arrays: PackedArrays, group: Record, barrier: float, revision: 
     if is_lowered:
         ideal = _compute_ideal_band(group, max(norm, band * price))
         return min(band, max(ideal, band / options.largest_band_decrease)) if ideal > band / 1e3 else band / 1e3
-    norm = max(norm, min(options.first_excess_per_root_barrier * math.sqrt(barrier), 1.0))
+    norm = max(norm, first_excess)
     return max(band, _compute_ideal_band(group, norm if price > tolerance else min(norm, band * price)))
 
 
