@@ -15,7 +15,7 @@ voltage threshold at seed 241 too. Both act only after the ordinary runs have fa
 | Solved, of nine cases from 30 kW to 30 MW | 5 | 8 | 8 | 8 | 5 | 0 |
 | Their median iterations | 119 | 77 | 26 | 29 | 56 | |
 
-The ninth, a 30 kW feeder that alone must relieve a 10 MW branch, still does not converge. It gets no false verdict.
+The ninth, a 30 kW feeder that alone must relieve a 10 MW branch, is solved by the [`relaxed` run](edge-of-feasibility.md) that follows.
 
 **Cost.** Such a case takes one more search and one more run. If that run fails, it ends as `did not converge`, naming the branch, and has no table of violations.
 No full-scale case with these prices was rerun.

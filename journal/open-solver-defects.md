@@ -21,7 +21,6 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 
 | Defect | What the reproduction showed |
 |---|---|
-| Prices that only a tiny feeder can answer | A feeder of 30 kW that alone must relieve a branch of 10 MW does not converge, at [any cost weight](excess-called-infeasible.md) from 0.1 to 10⁻⁶ |
 | The edge of feasibility | [Mostly fixed](edge-of-feasibility.md). A generated grid of two feeders, seed 5, still fails at a feeder's threshold |
 | A wye load behind a delta winding | It fails at 60, 90 and 120 kW |
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |

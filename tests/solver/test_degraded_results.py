@@ -217,6 +217,11 @@ def test_branch_that_only_a_feeders_excess_relieves_gives_a_degraded_result(tmp_
     assert lowest_pu <= read_rows(files, "buses.parquet")[1]["vm_pu"] <= voltage_pu + 1e-3
 
 
+def test_branch_that_only_a_feeder_of_30_kw_relieves_gives_a_degraded_result(tmp_path):
+    grid = create_congested_grid(tmp_path, 10 + 0.03 * 0.9**2, 30)
+    assert read_summary(solve_and_verify(grid, None))["degraded"]
+
+
 @pytest.mark.parametrize(("load_kw", "voltage_pu"), [(300, 0.6), (3000, 0.68), (3000, 0.5)])
 def test_branch_that_no_excess_of_a_feeder_relieves_is_the_cause(tmp_path, load_kw, voltage_pu):
     """The deficit is the one at the bus's minimum of 0.7 pu, and not at the feeder's emergency limit of 0.9 pu."""

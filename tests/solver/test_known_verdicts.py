@@ -2,9 +2,7 @@
 
 import pytest
 
-from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
-from tests.solver.test_degraded_results import create_congested_grid, read_summary
 from tests.solver.test_excess_prices import create_grid, solve_table
 from tests.support.known_failures import mark_known_failure
 
@@ -16,9 +14,3 @@ def test_collapsed_feeder_is_the_cause(tmp_path):
         with pytest.raises(InfeasibleError) as raised:
             solve_table(grid, f"feeder,element,scale\nf1,load.town,{scale}\n")
         assert raised.value.violations.keys() == {"f1"}
-
-
-@mark_known_failure("no run converges at the prices at which 30 kW relieve a branch of 10 MW", ConvergenceError)
-def test_branch_that_only_a_feeder_of_30_kw_relieves_gives_a_degraded_result(tmp_path):
-    grid = create_congested_grid(tmp_path, 10 + 0.03 * 0.9**2, 30)
-    assert read_summary(solve_grid(grid, None, process_count=1))["degraded"]
