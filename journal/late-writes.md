@@ -14,8 +14,8 @@ A handler read the present state, so its compare-and-swap could not tell that th
 - A submission conflicts with the deletion of its grid and the withdrawal of its path. Any other write conflicts with every
   write of its path, also one that changed nothing. A grid's deletion conflicts with every write to that grid.
 - After a stall of the event loop, the requests in the sockets count as having arrived when the stall began.
-- A write is refused if etcd first answers over 5 s after its arrival, or if its connection has closed by then. The latter
-  covers a partition that delivers a request together with its close.
+- A write is refused if etcd first answers over 5 s after its arrival, or if its connection has closed by then. A
+  [probe](late-write-after-partition.md) finds the closed connections whose FIN has not arrived.
 - An independent test of the clients held a deletion in TCP between the gateway and etcd, past its 503 and a later publication.
   The conditions are part of the transaction, so they stop that too. The client now also cancels a write after a 503.
 
@@ -28,7 +28,7 @@ A handler read the present state, so its compare-and-swap could not tell that th
 ## What no server can detect
 
 A proxy that holds a request and then delivers it on an open connection presents the same bytes as a client that sends it
-then. So does the network, if it delivers a request after a suspended virtual machine has resumed. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
+then. So does the network, if a client gives up but leaves its socket open. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
 code until its host is upgraded: that of 2ed56e9 ignores cancellations, and neither it nor 09ab128 has these conditions.
 
 ## Costs

@@ -2,7 +2,8 @@
 
 A request is late if a conflicting one has taken effect since it arrived: its client may have given up, and sent that
 one. Each write records itself under the keys of its resources, and requires that those of conflicting writes are no
-newer than an etcd revision from the time of its arrival. See journal/late-writes.md.
+newer than an etcd revision from the time of its arrival. A request may also have been delayed in the network, so after
+any conflicting write its client must prove that it has not closed the connection. See journal/late-writes.md.
 """
 
 import asyncio
@@ -17,6 +18,8 @@ from typing import NamedTuple
 from aiohttp import web
 
 from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.priority import WorkClass, get_work_class
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient, Transact
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, TransactionResult, WriteCancelledError
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
@@ -25,6 +28,7 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.model.errors import InputError
 from tdopf.model.forecast_time import format_time, parse_revision
 from tdopf.service.access import AccessControl, reauthorize_request
+from tdopf.service.connection_probe import ConnectionProbe
 from tdopf.service.errors import HttpError
 
 _LAST_WRITES = keys.ROOT + "last-writes/"  # {kind}/{bucket of the resource}: the ID of the attempt that wrote last
@@ -132,15 +136,28 @@ class WriteFence:
     def __post_init__(self) -> None:
         self._attempt_id = uuid.uuid4().hex.encode()
         self._revision = self.arrival.etcd_revision  # No conflicting write up to this one came after the request.
+        self._probe = ConnectionProbe(self.request)
+        self._probed_revision = 0  # No conflicting write up to this one came after the client closed its socket.
 
     async def confirm_arrival(self) -> None:
         """Raise 503 if the request has waited in a paused or isolated gateway, or in the network."""
+        _, result = await asyncio.gather(self._confirm_arrival_revision(), self._read_checked_keys())
+        self._probe.check_transport()
+        conflict_revisions = [item.mod_revision for items in result.reads for item in items]
+        await self._probe.confirm_open_after(max(conflict_revisions, default=0))
+        self._probed_revision = result.revision
+
+    async def _read_checked_keys(self) -> TransactionResult:
+        traffic_class = TrafficClass.PRIORITY if get_work_class() is WorkClass.PRIORITY else TrafficClass.ORDINARY
+        gets = [Get(key) for key in self.conflict_keys.checked]
+        return await self.context.etcd.transact([], gets, traffic_class=traffic_class)
+
+    async def _confirm_arrival_revision(self) -> None:
         await asyncio.gather(self.access.refresh_rotations(), reauthorize_request(needs_new_evidence=True))
         if (seconds := time.monotonic() - self.arrival.time) > DEFAULT_TIMEOUT:
             raise HttpError(503, f"this gateway was paused or cut off for {seconds:.0f} s with this write; repeat it")
         if (revision := self.access.etcd_revision) > self._revision and await self._is_recent():
             self._revision = revision
-        self._check_connection()
 
     async def run_transaction(
         self,
@@ -155,8 +172,9 @@ class WriteFence:
         while True:
             await reauthorize_request()
             if self.needs_connection:
-                self._check_connection()
-            token_conditions, revision = self.access.require_unchanged_tokens(), self._revision
+                self._probe.check_transport()
+            token_conditions = self.access.require_unchanged_tokens()
+            revision = min(self._revision, self._probed_revision)
             conditions = [
                 *token_conditions,
                 *(Compare.create_revision(key, 0) for key in cancellations),
@@ -165,7 +183,7 @@ class WriteFence:
             gets = [Get(condition.key) for condition in conditions]
             result = await transact([*comparisons, *conditions], [*success, *puts], [*failure, *gets])
             if result.succeeded:
-                self._revision = self.access.etcd_revision = result.revision
+                self._revision = self._probed_revision = self.access.etcd_revision = result.revision
                 self.clock.estimate_arrival()  # The client's next write arrives after this revision.
                 self.needs_connection &= list(success) == [_NO_OP_WRITE]
                 return result
@@ -183,9 +201,11 @@ class WriteFence:
                 return replace(result, reads=result.reads[: -len(gets)], counts=result.counts[: -len(gets)])
             # A retransmission finds the keys that its first transmission wrote.
             own_revisions = {item.mod_revision for item in items.values() if item.value == self._attempt_id}
-            if any(item.mod_revision not in own_revisions for item in newer) and not await self._is_recent():
+            conflict_revision = max({item.mod_revision for item in newer} - own_revisions, default=0)
+            if conflict_revision > self._revision and not await self._is_recent():
                 raise HttpError(503, "a conflicting write has taken effect since this one arrived, so it was refused")
-            self._revision = result.revision
+            await self._probe.confirm_open_after(conflict_revision)
+            self._revision = self._probed_revision = result.revision
 
     async def _is_recent(self) -> bool:
         """Return whether all writes so far count as concurrent. The monotonic clock stops in a suspended host."""
@@ -193,7 +213,3 @@ class WriteFence:
             time.monotonic() - self.arrival.time < _CONCURRENCY_SECONDS
             and await measure_current_time(self.context) - self.arrival.cluster_time < _CONCURRENCY_SECONDS
         )
-
-    def _check_connection(self) -> None:
-        if self.request.transport is None:
-            raise HttpError(503, "the client closed its connection before this write began")
