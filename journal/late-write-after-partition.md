@@ -30,6 +30,7 @@ request remains an expected failure.
 
 One more etcd read for each write, concurrent with the existing one. A probe takes one round trip and the client's delayed
 acknowledgement, typically 40 ms on Linux. Most writes that are no submissions need one. A submission needs one once for each
-connection, and only after a deletion of its grid's name or a withdrawal that shares its bucket.
+connection, and only after a deletion of its grid's name or a withdrawal that shares its bucket. The probe
+uses part of the 0.3 s within which writes count as concurrent, so more simultaneous writes to one path get 503.
 
 Tests: `tests/service/test_closed_connections.py`.

@@ -335,6 +335,23 @@ async def test_marks_that_were_cached_before_an_etcd_outage_are_read_again(grid)
 
 
 @run_with_grid
+async def test_marks_that_were_cached_before_a_suspension_of_the_host_are_read_again(grid):
+    await grid.publish_case(await grid.submit_case(0))
+    old_record, suspended = await grid.etcd.get(keys.GRIDS + grid.name), grid.create_catalog()
+    await suspended.get_latest(grid.name)
+    await grid.publish_case(await grid.submit_case(10))
+    await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
+    await grid.etcd.put(old_record.key, old_record.value)
+    await suspended.store.read_all_grids()
+    corrected_time = CLUSTER_CLOCK.get_time() + 3600  # The monotonic clock omits the suspension.
+    with patch.object(CLUSTER_CLOCK, "get_time", return_value=corrected_time):
+        await suspended.store.read_all_grids()
+        with pytest.raises(errors.MetadataBehindError):
+            await suspended.get_latest(grid.name)
+    await grid.catalog.store.delete_grid(grid.name)
+
+
+@run_with_grid
 async def test_retention_expires_nodes_then_results_but_never_the_latest(grid):
     old, latest = [await grid.publish_case(await grid.submit_case(minute)) for minute in (0, 5)]
     (old_nodes,) = (await grid.catalog.read_result_manifest(old)).files["nodes.parquet"].blobs

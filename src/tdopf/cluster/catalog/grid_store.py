@@ -109,7 +109,7 @@ class GridStore:
         self._blobs = blobs
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
-        self._marks_expiry_time = 0.0
+        self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
         self._majority_reads = ReadBatcher[str, list[KeyValue]](
             lambda names: read_from_majority(etcd, list(map(Get, names)))
@@ -149,6 +149,7 @@ class GridStore:
     async def read_grids_by_name(self) -> dict[str, GridRecord | None]:
         """Like ``read_all_grids``, with None for each damaged record."""
         read_started, grids = time.monotonic(), dict[str, GridRecord | None]()
+        renewed_expiry_time = CLUSTER_CLOCK.get_time() + _MARK_LIFETIME_SECONDS
         request = Get(keys.GRIDS, get_prefix_end(keys.GRIDS))
         try:
             result = await self._etcd.get_range(request)
@@ -156,8 +157,8 @@ class GridStore:
             if not isinstance(error, EtcdOverloadedError):
                 self._marks_expiry_time = 0.0
             raise
-        if time.monotonic() < self._marks_expiry_time:
-            self._marks_expiry_time = read_started + _MARK_LIFETIME_SECONDS
+        if CLUSTER_CLOCK.get_time() < self._marks_expiry_time:
+            self._marks_expiry_time = renewed_expiry_time
         [items] = await confirm_reads(self._etcd, [request], [result.items], result.revision)
         for item in items:
             grids[name := item.key.removeprefix(keys.GRIDS)] = None
@@ -299,12 +300,12 @@ class GridStore:
 
     async def get_marks(self) -> dict[str, Mark]:
         """The cache holds while ``read_grids_by_name`` keeps succeeding: etcd loses data only during an outage."""
-        if self.cached_marks is not None and time.monotonic() < self._marks_expiry_time:
+        if self.cached_marks is not None and CLUSTER_CLOCK.get_time() < self._marks_expiry_time:
             return self.cached_marks
         return await self.refresh_marks()
 
     async def refresh_marks(self) -> dict[str, Mark]:
-        start_time = time.monotonic()
+        start_time = CLUSTER_CLOCK.get_time()
         stored = await self._blobs.read_marks()
         self._marks_expiry_time = start_time + _MARK_LIFETIME_SECONDS
         self.cached_marks = merge_stored_marks(self.cached_marks or {}, stored)
