@@ -132,6 +132,15 @@ class Statuses:
 
 
 @dataclass(frozen=True, slots=True)
+class SharedLimits:
+    """Each row lowers a terminal's limit while an element that returns behind the same closed switch is in service."""
+
+    returning_index: IndexArray  # Into the generators, then the branches.
+    limited_index: IndexArray  # Into the buses, then the generators.
+    limits: FloatArray  # As ``Buses.load_limits``. A generator's ``terminal_limit_mw`` is in column 0.
+
+
+@dataclass(frozen=True, slots=True)
 class TransmissionNetwork:
     base_mva: float
     buses: Buses
@@ -140,6 +149,7 @@ class TransmissionNetwork:
     secondary_costs: ControlCosts | None = None  # Of the generators. Only a forecast's network has them.
     dc_lines: DcLines | None = None  # None if the case has none in service.
     statuses: Statuses | None = None  # None if every bus is in service, and in a model of format version 3 or earlier.
+    shared_limits: SharedLimits | None = None
 
 
 def get_statuses(network: TransmissionNetwork) -> Statuses:

@@ -58,6 +58,51 @@ def test_schedule_above_the_limit_of_its_terminal_is_refused(tmp_path):
         apply_forecast(model, tmp_path, "element,p_mw\ngen.EQUIVALENT,-51\n")
 
 
+def create_shared_breaker_model(returning_class, class_name="ActivePowerLimit", limit_mva=210):
+    """Breaker K feeds node B1. NEW, of 100 MW, can return to that node."""
+    model = CgmesModel(is_node_breaker=True)
+    model.add_breaker("K", "B", "B1")
+    model.add_limit("K_T1", limit_mva, class_name)
+    model.add_breaker("K2", "B1", "B2", is_open=True)
+    if returning_class == "gen":
+        model.add_machine("NEW", "B2", (0, 100))
+    else:
+        model.add_line("NEW", "B2", "A")
+        model.add_limit("NEW_T1", 100, "ApparentPowerLimit")
+    return model
+
+
+@pytest.mark.parametrize("returning_class", ["gen", "branch"])
+@pytest.mark.parametrize("row", ["gen.G3,,200", "gen.G5,false,"], ids=["available_power", "unit_share"])
+def test_returning_element_lowers_the_limit_of_a_generator_behind_its_breaker(tmp_path, returning_class, row):
+    model = create_shared_breaker_model(returning_class)
+    model.add_machine("G3", "B1", (0, 200), "PLANT")
+    model.add_machine("G5", "A", (0, 200), "PLANT")
+    for in_service, expected_mw in (("false", 200), ("true", 110)):
+        table = f"element,in_service,p_mw\n{row}\n{returning_class}.NEW,{in_service},\n"
+        assert apply_forecast(model, tmp_path, table).generators.p_max_mw[2] == pytest.approx(expected_mw)
+
+
+def test_generators_share_the_apparent_power_of_their_breaker(tmp_path):
+    model = create_shared_breaker_model("gen", "ApparentPowerLimit", 400)
+    model.add_machine("G3", "B1", (0, 100))
+    table = "element,in_service,p_mw\ngen.G3,,500\ngen.NEW,true,500\n"
+    generators = apply_forecast(model, tmp_path, table).generators
+    assert abs(generators.p_max_mw + 1j * generators.q_max_mvar)[2:].sum() == pytest.approx(400)
+
+
+@pytest.mark.parametrize("returning_class", ["gen", "branch"])
+def test_returning_element_lowers_the_limit_of_a_load_behind_its_breaker(tmp_path, returning_class):
+    model = create_shared_breaker_model(returning_class)
+    model.add_equipment("EnergyConsumer", "OTHER", ["B1"], {}, {"p": 100, "q": 0})
+    table = f"element,in_service,scale\n{returning_class}.NEW,{{}},\nbus.*,,{{}}\n"
+    for in_service, scale in (("false", 2), ("true", 1.1)):
+        network = apply_forecast(model, tmp_path, table.format(in_service, scale))
+        assert network.buses.load_mw.sum() == pytest.approx(400 * scale)
+    with pytest.raises(InputError, match=r"1\.2 times the model's, .* allow 1\.1 times"):
+        apply_forecast(model, tmp_path, table.format("true", 1.2))
+
+
 @pytest.mark.parametrize(
     ("rated_mva", "rows", "expected_mw"),
     [

@@ -92,9 +92,18 @@ class DcLine(Element):
 
 
 @dataclass(frozen=True, slots=True)
+class SharedLimit:
+    """A copy of a generator or load, with the limits that apply while any of ``returning`` is in service."""
+
+    limited: Generator | LoadLimit
+    returning: list[Generator | Branch]
+
+
+@dataclass(frozen=True, slots=True)
 class Elements:
     buses: list[Bus]
     generators: list[Generator]
     branches: list[Branch]
     dc_lines: list[DcLine]
     warnings: list[str]
+    shared_limits: dict[str, SharedLimit] = field(default_factory=dict)  # By the id of the generator or load.

@@ -8,7 +8,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.formats.bus_branch.bus_numbers import assign_bus_numbers, compute_first_assigned_number
-from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus, DcLine, Element, Elements, Generator, Interval
+from tdopf.formats.bus_branch.elements import (
+    BASE_MVA,
+    Branch,
+    Bus,
+    DcLine,
+    Element,
+    Elements,
+    Generator,
+    Interval,
+    LoadLimit,
+)
 from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
 from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
@@ -18,6 +28,7 @@ from tdopf.model.transmission import (
     CostCurves,
     DcLines,
     Generators,
+    SharedLimits,
     Statuses,
     TransmissionNetwork,
     UnitShares,
@@ -74,6 +85,7 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
         _build_branches(elements.branches, bus_index, elements.warnings),
         dc_lines=_build_dc_lines(elements.dc_lines, bus_index) if has_dc_line else None,
         statuses=statuses,
+        shared_limits=_build_shared_limits(elements, bus_index),
     )
     names = [
         ElementName(f"bus.{number}", identifier.strip(), name.strip())
@@ -168,13 +180,38 @@ def _build_buses(numbers: dict[Bus, int], first_assigned_number: int) -> Buses:
 def _build_load_limits(buses: list[Bus]) -> FloatArray | None:
     limits = np.full((len(buses), 3), np.inf)
     for row, bus in enumerate(buses):
-        if loads := bus.load_limits:
-            limits[row, 0] = sum(min(load.limit_mw, load.limit_mva) for load in loads)
-            limits[row, 1] = sum(load.limit_mva for load in loads)
-            pairs = [(load.limit_mw, load.power_mva.real) for load in loads]
-            pairs += [(load.limit_mva, abs(load.power_mva)) for load in loads]
-            limits[row, 2] = min((limit / abs(power) for limit, power in pairs if power), default=np.inf)
+        if bus.load_limits:
+            limits[row] = _combine_load_limits(bus.load_limits)
     return limits if np.isfinite(limits).any() else None
+
+
+def _combine_load_limits(loads: list[LoadLimit]) -> tuple[float, float, float]:
+    """Return a row of ``Buses.load_limits``."""
+    pairs = [(load.limit_mw, load.power_mva.real) for load in loads]
+    pairs += [(load.limit_mva, abs(load.power_mva)) for load in loads]
+    return (
+        sum(min(load.limit_mw, load.limit_mva) for load in loads),
+        sum(load.limit_mva for load in loads),
+        min((limit / abs(power) for limit, power in pairs if power), default=np.inf),
+    )
+
+
+def _build_shared_limits(elements: Elements, bus_index: dict[Bus, int]) -> SharedLimits | None:
+    if not (shared := elements.shared_limits):
+        return None
+    loads = {key: item.limited for key, item in shared.items() if isinstance(item.limited, LoadLimit)}
+    targets = {
+        key: (index, _combine_load_limits([loads.get(load.id, load) for load in bus.load_limits]))
+        for bus, index in bus_index.items()
+        for key in (load.id for load in bus.load_limits if load.id in loads)
+    }
+    for index, generator in enumerate(elements.generators, len(bus_index)):
+        if (item := shared.get(generator.id)) and isinstance(item.limited, Generator):
+            targets[generator.id] = index, (item.limited.terminal_limit_mw, np.inf, np.inf)
+    element_index = {element: index for index, element in enumerate([*elements.generators, *elements.branches])}
+    rows = [(element_index[element], *targets[key]) for key, item in shared.items() for element in item.returning]
+    returning_index, limited_index, limits = zip(*rows, strict=True)
+    return SharedLimits(np.array(returning_index, np.int32), np.array(limited_index, np.int32), np.array(limits))
 
 
 def _build_unit_shares(items: list[Generator]) -> UnitShares | None:

@@ -35,7 +35,7 @@ from tdopf.formats.forecast.rules import (
     clear_reactive_fillers,
     find_representative_rows,
 )
-from tdopf.formats.forecast.terminal_limits import apply_generator_limits, check_load_limits
+from tdopf.formats.forecast.terminal_limits import apply_generator_limits, apply_shared_limits, check_load_limits
 from tdopf.formats.forecast.versions import LENIENT_TABLE_VERSION, TABLE_VERSION, VERSION_1_VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_file
@@ -188,7 +188,7 @@ def _override_network(
     own: TransmissionNetwork, values: dict[str, FloatArray], source: str, warnings: list[str]
 ) -> TransmissionNetwork:
     problems = ProblemList(source)
-    network = apply_transmission_overrides(own, values)
+    network = apply_shared_limits(apply_transmission_overrides(own, values))
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
     network = replace(network, generators=generators)

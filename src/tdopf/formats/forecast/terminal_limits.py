@@ -7,10 +7,27 @@ import numpy as np
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.arrays import FloatArray
 from tdopf.model.forecast import override_values
-from tdopf.model.transmission import Buses, Generators
+from tdopf.model.transmission import Buses, Generators, TransmissionNetwork
 
 _ROUNDING_TOLERANCE = 1e-9  # Relative.
 _LISTED_GENERATOR_COUNT = 8
+
+
+def apply_shared_limits(network: TransmissionNetwork) -> TransmissionNetwork:
+    """Lower the limits of the loads and generators that share a closed switch with an element that has returned."""
+    if (shared := network.shared_limits) is None:
+        return network
+    buses, generators, bus_count = network.buses, network.generators, len(network.buses.number)
+    limits = np.full((bus_count + len(generators.bus_index), 3), np.inf)
+    limits[:bus_count] = np.inf if buses.load_limits is None else buses.load_limits
+    limits[bus_count:, 0] = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw
+    is_active = np.append(generators.in_service, network.branches.in_service)[shared.returning_index]
+    np.minimum.at(limits, shared.limited_index[is_active], shared.limits[is_active])
+    return replace(
+        network,
+        buses=replace(buses, load_limits=limits[:bus_count]),
+        generators=replace(generators, terminal_limit_mw=limits[bus_count:, 0].copy()),
+    )
 
 
 def check_load_limits(buses: Buses, values: dict[str, FloatArray], problems: ProblemList) -> None:

@@ -3,11 +3,11 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any
 
-from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements
+from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements, Generator, LoadLimit, SharedLimit
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.boundaries import get_boundary_kv
 from tdopf.formats.powsybl.buses import BusTable
@@ -103,7 +103,9 @@ class FlowLimits:
         }
         self._branches = {branch.id: branch for branch in elements.branches}
         self._generators = {generator.id: generator for generator in elements.generators}
-        self._loads = {load.id: load for bus in elements.buses for load in bus.load_limits}
+        loads = {load.id: load for bus in elements.buses for load in bus.load_limits}
+        self._injections: dict[str, Generator | LoadLimit] = {**loads, **self._generators}
+        self._reduced_limits = elements.shared_limits
         self._converters = {
             converter_id: (line, end)
             for line in elements.dc_lines
@@ -134,18 +136,33 @@ class FlowLimits:
         for terminal_id, limits in bay_limits.items():
             self._apply_bay_limits(self._archive.objects[terminal_id], limits)
         for limit, present, returning in self._shared_limits:
-            loading = sum(self._compute_largest_loading(limit, terminal) for terminal in (*present, *returning))
-            for terminal in returning:
-                element_id = self._element_ids[terminal.id]
-                if loading > 1:
-                    (self._branches.get(element_id) or self._generators[element_id]).can_close = False
-                else:  # The others may need all of the margin.
-                    self._record_injection_limit(limit, element_id, self._compute_largest_mva(limit, element_id))
+            self._apply_shared_limit(limit, present, returning)
         for limit in _list_limits(self._archive, _FLOW_LIMIT_CLASSES, is_dc=True):
             for terminal in limit.terminals if limit.kind == "patl" else ():
                 self._check_dc_limit(limit, terminal)
         if self._problems:
             raise InputError(*self._problems.values())
+
+    def _apply_shared_limit(
+        self, limit: OperationalLimit, present: list[CimObject], returning: list[CimObject]
+    ) -> None:
+        """Reserve the model's range for each of ``returning``, and leave the remainder of ``limit`` to ``present``."""
+        element_ids = [self._element_ids[terminal.id] for terminal in returning]
+        elements = [self._branches.get(element_id) or self._generators[element_id] for element_id in element_ids]
+        reserved_loading = sum(self._compute_largest_loading(limit, terminal) for terminal in returning)
+        if reserved_loading + sum(self._compute_largest_loading(limit, terminal) for terminal in present) > 1:
+            for element in elements:
+                element.can_close = False
+            return
+        for element_id in element_ids:
+            if generator := self._generators.get(element_id):
+                _record_injection_limit(limit, generator, self._compute_largest_mva(limit, element_id))
+        for terminal in present:
+            injection = self._injections.get(self._element_ids.get(terminal.id, ""))
+            if injection and (limit_mva := self._convert_to_mva(limit, terminal)) < math.inf:
+                shared = self._reduced_limits.setdefault(injection.id, SharedLimit(replace(injection), []))
+                shared.returning.extend(elements)
+                _record_injection_limit(limit, shared.limited, (1 - reserved_loading) * limit_mva)
 
     def _add_problem(self, limit: OperationalLimit, problem: str) -> None:
         dc_equipment_id, archive = limit.terminals[0].get_dc_equipment_id(), self._archive
@@ -173,19 +190,6 @@ class FlowLimits:
                     f"the schedule of {line_id!r} needs {flow:g} {unit}, above this limit of {limit.value:g} {unit}",
                 )
 
-    def _record_injection_limit(self, limit: OperationalLimit, element_id: str, limit_mva: float) -> None:
-        """Keep a limit that the model's own values meet, since a forecast can raise them."""
-        is_active_power = limit.item.class_name == "ActivePowerLimit"
-        if generator := self._generators.get(element_id):
-            q_mvar = 0.0 if is_active_power else max(map(abs, generator.q_limits_mvar))
-            limit_mw = math.sqrt(max(limit_mva**2 - q_mvar**2, 0.0))
-            limit_mw = max(limit_mw, *map(abs, generator.p_limits_mw))  # Rounding must not narrow its own range.
-            generator.terminal_limit_mw = min(generator.terminal_limit_mw, limit_mw)
-        elif (load := self._loads.get(element_id)) and is_active_power:
-            load.limit_mw = min(load.limit_mw, limit_mva)
-        elif load:
-            load.limit_mva = min(load.limit_mva, limit_mva)
-
     def _convert_to_mva(self, limit: OperationalLimit, terminal: CimObject) -> float:
         bus = self._buses.get_terminal_bus(terminal)
         return limit.convert_to_mva(self._boundary_kv.get(terminal.id, bus.base_kv)) if bus else math.inf
@@ -209,8 +213,8 @@ class FlowLimits:
         for terminal in branch_terminals or terminals:
             element_id, limit_mva = self._element_ids.get(terminal.id, ""), self._convert_to_mva(limit, terminal)
             if (power_mva := self._compute_largest_mva(limit, element_id)) <= limit_mva:
-                if limit_mva < math.inf:
-                    self._record_injection_limit(limit, element_id, limit_mva)
+                if limit_mva < math.inf and element_id in self._injections:
+                    _record_injection_limit(limit, self._injections[element_id], limit_mva)
                 continue
             if element_id in self._converters and _narrow_reactive_range(*self._converters[element_id], limit_mva):
                 continue
@@ -333,6 +337,20 @@ class FlowLimits:
             self._shared_limits.append((limit, present, returning))
             returning = []
         return [*in_series, *present] if present else returning
+
+
+def _record_injection_limit(limit: OperationalLimit, injection: Generator | LoadLimit, limit_mva: float) -> None:
+    """Keep a limit that the model's own values meet, since a forecast can raise them."""
+    is_active_power = limit.item.class_name == "ActivePowerLimit"
+    if isinstance(injection, Generator):
+        q_mvar = 0.0 if is_active_power else max(map(abs, injection.q_limits_mvar))
+        limit_mw = math.sqrt(max(limit_mva**2 - q_mvar**2, 0.0))
+        limit_mw = max(limit_mw, *map(abs, injection.p_limits_mw))  # Rounding must not narrow its own range.
+        injection.terminal_limit_mw = min(injection.terminal_limit_mw, limit_mw)
+    elif is_active_power:
+        injection.limit_mw = min(injection.limit_mw, limit_mva)
+    else:
+        injection.limit_mva = min(injection.limit_mva, limit_mva)
 
 
 def _get_converter_mw(line: DcLine, end: int) -> float:
