@@ -245,6 +245,22 @@ def test_isolated_storage_units_keep_only_ramp_limits_that_balance(tmp_path, mea
     assert solve_table(grid, table)[0][1:] == pytest.approx(expected_mw, abs=0.01)
 
 
+@pytest.mark.parametrize(
+    ("changes", "ends", "p_max_mw", "expected_mw"),
+    [("mpc.bus(4, GS) = 2;", "1 3", 80, 2.2), ("", "3 1", 10, 10)],
+    ids=["shunt_and_inverter", "small_export"],
+)
+def test_idle_island_that_loses_a_generator_has_no_ramp_limit_that_prevents_its_balance(
+    tmp_path, changes, ends, p_max_mw, expected_mw
+):
+    changes += "mpc.gen(3, GEN_STATUS) = 1; mpc.gen(3, PMIN) = 20;"
+    changes += f"mpc.dcline = [{ends} 1 0 0 0 0 1 1 0 {p_max_mw} -30 30 -30 30 0 0];"
+    table = "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,80\ngen.3,,80\n"
+    outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
+    assert outputs_mw[1:] == pytest.approx([expected_mw, 0], abs=0.4)
+    assert any(warning.startswith("gen.3 is shut down") for warning in warnings)
+
+
 def test_isolated_storage_units_may_exceed_their_ramp_to_supply_losses(tmp_path):
     changes = "mpc.gen(3, GEN_STATUS) = 1; mpc.gen([2 3], PMIN) = -80; mpc.branch(3, BR_B) = 0.5;"
     table = "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,-9.995\ngen.3,,-9.995\n"

@@ -105,13 +105,16 @@ class Forecast:
     generators_without_ramps: Generators | None = None  # Set once ramp limits narrow those of transmission.
     warnings: tuple[str, ...] = ()  # For the result's summary.
     requires_ramp_origins: bool = True  # Table versions 1 and 2 give a generator without a match no ramp limit.
+    is_shut_down: BoolArray | None = None  # Per generator: it is out of service because its island was idle.
 
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
     network, warnings = shut_down_unloaded_islands(header.transmission, header.name, header.feeder_bus_numbers)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
-    return Forecast(network, OverrideTable(len(header.feeder_names)), warnings=tuple(warnings))
+    is_shut_down = header.transmission.generators.in_service & ~network.generators.in_service
+    feeders = OverrideTable(len(header.feeder_names))
+    return Forecast(network, feeders, warnings=tuple(warnings), is_shut_down=is_shut_down)
 
 
 def list_connected_buses(header: GridHeader, feeders: OverrideTable) -> list[int]:

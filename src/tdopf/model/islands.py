@@ -70,11 +70,12 @@ def _find_loaded_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequenc
 
 
 def find_unbalanced_generators(
-    network: TransmissionNetwork, ramped: Generators, feeder_bus_numbers: Sequence[int]
+    network: TransmissionNetwork, ramped: Generators, is_shut_down: BoolArray | None, feeder_bus_numbers: Sequence[int]
 ) -> BoolArray:
     """Return the generators of each island without load that can balance, but not within the ranges of ``ramped``.
 
-    An island that can export is never reported, nor a network's only island.
+    An island that can export is reported only if it is idle, or was before it lost the generators ``is_shut_down``.
+    A network's only island never is.
     """
     buses, generators = network.buses, network.generators
     is_unbalanced = np.zeros(len(generators.bus_index), bool)
@@ -82,8 +83,12 @@ def find_unbalanced_generators(
         return is_unbalanced
     island, group = label_islands(network), _label_unloaded_groups(network, feeder_bus_numbers)
     is_unloaded = ~np.isin(island, island[_find_loaded_buses(network, feeder_bus_numbers)])
+    is_idle = _find_idle_buses(network, feeder_bus_numbers)
+    if is_shut_down is not None:
+        ac_island = label_islands(replace(network, dc_lines=None))
+        is_idle |= np.isin(ac_island, ac_island[generators.bus_index[is_shut_down]])
     is_narrowed = (ramped.p_min_mw > generators.p_min_mw) | (ramped.p_max_mw < generators.p_max_mw)
-    is_narrowed &= (is_unloaded | _find_idle_buses(network, feeder_bus_numbers))[generators.bus_index]
+    is_narrowed &= (is_unloaded | is_idle)[generators.bus_index]
     for label in np.unique(group[generators.bus_index[generators.in_service & is_narrowed]]):
         is_member = group == label
         if not has_feasible_power_flow(replace(network, generators=ramped), is_member):

@@ -46,7 +46,8 @@ def apply_ramp_limits(
         p_max_mw=override_values(generators.p_max_mw, np.clip(origin_mw + reach_mw, *power_range)),
     )
     feeder_buses = list_connected_buses(header, forecast.feeders)
-    is_exempt = find_unbalanced_generators(replace(network, generators=own), ramped, feeder_buses)
+    unramped = replace(network, generators=own)
+    is_exempt = find_unbalanced_generators(unramped, ramped, forecast.is_shut_down, feeder_buses)
     ramped = replace(
         ramped,
         p_min_mw=np.where(is_exempt, own.p_min_mw, ramped.p_min_mw),

@@ -129,12 +129,16 @@ def parse_forecast(
         network = resolve_islands(network, source, feeder_buses)
     if not is_lenient:
         warnings += check_energised_elements(own, network, values.get("in_service"), ProblemList(source))
+    is_available = network.generators.in_service
     if "in_service" in values or not is_lenient:
         shut_down_islands = shut_down_surplus_islands if is_lenient else shut_down_unloaded_islands
         network, island_warnings = shut_down_islands(network, source, feeder_buses)
         warnings += [*island_warnings, *_describe_feeder_outages(header.feeder_names, feeders)]
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
-    forecast = Forecast(network, feeders, warnings=tuple(warnings), requires_ramp_origins=not is_lenient)
+    is_shut_down = is_available & ~network.generators.in_service
+    forecast = Forecast(
+        network, feeders, warnings=tuple(warnings), requires_ramp_origins=not is_lenient, is_shut_down=is_shut_down
+    )
     if "measured_p_mw" not in values:
         return forecast
     measured_mw = values["measured_p_mw"][index.list_generator_targets() - index.transmission_start]
