@@ -12,7 +12,7 @@
 
 A new period starts no collection while the disks have space, so that a mistyped one can still be corrected.
 
-A group that becomes unreachable before the first collection after a second group's addition still stops collections. An
+A group that becomes unreachable [before its manifests are mirrored](group-addition-left-manifests-unmirrored.md) stops collections. An
 unreadable manifest may name any blob, also one that it shares with an expired case, so no deletion is safe.
 
 **Tests.** `tests/service/test_disk_space.py`, `tests/cluster/collection/test_unreachable_group.py`, and

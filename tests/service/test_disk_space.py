@@ -57,12 +57,13 @@ def read_storage_metrics(http, name):
     return {sample.name.removeprefix("tdopf_storage_"): sample.value for sample in samples}
 
 
-def test_free_space_and_days_until_full_are_reported(cluster, http, grid):
+def test_free_space_and_days_until_full_are_reported(cluster, client, http, grid):
     wait_until(lambda: read_storage_metrics(http, "storage-0")["days_until_full"] < float("inf"))
     metrics = read_storage_metrics(http, "storage-0")
     assert 0 < metrics["free_bytes"] < shutil.disk_usage(cluster.path).total
     assert metrics["stored_bytes"] > 0
     assert metrics["days_until_full"] > 0
+    wait_until(lambda: not client.get_health().problems)  # The new grid's feeders have no standby at first.
     assert "Days until full" in run_tdopf("health", cluster=cluster)
 
 

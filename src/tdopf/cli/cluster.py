@@ -109,10 +109,18 @@ def add_storage_group(host_names: tuple[str, ...], data_directory: Path, as_json
     """Add a storage group, which takes an equal share of new data, while serving.
 
     Name one HOST per replica, or none for the hosts with the fewest storage nodes. A group cannot be removed.
+    After an interruption, repeat the command with the same data directory: it completes that addition.
     """
     from tdopf.cluster.supervisor import operations
+    from tdopf.cluster.supervisor.local_cluster import read_cluster_status, run_with_context
 
-    _run_operation(data_directory, lambda context: operations.add_storage_group(context, host_names), as_json)
+    def print_status() -> None:
+        _print_status(read_cluster_status(data_directory), as_json)
+
+    with report_cluster_errors():
+        run_with_context(
+            data_directory, lambda context: operations.add_storage_group(context, host_names, print_status)
+        )
 
 
 @command.command("stop-node")

@@ -4,10 +4,12 @@ import asyncio
 import os
 import shlex
 import shutil
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
+from tdopf.client import Client
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.backup.restore import restore_backup
 from tdopf.cluster.catalog.errors import ConflictError
@@ -19,17 +21,18 @@ from tdopf.cluster.supervisor import operations
 from tdopf.cluster.supervisor.operations import add_storage_group
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
 from testbed.deployment import start_deployment
-from testbed.service import open_http, run_tdopf
+from testbed.service import open_http, publish_forecast, run_tdopf, write_grid
 from tests.cluster.backup.test_damaged_backup import back_up, delete_and_restore
 from tests.cluster.catalog.test_catalog import GridDriver
 
 SAVED_NAMES = ("secrets", "host-name", "cluster.toml")
 
 
-def rebuild_hosts(cluster, host_names):
-    """Kill every host, and start ``host_names`` from their saved files."""
+def rebuild_hosts(cluster, host_names, surviving_names=""):
+    """Kill every host but ``surviving_names``, and start ``host_names`` from their saved files."""
     for host in cluster.config.hosts:
-        cluster.get_host(host.name).kill_all()
+        if host.name not in surviving_names:
+            cluster.get_host(host.name).kill_all()
     for name in host_names:
         for path in cluster.get_host(name).path.iterdir():
             if path.name not in SAVED_NAMES:
@@ -50,7 +53,8 @@ def test_backup_omits_only_the_blobs_of_an_unreachable_group_and_the_next_one_ad
         await grid.publish_case(await grid.submit_case(0))  # Only the first group has its blobs.
         await back_up(grid, tmp_path / "backup")
         unmirrored = await grid.publish_case(await grid.submit_case(1))
-        await add_storage_group(context)
+        with patch.object(operations, "mirror_manifests"):  # As if the first group failed before that step.
+            await add_storage_group(context)
         names = [node.name for node in context.config.storage_groups[0]]
         for name in names:
             cluster.stop_node(name)
@@ -194,3 +198,26 @@ def test_tokens_that_resume_has_replaced_are_not_restored_from_a_gateway(tmp_pat
         cluster.wait_until_ready()
         wait_until(lambda: read_status_code(cluster.get_status().token) == 200)
         assert read_status_code(rotation.token) == 401
+
+
+def test_gateways_and_coordinators_that_outlive_the_replica_hosts_serve_the_restored_grid(tmp_path):
+    """They are neither restarted nor told of the rebuild, so the same holds for a host that is cut off during it."""
+    with start_deployment(tmp_path, "abcd", 1, replica_count=3) as cluster:
+        for name in ("gateway-0", "coordinator-0", "coordinator-1"):
+            cluster.run(partial(operations.move_node, node_name=name, host_name="d"))
+        cluster.wait_until_ready()
+        url = next(url for url in cluster.urls if cluster.config.get_host("d").hostname + ":" in url)
+        with Client([url], cluster.tokens.admin, timeout=60) as client:
+            client.add_grid(write_grid(tmp_path / "grid", "main"))
+            publish_forecast(client, "main", 0)
+            run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
+            for index in (1, 2):
+                publish_forecast(client, "main", index)
+            client.add_grid(write_grid(tmp_path / "other", "other"))  # This reads the marks again.
+            rebuild_hosts(cluster, "abc", surviving_names="d")
+
+            run_tdopf(*shlex.split(wait_until(lambda: cluster.get_status().resume_command))[1:], "--keep-tokens")
+            cluster.wait_until_ready()
+            run_tdopf("cluster", "restore", tmp_path / "backup", "--data-dir", cluster.path)
+            wait_until(lambda: not any(grid.error for grid in client.list_grids()))
+            publish_forecast(client, "main", 3)

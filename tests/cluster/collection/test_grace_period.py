@@ -1,12 +1,16 @@
 """No record is committed with a reference to a blob that a collection has deleted since it was written."""
 
 import asyncio
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.manifests import ModelManifest
+from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.etcd.messages import Put
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tdopf.cluster.storage.sweep import DigestSet
@@ -81,3 +85,37 @@ async def test_blob_that_is_deleted_while_its_holder_is_paused_is_an_error(clust
             ref = await context.blobs.put(b"a feeder of a paused import")
             await wait_for_copies(cluster, ref)
             executor.submit(cluster.run, partial(delete_when_unused, cluster, ref)).result()  # Blocks the event loop.
+
+
+@pytest.mark.parametrize("operation", ["accept_forecast", "accept_study", "publish", "end_study", "register_model"])
+async def test_collection_between_the_renewal_and_the_commit_leaves_no_dangling_reference(
+    cluster, grid, monkeypatch, operation
+):
+    """The first transaction that writes is delayed, as by a pause of its process for a whole grace period."""
+    ref, record = await grid.put_text("new blob"), await grid.catalog.get_grid(grid.name)
+    if operation.startswith("accept"):
+        timing = {"received_at": time.time(), "deadline_seconds": 1e9}
+        commit = partial(getattr(grid.catalog, operation), grid.id, START_TIME, ref, model=record.model, **timing)
+    elif operation == "register_model":
+        commit = partial(grid.catalog.register_model, ModelManifest(grid.name, "next", ref, ref, 1, ()))
+    else:
+        case = await grid.submit_case(0, accept=grid.catalog.accept_study if operation == "end_study" else None)
+        transition = await grid.prepare_publication(case)
+        ref = (published := transition.keywords["case"]).result
+        end_study = partial(grid.catalog.studies.end_study, grid.id, case.case_id, lambda _: published)
+        commit = end_study if operation == "end_study" else partial(grid.apply_transition, transition)
+    await wait_for_copies(cluster, ref)
+    transact = grid.etcd.transact
+
+    async def transact_after_collection(conditions, operations, *arguments, **options):
+        if any(isinstance(each, Put) for each in operations) and list_copies(cluster, ref):
+            await asyncio.sleep(0.5)
+            await collect_garbage(grid.context, 0.0)
+            assert not list_copies(cluster, ref)
+        return await transact(conditions, operations, *arguments, **options)
+
+    if not operation.startswith("accept"):  # A suspended gateway's clock does not show the pause.
+        monkeypatch.setattr(BlobClient, "get_grace_seconds", lambda _: 0.01)
+    monkeypatch.setattr(grid.etcd, "transact", transact_after_collection)
+    with pytest.raises(StorageUnavailableError, match="grace period"):
+        await commit()

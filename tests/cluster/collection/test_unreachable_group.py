@@ -1,8 +1,10 @@
-import pytest
+from functools import partial
 
 from tdopf.cluster.collection.collector import collect_garbage
-from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.config import layout
+from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.operations import add_storage_group
+from tdopf.cluster.supervisor.ports import is_port_free
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
 
@@ -26,16 +28,16 @@ def test_collection_continues_without_the_group_that_stored_the_older_results(tm
     with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
         first_group = cluster.get_node_names("storage")
         cluster.run(publish_results)
-        cluster.run(add_storage_group)
+        cluster.run(
+            lambda context: update_config(context, partial(layout.add_storage_group, is_port_free=is_port_free))
+        )
+        cluster.wait_until_ready()
         cluster.run(lambda context: collect_garbage(context, 0.0))
         for name in first_group:
             cluster.stop_node(name)
         assert cluster.run(is_new_garbage_deleted)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StorageUnavailableError, reason="only a collection mirrors the manifests of earlier results"
-)
 def test_first_collection_after_a_groups_addition_continues_without_the_earlier_group(tmp_path):
     with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
         first_group = cluster.get_node_names("storage")

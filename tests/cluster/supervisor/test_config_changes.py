@@ -3,6 +3,7 @@
 import asyncio
 import re
 import shutil
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -18,6 +19,7 @@ from tdopf.cluster.transport.method import RemoteError
 from tdopf.model.errors import InputError
 from testbed.cluster import RunningCluster, wait_until, wait_until_async
 from testbed.deployment import create_loopback_host, start_deployment
+from testbed.service import run_tdopf
 
 pytestmark = pytest.mark.anyio
 
@@ -69,6 +71,23 @@ def test_refused_edit_is_neither_distributed_nor_discarded(cluster, directory_na
     assert caller.directory.config_path.read_text() == edited_text
     with pytest.raises(InputError, match="has revision 2, but the cluster is at revision 3"):
         caller.run(operations.apply_edited_config)
+
+
+@pytest.mark.parametrize("step", ["update_config", "wait_until_ready"])
+def test_repetition_of_an_interrupted_addition_adds_no_second_storage_group(cluster, step):
+    with patch.object(operations, step, side_effect=InterruptedError), pytest.raises(InterruptedError):
+        cluster.run(operations.add_storage_group)
+    for expected_count in (2, 3):
+        run_tdopf("cluster", "add-storage-group", "--data-dir", cluster.path)
+        assert [len(config.storage_groups) for config in read_host_configs(cluster)] == [expected_count] * 3
+
+
+def test_refused_addition_of_a_storage_group_is_not_taken_for_an_interrupted_one(cluster):
+    with pytest.raises(InputError, match="3 different hosts"):
+        cluster.run(lambda context: operations.add_storage_group(context, ["a"]))
+    cluster.get_host("b").run(operations.add_storage_group)
+    cluster.run(operations.add_storage_group)
+    assert len(cluster.config.storage_groups) == 3
 
 
 def test_change_without_a_majority_of_hosts_changes_nothing(cluster):

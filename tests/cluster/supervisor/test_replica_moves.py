@@ -4,13 +4,14 @@ import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from tdopf.cluster.config import layout
 from tdopf.cluster.storage.digest import compute_blob_ref
 from tdopf.cluster.storage.messages import WRITE_BLOB, WriteRequest
 from tdopf.cluster.supervisor import operations, replica_moves
 from tdopf.cluster.supervisor.config_changes import update_config
-from tdopf.cluster.supervisor.messages import ClusterError
+from tdopf.cluster.supervisor.messages import REQUEST_VOTE, ClusterError, VoteRequest
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import create_loopback_host, start_deployment
 
@@ -40,6 +41,19 @@ async def test_move_is_refused_without_a_ready_majority_or_a_reachable_target(cl
     cluster.stop_node("storage-0")
     await operations.move_node(context, "storage-0", "d", accepts_data_loss=True)
     assert cluster.get_host("a").config.get_node("storage-0").host == "d"
+
+
+async def test_accepting_data_loss_does_not_carry_out_another_interrupted_move(cluster, context, monkeypatch):
+    monkeypatch.setattr(replica_moves, "_READY_TIMEOUT_SECONDS", 0.0)
+    for name in "bc":
+        cluster.get_host(name).kill_all()
+    interrupted = replace(layout.move_node(context.config, "storage-0", "d"), revision=context.config.revision + 1)
+    request = VoteRequest(context.config, 7, interrupted)
+    await context.rpc.call(context.config.get_host("a").address, REQUEST_VOTE, request, timeout=60)
+
+    await operations.move_node(context, "storage-1", "e", accepts_data_loss=True)
+    config = cluster.get_host("a").config
+    assert [config.get_node(name).host for name in ("storage-0", "storage-1")] == ["a", "e"]
 
 
 async def test_blob_that_a_ready_replica_has_missed_is_copied_before_the_move(cluster, context):

@@ -14,7 +14,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import ConflictError, MetadataBehindError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
 from tdopf.cluster.catalog.grid_store import GridStore, decode_tombstone
-from tdopf.cluster.catalog.marks import Mark, check_against_mark
+from tdopf.cluster.catalog.marks import check_against_mark
 from tdopf.cluster.catalog.records import CaseRecord
 from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.catalog.tokens import read_revocations
@@ -158,7 +158,7 @@ async def _find_grid_errors(context: ClusterContext) -> dict[str, str]:
             continue
         tombstone = 0 if name in records else decode_tombstone(await context.etcd.get(keys.TOMBSTONES + name))
         try:
-            check_against_mark(name, records.get(name), tombstone, marks.get(name, Mark()))
+            check_against_mark(name, records.get(name), tombstone, marks)
         except MetadataBehindError as error:
             errors[name] = str(error)
     return errors

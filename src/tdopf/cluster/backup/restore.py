@@ -20,9 +20,12 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.archive import ArchiveRoot, decode_index, encode_blob
 from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import ConflictError
+from tdopf.cluster.catalog.evidence import advance_counter
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
+from tdopf.cluster.catalog.marks import format_restoration_counter
 from tdopf.cluster.catalog.tokens import apply_revocations
+from tdopf.cluster.catalog.transitions import mark_restored
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
@@ -32,7 +35,6 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError
 from tdopf.cluster.transport.tasks import cancel_tasks, map_concurrently
 from tdopf.model.errors import InputError
-from tdopf.results.warm_starts import COLD_START
 
 _LEASE_SECONDS = 15
 _CONCURRENT_COPIES = 8
@@ -115,6 +117,9 @@ async def restore_backup(
     try:
         restoration = _Restoration(etcd, lease, unused_ids)
         await restoration.commit_step([])
+        for unused in unused_ids:
+            if unused.skips_lost_grid:
+                await advance_counter(context.blobs, format_restoration_counter(unused.id), 1)
         revoked_scopes = await apply_revocations(context, _list_revocations(directory, number, snapshot))
         refs = await list_blobs(snapshot.grids, read_blob)
         mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
@@ -180,13 +185,9 @@ async def _write_grids(restoration: _Restoration, grids: Sequence[GridSnapshot])
 
 def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef]) -> GridSnapshot:
     """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
-    record = grid.record
-    times = (record.newest_accepted_time, record.latest.case.sequence_time if record.latest else None)
-    record = replace(record, incarnation=unused.id.incarnation, restored_until=max(filter(None, times), default=None))
+    record = mark_restored(grid.record, unused.id.incarnation)
     if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
         record = replace(record, latest=None, lost_until=record.latest.case.sequence_time)
-    elif record.latest:  # A solve ID labels warm starts on the workers of the grid that was backed up.
-        record = replace(record, latest=replace(record.latest, solve_id=COLD_START))
     return replace(grid, record=record)
 
 

@@ -5,7 +5,6 @@ releases ignore them.
 """
 
 from tdopf.cluster.catalog.marks import Mark, merge_stored_marks
-from tdopf.cluster.catalog.records import GridId
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import StorageUnavailableError
@@ -14,11 +13,6 @@ from tdopf.cluster.storage.messages import StorageUnavailableError
 def format_token_counter(scope: str) -> str:
     """Return the name of the counter that holds the newest generation of a token scope."""
     return f"#token:{scope}"
-
-
-def format_policy_counter(grid: GridId) -> str:
-    """Return the name of the counter that holds an etcd revision with the current retention periods of ``grid``."""
-    return f"#policy:{grid.name}:{grid.incarnation}"
 
 
 async def advance_counter(blobs: BlobClient, name: str, value: int) -> None:

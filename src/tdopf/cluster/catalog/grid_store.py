@@ -1,10 +1,11 @@
 """Linearizable reads and compare-and-swap updates of grid records, guarded by the storage high-water marks."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from msgspec import DecodeError, Struct, json
@@ -23,11 +24,26 @@ from tdopf.cluster.catalog.checked_reads import (
 from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum, is_damaged
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
 from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
-from tdopf.cluster.catalog.manifests import ResultManifest
-from tdopf.cluster.catalog.marks import Mark, check_against_mark, compute_mark, merge_stored_marks
+from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
+from tdopf.cluster.catalog.marks import (
+    Mark,
+    check_against_mark,
+    compute_mark,
+    format_restoration_counter,
+    format_retention_counter,
+    get_retention_version,
+    has_later_deletion,
+    merge_stored_marks,
+)
 from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
-from tdopf.cluster.catalog.transitions import Change, miss_deadlines, record_finish_bound
+from tdopf.cluster.catalog.transitions import (
+    Change,
+    mark_restored,
+    miss_deadlines,
+    record_finish_bound,
+    remove_retention,
+)
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import (
     Compare,
@@ -50,6 +66,7 @@ from tdopf.model.case_status import CaseStatus
 
 # Above the longest interval of a catalog's periodic reads, so that only a paused process exceeds it.
 _MARK_LIFETIME_SECONDS = 40.0
+_EVERY_GROUP_TIMEOUT_SECONDS = 1.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,6 +104,7 @@ class UnusedGridId:
 
     id: GridId
     conditions: tuple[Compare, ...]
+    skips_lost_grid: bool  # The previous incarnation was not deleted.
 
 
 def decode_grid(item: KeyValue) -> GridRecord:
@@ -110,6 +128,8 @@ class GridStore:
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
         self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
+        self._collection_revision = 0  # Of ``keys.COLLECTION_START``, when it was last read.
+        self._collection_read_time = -math.inf  # When that revision was first read.
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
         self._majority_reads = ReadBatcher[str, list[KeyValue]](
             lambda names: read_from_majority(etcd, list(map(Get, names)))
@@ -122,12 +142,12 @@ class GridStore:
         """
         name = grid if isinstance(grid, str) else grid.name
         while True:
-            mark = await self._get_mark(name)
+            marks = await self.get_marks()
             read_started = time.monotonic()
             item, tombstone = await self._read_grid_item(name)
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
-                check_against_mark(name, record, decode_tombstone(tombstone), mark)
+                check_against_mark(name, record, decode_tombstone(tombstone), marks)
             if isinstance(grid, GridId):
                 _check_identity(grid, record)
             if item is None or record is None:
@@ -199,9 +219,12 @@ class GridStore:
 
         False means that the caller must read again. A retransmission of this very change may be the cause.
         """
+        latest, blob_conditions = change.grid.latest, list[Compare]()
         for case in change.cases:
-            latest = change.grid.latest
-            await self.retain_case_blobs(case, latest.warm_state if latest and latest.case == case else None)
+            warm_state = latest.warm_state if latest and latest.case == case else None
+            blob_conditions += await self.retain_case_blobs(case, warm_state)
+        if change.has_new_model:
+            blob_conditions += await self._retain_model_blobs(change.grid.model)
         change = record_finish_bound(change, CLUSTER_CLOCK.get_bounds().latest)
         grid = change.grid
         values: dict[str, Struct] = {keys.GRIDS + grid.name: grid}
@@ -214,39 +237,52 @@ class GridStore:
             writes += list_range_deletions(grid.name, keys.format_model_key(grid.name, grid.model.number))
         fences = [leadership.fence] if leadership else []
         result = await self._etcd.transact(
-            [Compare.mod_revision(keys.GRIDS + grid.name, revision), *fences, *conditions],
+            [Compare.mod_revision(keys.GRIDS + grid.name, revision), *fences, *conditions, *blob_conditions],
             writes,
             traffic_class=classify_etcd_writes(grid),
         )
         if leadership and not result.succeeded and not (await self._etcd.transact(fences, [])).succeeded:
             raise LeadershipLostError(f"epoch {leadership.epoch} of grid {grid.name!r} has ended")
+        if blob_conditions and not result.succeeded:
+            await self.refresh_collection_revision()
         return result.succeeded
 
-    async def retain_case_blobs(self, case: CaseRecord, warm_state: BlobRef | None = None) -> None:
-        """Call this before committing the acceptance or the publication of ``case``.
+    async def refresh_collection_revision(self) -> None:
+        """Call this after the failure of a transaction with the conditions of ``retain_case_blobs``."""
+        item = await self._etcd.get(keys.COLLECTION_START)
+        if (revision := item.mod_revision if item else 0) != self._collection_revision:
+            self._collection_revision, self._collection_read_time = revision, CLUSTER_CLOCK.get_time()
+
+    async def retain_case_blobs(self, case: CaseRecord, warm_state: BlobRef | None = None) -> list[Compare]:
+        """Call this before committing the acceptance or the publication of ``case``, with the returned conditions.
 
         Its new blobs were written after ``received_at``, and only the grace period protects them until the commit. Once
         half of that has passed, this restarts it. A blob that is already deleted raises ``StorageUnavailableError``, so
-        that the upload or the solve is repeated.
+        that the upload or the solve is repeated. The conditions fail if a collection starts after this check.
         """
-        if abs(CLUSTER_CLOCK.get_time() - case.received_at) < self._blobs.get_grace_seconds() / 2:
-            return
-        try:
-            if case.status is CaseStatus.QUEUED:
+        is_queued = case.status is CaseStatus.QUEUED
+        if not (is_queued or (case.result and case.finished_before is None)):
+            return []
+        conditions = [Compare.mod_revision(keys.COLLECTION_START, self._collection_revision)]
+        is_recent = abs(CLUSTER_CLOCK.get_time() - case.received_at) < self._blobs.get_grace_seconds() / 2
+        # The clock omits a suspension of this host for some seconds. Only a publication has a lease that reveals it.
+        if is_recent and not (is_queued and case.received_at <= self._collection_read_time):
+            return conditions
+        with _report_collected_blob(f"case {case.case_id}"):
+            if is_queued:
                 await self._blobs.require_stored([case.forecast, case.model.manifest])
-            elif case.result and case.finished_before is None:
+            elif case.result:
                 files = json.decode(await self._blobs.get(case.result), type=ResultManifest).files
                 refs = {
                     ref for name in files if name != NODES_FILE or not case.nodes_expired for ref in files[name].blobs
                 }
                 await self._blobs.require_stored(filter(None, {*refs, case.result, case.initial_state, warm_state}))
-        except BlobNotFoundError as error:
-            raise StorageUnavailableError(
-                f"a blob of case {case.case_id} outlived its grace period: {error}"
-            ) from error
+        return conditions
 
     async def create_grid(self, name: str, model: ModelVersion) -> None:
         """Create an empty grid, unless another one takes ``name`` first."""
+        if (await self._read_grid_item(name))[0]:
+            return
         unused = await self.find_unused_id(name, continues_lost_grid=True)
         record = await self.record_metadata_loss(
             GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation)
@@ -270,7 +306,8 @@ class GridStore:
 
         Returns once a majority of the storage nodes records the deletion too, for the reads without an etcd quorum.
         """
-        mark = (await self.refresh_marks()).get(name, Mark())
+        marks = await self.refresh_marks()
+        mark = marks.get(name, Mark())
         item, tombstone = await self._read_name(name)
         incarnation = max(decode_tombstone(tombstone), mark.incarnation)
         if item:
@@ -278,6 +315,8 @@ class GridStore:
                 incarnation = max(incarnation, decode_grid(item).incarnation)
         if item or Mark(incarnation) < mark:
             incarnation += 1
+            while format_restoration_counter(GridId(name, incarnation)) in marks:  # An interrupted restoration's.
+                incarnation += 1
             await self._delete_keys(name, item, tombstone, incarnation)
         elif not incarnation:
             raise NotFoundError(f"no grid is named {name!r}")
@@ -285,18 +324,21 @@ class GridStore:
 
     async def repeat_lost_deletion(self, name: str) -> None:
         """Delete the grid of ``name`` if it exists only because etcd has lost its deletion."""
-        mark = (await self.refresh_marks()).get(name, Mark())
+        marks = await self.refresh_marks()
         item, tombstone = await self._read_name(name)
-        if item and decode_grid(item).incarnation < mark.incarnation:
-            await self._delete_keys(name, item, tombstone, mark.incarnation)
+        if item and has_later_deletion(marks, decode_grid(item).id):
+            await self._delete_keys(name, item, tombstone, marks[name].incarnation)
 
     async def find_unused_id(self, name: str, *, continues_lost_grid: bool) -> UnusedGridId:
         """If etcd has lost a grid of ``name``, ``continues_lost_grid`` selects its ID, and so its forecast order."""
-        mark = (await self.refresh_marks()).get(name, Mark())
+        marks = await self.refresh_marks()
+        mark = marks.get(name, Mark())
         _, tombstone = await self._read_name(name)
-        skips_mark = mark.microseconds > 0 and not continues_lost_grid
-        incarnation = max(decode_tombstone(tombstone), mark.incarnation + skips_mark)
-        return UnusedGridId(GridId(name, incarnation), _require_unchanged_name(name, None, tombstone))
+        grid = GridId(name, max(decode_tombstone(tombstone), mark.incarnation))
+        is_lost = Mark(grid.incarnation) < mark or get_retention_version(marks, grid) > 0
+        skips_lost_grid = is_lost and not continues_lost_grid
+        conditions = _require_unchanged_name(name, None, tombstone)
+        return UnusedGridId(GridId(name, grid.incarnation + skips_lost_grid), conditions, skips_lost_grid)
 
     async def get_marks(self) -> dict[str, Mark]:
         """The cache holds while ``read_grids_by_name`` keeps succeeding: etcd loses data only during an outage."""
@@ -305,15 +347,31 @@ class GridStore:
         return await self.refresh_marks()
 
     async def refresh_marks(self) -> dict[str, Mark]:
-        start_time = CLUSTER_CLOCK.get_time()
+        start_time, earlier = CLUSTER_CLOCK.get_time(), self.cached_marks or {}
         stored = await self._blobs.read_marks()
         self._marks_expiry_time = start_time + _MARK_LIFETIME_SECONDS
         self.cached_marks = merge_stored_marks(self.cached_marks or {}, stored)
+        if merge_stored_marks(earlier, stored) != merge_stored_marks({}, stored):
+            await self._discard_lost_marks(earlier)
         return self.cached_marks
 
     async def record_metadata_loss(self, grid: GridRecord) -> GridRecord:
-        """Return ``grid`` brought up to its high-water mark, without the ``latest`` that clients have seen replaced."""
-        mark = (await self.refresh_marks()).get(grid.name, Mark())
+        """Return ``grid`` brought up to its high-water mark, without the ``latest`` that clients have seen replaced.
+
+        It takes the ID of a restoration that etcd has lost. After a lost change of retention, no result expires.
+        """
+        marks = await self.refresh_marks()
+        mark = marks.get(grid.name, Mark())
+        if grid.incarnation < mark.incarnation and not has_later_deletion(marks, grid.id):
+            later_ids = (GridId(grid.name, each) for each in range(grid.incarnation, mark.incarnation + 1))
+            # The versions of two incarnations are not comparable, so any change in a later one counts as lost.
+            is_changed = any(
+                get_retention_version(marks, each) > (grid.retention_version if each == grid.id else 0)
+                for each in later_ids
+            )
+            grid = mark_restored(remove_retention(grid) if is_changed else grid, mark.incarnation)
+        if grid.retention_version < (version := get_retention_version(marks, grid.id)):
+            grid = replace(remove_retention(grid), retention_version=version)
         if compute_mark(grid) >= mark or grid.incarnation != mark.incarnation:
             return grid
         lost_until = mark.sequence_time
@@ -321,8 +379,9 @@ class GridStore:
         return replace(grid, latest=None, lost_until=lost_until, newest_accepted_time=newest_time)
 
     async def advance_marks(self, grids: list[GridRecord]) -> None:
-        """Raise each stored mark that is behind its grid's incarnation or newest publication."""
-        await self._store_marks({grid.name: compute_mark(grid) for grid in grids})
+        """Raise each stored mark that is behind its grid's incarnation, newest publication or retention periods."""
+        counters = {format_retention_counter(grid.id): Mark(grid.retention_version) for grid in grids}
+        await self._store_marks({grid.name: compute_mark(grid) for grid in grids} | counters)
 
     async def advance_deletion_marks(self) -> None:
         """Raise each stored mark that is behind its name's tombstone, but never above an existing grid of that name.
@@ -337,6 +396,25 @@ class GridStore:
                 with suppress(DamagedRecordError):
                     marks[name] = Mark(decode_grid(grid).incarnation if grid else decode_tombstone(tombstone))
         await self._store_marks(marks)
+
+    async def _retain_model_blobs(self, model: ModelVersion) -> list[Compare]:
+        """Like ``retain_case_blobs``. Another process has written the blobs, so their age is unknown."""
+        conditions = [Compare.mod_revision(keys.COLLECTION_START, self._collection_revision)]
+        with _report_collected_blob("the model"):
+            manifest = json.decode(await self._blobs.get(model.manifest), type=ModelManifest)
+            feeder_refs = (feeder.blob for feeder in manifest.feeders)
+            await self._blobs.require_stored({model.manifest, manifest.header, manifest.index, *feeder_refs})
+        return conditions
+
+    async def _discard_lost_marks(self, earlier: dict[str, Mark]) -> None:
+        """Remove each of ``earlier`` from the cache unless a majority of some group still has it.
+
+        An acknowledged mark is missing only if the replica hosts were rebuilt, and then describes another cluster.
+        """
+        with suppress(StorageUnavailableError, TimeoutError):
+            async with asyncio.timeout(_EVERY_GROUP_TIMEOUT_SECONDS):
+                stored = await self._blobs.read_marks_of_every_group()
+            self.cached_marks = merge_stored_marks(dict((self.cached_marks or {}).items() - earlier.items()), stored)
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:
         stored = await self.get_marks()
@@ -378,9 +456,6 @@ class GridStore:
         writes += [*list_range_deletions(name), Put(keys.TOMBSTONES + name, json.encode(next_incarnation))]
         await self._etcd.transact(_require_unchanged_name(name, grid, tombstone), writes)
 
-    async def _get_mark(self, name: str) -> Mark:
-        return (await self.get_marks()).get(name, Mark())
-
     def _observe_grid(self, item: KeyValue, read_started: float) -> GridRecord:
         grid = decode_grid(item)
         tracker = self._deadlines[grid.id]
@@ -396,6 +471,14 @@ def list_range_deletions(name: str, kept_key: str = "") -> list[Delete]:
         is_split = start <= kept_key < end
         deletions += [Delete(start, kept_key), Delete(kept_key + "\0", end)] if is_split else [Delete(start, end)]
     return deletions
+
+
+@contextmanager
+def _report_collected_blob(owner: str) -> Iterator[None]:
+    try:
+        yield
+    except BlobNotFoundError as error:
+        raise StorageUnavailableError(f"a blob of {owner} outlived its grace period: {error}") from error
 
 
 def _require_unchanged_name(name: str, grid: KeyValue | None, tombstone: KeyValue | None) -> tuple[Compare, ...]:

@@ -24,6 +24,7 @@ CANCELLED_REQUESTS = ROOT + "cancelled-requests/"  # {request ID}: exists, under
 LAST_COLLECTION = ROOT + "last-collection"  # When garbage was last collected, in Unix seconds
 COLLECTION_REPORT = ROOT + "collection-report"  # CollectionReport
 COLLECTOR = ROOT + "collector"  # The name of the coordinator that is collecting garbage, under a lease
+COLLECTION_START = ROOT + "collection-start"  # Rewritten by each collection before it lists the references
 QUARANTINE = ROOT + "quarantine"  # The BlobRef of a Quarantine, while a manifest or an archive blob is lost
 RESTORATION = ROOT + "restoration"  # Exists, under a lease, while a backup is being restored
 

@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from tdopf.cluster.catalog.errors import MetadataBehindError
-from tdopf.cluster.catalog.records import GridRecord
+from tdopf.cluster.catalog.records import GridId, GridRecord
 from tdopf.model.forecast_time import format_time
 
 _ORIGIN = datetime.min.replace(tzinfo=UTC)
@@ -34,15 +34,38 @@ def compute_mark(grid: GridRecord) -> Mark:
     return Mark(grid.incarnation, (published_until - _ORIGIN) // _MICROSECOND if published_until else 0)
 
 
-def check_against_mark(name: str, grid: GridRecord | None, tombstone: int, mark: Mark) -> None:
-    """Raise ``MetadataBehindError`` if etcd's ``grid`` or, without one, its ``tombstone`` is behind ``mark``.
+def format_retention_counter(grid: GridId) -> str:
+    """Return the name of the counter that holds the ``retention_version`` of ``grid``."""
+    return f"#retention:{grid.name}:{grid.incarnation}"
+
+
+def format_restoration_counter(grid: GridId) -> str:
+    """Return the name of a counter that exists if ``grid`` was restored in place of a grid that etcd had lost."""
+    return f"#restoration:{grid.name}:{grid.incarnation}"
+
+
+def get_retention_version(marks: Mapping[str, Mark], grid: GridId) -> int:
+    return marks.get(format_retention_counter(grid), Mark()).incarnation
+
+
+def has_later_deletion(marks: Mapping[str, Mark], grid: GridId) -> bool:
+    """Return whether ``marks`` record the deletion of ``grid`` or of a later grid of its name."""
+    successors = range(grid.incarnation + 1, marks.get(grid.name, Mark()).incarnation + 1)
+    return any(format_restoration_counter(GridId(grid.name, each)) not in marks for each in successors)
+
+
+def check_against_mark(name: str, grid: GridRecord | None, tombstone: int, marks: Mapping[str, Mark]) -> None:
+    """Raise ``MetadataBehindError`` if etcd's ``grid`` or, without one, its ``tombstone`` is behind ``marks``.
 
     A mark is raised after its commit, so one that was known before etcd was read never exceeds an intact etcd.
     """
+    mark = marks.get(name, Mark())
     if grid and grid.incarnation < mark.incarnation:
-        event = f"a deletion of grid {name!r}"
+        event = f"a {'deletion' if has_later_deletion(marks, grid.id) else 'restoration'} of grid {name!r}"
     elif mark.microseconds and (compute_mark(grid) if grid else Mark(tombstone)) < mark:
         event = f"a result of grid {name!r} for {format_time(mark.sequence_time)}"
+    elif grid and grid.retention_version < get_retention_version(marks, grid.id):
+        event = f"a change of a retention period of grid {name!r}"
     else:
         return
     raise MetadataBehindError(

@@ -138,6 +138,7 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     incarnation: int = 0  # Increases when a grid is added or restored under the name of a deleted one.
     # A restored backup had forecasts up to this time. Clients may have seen later results, which it lacks.
     restored_until: datetime | None = None
+    retention_version: int = 0  # Increases with each change of a retention period, once every host is upgraded.
 
     @property
     def id(self) -> GridId:

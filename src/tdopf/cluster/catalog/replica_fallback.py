@@ -20,9 +20,9 @@ from tdopf.cluster.catalog.archive import decode_root
 from tdopf.cluster.catalog.catalog import Catalog, select_current_revision
 from tdopf.cluster.catalog.checked_reads import read_checked_key, require_intact
 from tdopf.cluster.catalog.errors import CatalogError
-from tdopf.cluster.catalog.evidence import format_policy_counter, read_current_marks
+from tdopf.cluster.catalog.evidence import read_current_marks
 from tdopf.cluster.catalog.grid_store import decode_grid
-from tdopf.cluster.catalog.marks import Mark, compute_mark
+from tdopf.cluster.catalog.marks import Mark, compute_mark, get_retention_version
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord
 from tdopf.cluster.catalog.transitions import apply_retention, check_correction_not_lost
 from tdopf.cluster.config.schema import NodeConfig, Role
@@ -126,8 +126,7 @@ class CaseFinder:
                 raise _NoFinalRecordError from None
             current = decode_grid(item)
             return compute_mark(current), current.policy == grid.policy
-        policy_revision = marks.get(format_policy_counter(grid.id), Mark()).incarnation
-        return marks.get(grid.name, Mark()), record.grid_revision >= policy_revision
+        return marks.get(grid.name, Mark()), grid.retention_version >= get_retention_version(marks, grid.id)
 
     async def _read_marks(self, _: list[None]) -> list[dict[str, Mark]]:
         return [await read_current_marks(self._context)]

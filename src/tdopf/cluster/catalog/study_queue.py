@@ -101,10 +101,11 @@ class StudyQueue:
             case, state = await self._read_pending(grid, case_id)
             is_late = is_overdue(case) or (state.batch is not None and state.batch.is_expired)
             ended = transitions.mark_missed(case, CLUSTER_CLOCK.get_time()) if is_late else end_case(case)
-            await self._store.retain_case_blobs(ended)
+            conditions = state.conditions + await self._store.retain_case_blobs(ended)
             ended = replace(ended, finished_before=CLUSTER_CLOCK.get_bounds().latest)
-            if await self._commit(state.conditions, _list_writes(case, ended), claim):
+            if await self._commit(conditions, _list_writes(case, ended), claim):
                 return ended
+            await self._store.refresh_collection_revision()
 
     async def withdraw_study(self, grid: GridId, case_id: str) -> None:
         """End the study if it is queued or solving: as withdrawn, or as late if it is overdue."""
@@ -157,8 +158,7 @@ class StudyQueue:
                 reason = "past its deadline" if state.batch and state.batch.is_expired else "cancelled"
                 raise ConflictError(f"the batch of {case.case_id} of grid {case.grid!r} is {reason}")
             await self.check_capacity(grid.name, is_batch=is_batch)
-            await self._store.retain_case_blobs(case)
-            conditions, writes = state.conditions, _list_writes(None, case)
+            conditions, writes = state.conditions + await self._store.retain_case_blobs(case), _list_writes(None, case)
             # Archiving deletes the case key, after which a delayed copy of this transaction would find it absent again.
             conditions.append(Compare.mod_revision(archive_key, archive.mod_revision if archive else 0))
             if not is_batch:
@@ -166,6 +166,7 @@ class StudyQueue:
                 writes.append(Put(admission_key, b""))
             if await self._commit(conditions, writes):
                 return case
+            await self._store.refresh_collection_revision()
 
     async def _read_pending(self, grid: GridId, case_id: str) -> tuple[CaseRecord, _StudyState]:
         state = await self._read_state(grid, case_id)

@@ -19,6 +19,7 @@ from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, 
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
+from tdopf.results.warm_starts import COLD_START
 
 _MAX_REASON_LENGTH = 4000
 _REVISION_RANGE = timedelta(microseconds=1000)  # The sequence times of one forecast: a revision has three digits.
@@ -41,6 +42,18 @@ def set_model(grid: GridRecord, model: ModelVersion) -> Change:
         # Only the source digests differ, as after an edit of a comment.
         return Change(replace(grid, model=replace(grid.model, manifest=model.manifest)), has_new_model=True)
     return Change(replace(grid, model=replace(model, number=grid.model.number + 1)), has_new_model=True)
+
+
+def mark_restored(grid: GridRecord, incarnation: int) -> GridRecord:
+    """Return an earlier state of a grid under a new ID. Its ``latest`` is stale until a newer forecast is published."""
+    times = (grid.newest_accepted_time, grid.latest.case.sequence_time if grid.latest else None)
+    # A solve ID labels the warm starts that workers hold under the earlier ID.
+    latest = replace(grid.latest, solve_id=COLD_START) if grid.latest else None
+    return replace(grid, incarnation=incarnation, latest=latest, restored_until=max(filter(None, times), default=None))
+
+
+def remove_retention(grid: GridRecord) -> GridRecord:
+    return replace(grid, policy=replace(grid.policy, result_retention_seconds=None, nodes_retention_seconds=None))
 
 
 def is_unused_time(grid: GridRecord, sequence_time: datetime) -> bool:

@@ -34,6 +34,12 @@ async def collect_garbage(context: ClusterContext, grace_seconds: float) -> Coll
         return await _Collector(majority_context).collect_garbage(grace_seconds)
 
 
+async def mirror_manifests(context: ClusterContext) -> None:
+    """Do what a collection does for the next one: copy each manifest and archive blob to a second storage group."""
+    async with MajorityContext(context.directory) as majority_context:
+        await _Collector(majority_context).mirror_all_manifests()
+
+
 class _Collector:
     def __init__(self, context: MajorityContext) -> None:
         self._context = context
@@ -43,6 +49,8 @@ class _Collector:
     async def collect_garbage(self, grace_seconds: float) -> CollectionReport:
         context = self._context
         sweep = await context.blobs.begin_sweep(grace_seconds)
+        # A writer that has checked its blobs but not committed their record now has to check them again.
+        await context.etcd.put(keys.COLLECTION_START, b"")
         error = await self._sweep_cases()
         await context.blobs.wait_for_mirrors()
         grids, losses, live_digests = await self._find_live_blobs()
@@ -61,6 +69,12 @@ class _Collector:
         members = context.config.get_nodes(Role.ETCD)
         divergent = tuple(member.name for member in members if member.address in context.etcd.divergent_members)
         return CollectionReport(CLUSTER_CLOCK.get_time(), error, deleted_count, lost_counts, divergent)
+
+    async def mirror_all_manifests(self) -> None:
+        for grid in await read_grid_snapshots(self._context.etcd):
+            async for _ in ReferenceWalker(self._read_manifest).iterate_batches(grid):
+                pass
+        await self._mirror_manifests()
 
     async def _sweep_cases(self) -> str | None:
         """Return why an archive could not be updated, if so."""

@@ -43,6 +43,7 @@ class ClusterDirectory:
         self.host_name_path = self.path / "host-name"
         self.common_format_version_path = self.path / "common-format-version"
         self.token_replacement_path = self.path / "token-replacement-pending"
+        self.pending_group_path = self.path / "pending-storage-group"  # Its number, until its addition has finished.
         self.lock_path = self.path / "supervisor.lock"
         self.nodes_directory = self.path / "nodes"
         self.log_directory = self.path / "logs"

@@ -30,7 +30,8 @@ async def update_config(
 ) -> list[str]:
     """Apply ``change`` to the cluster's configuration and distribute it; return the hosts that were not reached.
 
-    With ``accepts_data_loss``, neither a majority of the voters nor one of a moved replica's peers is required.
+    With ``accepts_data_loss``, neither a majority of the voters nor one of a moved replica's peers is required. That
+    holds only for ``change``, not for an interrupted command's.
     """
     directory = context.directory
     current = await pull_config(context)
@@ -74,7 +75,7 @@ async def _commit_successor(
 
     async def check_proposal(candidate: ClusterConfig, is_accepted: bool) -> None:
         # An accepted proposal cannot be withdrawn, so the loss of its target host would block every later change.
-        if not accepts_data_loss:
+        if not (accepts_data_loss and candidate == proposal):
             await wait_until_movable(context, current, candidate, needs_target=not is_accepted)
             if not is_accepted:
                 await check_service_moves(context, current, candidate)

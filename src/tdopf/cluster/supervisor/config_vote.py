@@ -70,7 +70,8 @@ async def choose_successor(
     """Return the successor of ``current``: ``proposal``, or an earlier one that a voter has already accepted.
 
     ``check_proposal`` may refuse it before the vote, and is told whether it is such an earlier one. None means that a
-    voter has already adopted a successor.
+    voter has already adopted a successor. With ``accepts_minority``, ``proposal`` replaces an earlier one that is
+    refused, since that could otherwise block every change.
     """
     replicas = current.get_nodes(Role.ETCD) or current.storage_groups[FIRST_GROUP]
     voters = [current.get_host(name) for name in dict.fromkeys(node.host for node in replicas)] or list(current.hosts)
@@ -87,7 +88,12 @@ async def choose_successor(
         if len(promises := [vote for vote in votes if vote.is_granted]) >= quorum:
             accepted = max(promises, key=lambda vote: vote.accepted_ballot).accepted
             candidate = accepted or proposal
-            await check_proposal(candidate, accepted is not None)
+            try:
+                await check_proposal(candidate, accepted is not None)
+            except ClusterError:
+                if not accepts_minority or candidate == proposal:
+                    raise
+                candidate = proposal
             votes, errors = await _request_votes(context, voters, replace(request, proposal=candidate))
             if sum(vote.is_granted for vote in votes) >= quorum:
                 return candidate

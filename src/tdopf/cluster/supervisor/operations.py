@@ -4,23 +4,27 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec.structs import astuple, replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_prefix
+from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, decode_rotations, write_rotation
+from tdopf.cluster.collection.collector import mirror_manifests
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import require_authority
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.provisioning import get_host_directory, provision_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.upgrade import announce_upgrade
+from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, pull_config, validate_successor
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid
@@ -29,6 +33,8 @@ from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
 from tdopf.cluster.supervisor.token_replacement import is_token_replacement_pending, set_token_replacement
 from tdopf.cluster.transport.method import Method
+from tdopf.filesystem.durability import remove_durably, write_durably
+from tdopf.model.errors import InputError
 
 logger = logging.getLogger(__name__)
 
@@ -110,13 +116,35 @@ async def move_node(
     )
 
 
-async def add_storage_group(context: ClusterContext, host_names: Sequence[str] = ()) -> None:
-    """Return once the new group's nodes serve."""
-    await update_config(
-        context, lambda config: layout.add_storage_group(config, host_names, _select_port_filter(config.hosts))
-    )
-    groups = context.config.storage_groups
-    await wait_until_ready(context, groups[max(groups)])
+async def add_storage_group(
+    context: ClusterContext, host_names: Sequence[str] = (), report_completion: Callable[[], None] = lambda: None
+) -> None:
+    """Return once the new group's nodes serve. A repetition completes an interrupted addition, and adds no group.
+
+    An addition counts as interrupted until ``report_completion``, which runs in a thread, has returned.
+    """
+    path, groups = context.directory.pending_group_path, (await pull_config(context)).storage_groups
+    number = next((each for each in groups if path.exists() and path.read_bytes() == str(each).encode()), None)
+    if number is not None and set(host_names) <= {node.host for node in groups[number]}:
+        logger.warning("completing the interrupted addition of storage group %d; no further group is added", number)
+    else:
+        number = max(groups) + 1
+        write_durably(path, str(number).encode())
+        try:
+            await update_config(
+                context, lambda config: layout.add_storage_group(config, host_names, _select_port_filter(config.hosts))
+            )
+        except InputError:
+            remove_durably(path)
+            raise
+    await wait_until_ready(context, context.config.storage_groups[number])
+    if context.config.get_nodes(Role.ETCD):
+        try:
+            await mirror_manifests(context)
+        except (CatalogError, EtcdError, StorageError) as error:
+            logger.warning("the next garbage collection will mirror the manifests of earlier results: %s", error)
+    await asyncio.to_thread(report_completion)
+    remove_durably(path)
 
 
 async def scale_hosts(context: ClusterContext, worker_count: int, host_names: Sequence[str] = ()) -> None:

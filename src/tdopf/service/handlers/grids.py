@@ -6,7 +6,6 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from tdopf.api.types import (
@@ -20,8 +19,6 @@ from tdopf.api.types import (
     PolicyUpdate,
 )
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.cluster.catalog.evidence import advance_counter, format_policy_counter
-from tdopf.cluster.catalog.records import GridId
 from tdopf.service.access import Access
 from tdopf.service.errors import describe_error
 from tdopf.service.grid_upload import import_grid, receive_bundle
@@ -113,8 +110,6 @@ async def list_feeders(
 async def update_policy(gateway: Gateway, grid: GridName, body: PolicyUpdate) -> GridInfo:
     """Change a grid's priority, interval, retention periods or N-1 screening."""
     record = await gateway.catalog.update_policy(grid, **msgspec.to_builtins(body))
-    if (body.result_retention_seconds, body.nodes_retention_seconds) != (UNSET, UNSET):
-        await _record_retention_change(gateway, record.id)
     return describe_grid(record, await gateway.catalog.studies.count_studies([grid]))
 
 
@@ -125,12 +120,6 @@ async def acknowledge_metadata_loss(gateway: Gateway, grid: GridName) -> None:
     The grid has no `latest` until its next forecast is published. This does nothing if no publication was lost.
     """
     await gateway.catalog.acknowledge_metadata_loss(grid)
-
-
-async def _record_retention_change(gateway: Gateway, grid: GridId) -> None:
-    """Tell the storage nodes, so that no read without an etcd quorum applies the earlier periods."""
-    revision = (await gateway.catalog.store.read_grid(grid)).revision
-    await advance_counter(gateway.context.blobs, format_policy_counter(grid), revision)
 
 
 async def _stream_events(request: web.Request, events: AsyncIterator[ImportEvent]) -> web.StreamResponse:

@@ -1,0 +1,149 @@
+"""The marks and counters of the storage nodes after a loss of etcd's data, or of their own."""
+
+from unittest.mock import patch
+
+import pytest
+
+from tdopf.cluster.backup import restore
+from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.collection.collector import collect_garbage
+from tdopf.cluster.etcd.messages import Delete, Put
+from tdopf.cluster.storage.messages import StorageUnavailableError
+from tests.cluster.backup.test_damaged_backup import back_up
+from tests.cluster.catalog.test_catalog import GridDriver
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def grid(context):
+    driver = GridDriver(context)
+    await driver.register_model()
+    await driver.elect_leader()
+    driver.cases = [await driver.publish_case(await driver.submit_case(minute)) for minute in range(2)]
+    await advance_marks(driver)
+    yield driver
+    await driver.catalog.store.delete_grid(driver.name)
+
+
+async def advance_marks(grid):
+    await grid.catalog.store.advance_marks([await grid.catalog.get_grid(grid.name)])
+
+
+async def read_values(grid):
+    items = (await grid.etcd.get_prefix(keys.ROOT)).items
+    return {item.key: item.value for item in items if grid.name in item.key and not item.lease}
+
+
+async def roll_back_etcd(grid, values):
+    deletions = map(Delete, (await read_values(grid)).keys() - values.keys())
+    await grid.etcd.transact([], [*deletions, *(Put(key, value) for key, value in values.items())])
+    grid.catalog = grid.create_catalog()
+
+
+def restore_grid(grid, path):
+    return restore.restore_backup(grid.context, BackupDirectory(path), None, lambda *_: None, [grid.name])
+
+
+@pytest.mark.parametrize("restoration_count", [1, 2])
+async def test_grid_that_is_recovered_after_its_restoration_is_not_deleted(grid, tmp_path, restoration_count):
+    await back_up(grid, tmp_path)
+    newest = await grid.publish_case(await grid.submit_case(2))
+    await advance_marks(grid)
+    values = await read_values(grid)
+    for _ in range(restoration_count):
+        await roll_back_etcd(grid, {})
+        await restore_grid(grid, tmp_path)
+        await advance_marks(grid)
+    await roll_back_etcd(grid, values)
+
+    with pytest.raises(MetadataBehindError):
+        await grid.get_latest()
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+    latest = await grid.catalog.get_latest(grid.name)
+    assert latest.case == newest and "restored" in latest.stale_reason
+
+
+async def test_result_of_a_lost_restoration_is_not_followed_by_an_older_latest(grid, tmp_path):
+    await back_up(grid, tmp_path)
+    values = await read_values(grid)
+    await roll_back_etcd(grid, {})
+    await restore_grid(grid, tmp_path)
+    grid.id = (await grid.catalog.get_grid(grid.name)).id
+    await grid.publish_case(await grid.submit_case(2))
+    await advance_marks(grid)
+    await roll_back_etcd(grid, values)
+
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+    assert (await grid.catalog.get_grid(grid.name)).latest is None
+    assert await grid.catalog.get_case(grid.name, grid.cases[1].case_id) == grid.cases[1]
+
+
+@pytest.mark.parametrize("history", ["delete, restore", "lose, restore, delete", "lose, interrupt, delete"])
+async def test_lost_deletion_is_repeated_despite_a_restoration(grid, tmp_path, history):
+    await back_up(grid, tmp_path)
+    values = await read_values(grid)
+    for step in history.split(", "):
+        if step == "lose":
+            await roll_back_etcd(grid, {})
+        elif step == "delete":
+            await grid.catalog.store.delete_grid(grid.name)
+        elif step == "restore":
+            await restore_grid(grid, tmp_path)
+            await advance_marks(grid)
+        else:
+            with patch.object(restore, "_write_grids", side_effect=InterruptedError), pytest.raises(InterruptedError):
+                await restore_grid(grid, tmp_path)
+    await roll_back_etcd(grid, values)
+
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+    assert await grid.etcd.get(keys.GRIDS + grid.name) is None
+
+
+@pytest.mark.parametrize("loses_publication", [False, True])
+@pytest.mark.parametrize("field", ["result_retention_seconds", "nodes_retention_seconds"])
+async def test_lost_change_of_retention_expires_no_result(grid, tmp_path, field, loses_publication):
+    expected = await grid.catalog.read_result_file(grid.cases[0], "nodes.parquet")
+    await grid.catalog.update_policy(grid.name, **{field: 1e-6})
+    values = await read_values(grid)
+    await grid.catalog.update_policy(grid.name, **{field: 1e9})
+    if loses_publication:
+        await grid.publish_case(await grid.submit_case(2))
+        await advance_marks(grid)
+    await roll_back_etcd(grid, values)
+
+    for operation in (collect_garbage(grid.context, 0.0), grid.reload_case(grid.cases[0]), back_up(grid, tmp_path)):
+        with pytest.raises(MetadataBehindError):
+            await operation
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+    await collect_garbage(grid.context, 0.0)
+    assert await grid.catalog.read_result_file(await grid.reload_case(grid.cases[0]), "nodes.parquet") == expected
+    await grid.catalog.update_policy(grid.name, **{field: 1e-6})
+    assert (await grid.reload_case(grid.cases[0])).nodes_expired
+
+
+async def test_change_of_retention_during_an_upgrade_survives_an_earlier_releases_write(grid):
+    """Directory version 3 drops the fields that it does not know."""
+    catalog = Catalog(grid.etcd, grid.blobs, are_hosts_upgraded=lambda: False)
+    assert (await catalog.update_policy(grid.name, result_retention_seconds=1e9)).retention_version == 0
+
+
+async def test_cached_mark_is_discarded_only_once_every_group_lacks_it(grid):
+    await grid.catalog.store.refresh_marks()
+    values = await read_values(grid)
+    await grid.publish_case(await grid.submit_case(2))
+    await advance_marks(grid)
+    survivor = grid.catalog
+    await survivor.store.refresh_marks()
+    await roll_back_etcd(grid, values)
+    with patch.object(grid.blobs, "read_marks", return_value={}):
+        for reply in ({"side_effect": StorageUnavailableError}, {"wraps": grid.blobs.read_marks_of_every_group}):
+            with patch.object(grid.blobs, "read_marks_of_every_group", **reply), pytest.raises(MetadataBehindError):
+                await survivor.store.refresh_marks()
+                await survivor.get_latest(grid.name)
+        with patch.object(grid.blobs, "read_marks_of_every_group", return_value={}):
+            await survivor.store.refresh_marks()
+            assert (await survivor.get_latest(grid.name)).case == grid.cases[1]
