@@ -315,6 +315,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [configuration-command-gaps](configuration-command-gaps.md),
 [continuation-after-like](continuation-after-like.md),
 [edge-of-feasibility](edge-of-feasibility.md),
+[excess-called-infeasible](excess-called-infeasible.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
@@ -331,11 +332,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [import-island-infeasible](import-island-infeasible.md),
 [intact-fuse-locks-capacitor](intact-fuse-locks-capacitor.md),
 [interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
+[late-write-after-partition](late-write-after-partition.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
 [note-with-commas-refused](note-with-commas-refused.md),
 [old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
+[omitted-causes](omitted-causes.md),
 [open-delta-false-infeasible](open-delta-false-infeasible.md),
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
@@ -347,6 +350,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
+[results-dearer-than-documented](results-dearer-than-documented.md),
 [reused-feeder-warnings](reused-feeder-warnings.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
@@ -355,7 +359,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
+[surplus-called-infeasible](surplus-called-infeasible.md),
 [suspended-gateway-applies-late-write](suspended-gateway-applies-late-write.md),
+[suspended-host-keeps-cached-marks](suspended-host-keeps-cached-marks.md),
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
 [upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),

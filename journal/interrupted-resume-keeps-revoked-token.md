@@ -10,8 +10,12 @@ Its repetition exited with 0 and replaced nothing. A revoked admin token then de
 **Fix.** Before etcd starts empty, each host stores `token-replacement-pending`, and runs no gateway while that file exists. Any later `resume`
 replaces the tokens and removes the files. A host that is rebuilt meanwhile copies the file from the others. Health names the command.
 
-The test also showed that a node that was stopped during its start lost the reason for its stop. It keeps that now.
+A second independent test kept a gateway's host down during the interrupted command; on its return, the revoked token rotated the admin token.
+A gateway now also asks a majority of the etcd members' hosts before it trusts its first read of etcd, or one in which a token's record has vanished.
+
+The first test also showed that a node that was stopped during its start lost the reason for its stop. It keeps that now.
 
 **Cost.** A host that is down when the files are removed needs one more `resume`.
 
-**Test.** `test_interrupted_resume_admits_no_saved_token_and_its_repetition_replaces_them` in `tests/cluster/backup/test_backup_outages.py`.
+**Test.** `test_interrupted_resume_admits_no_saved_token_and_its_repetition_replaces_them` in `tests/cluster/backup/test_backup_outages.py`,
+and `tests/cluster/backup/test_absent_gateway.py`.

@@ -7,10 +7,13 @@ result was `stale`, and its gateway answered 503 to every submission. If its clo
 
 **Cause.** Two clocks that disagree leave bounds that span both. Each host then kept its own remembered time, however far a peer's was ahead.
 
-**Fix.** A host takes the latest time that it or an answering peer remembers, within the bounds. A suspension only delays a remembered time,
-so the latest is the right one. Under drift nothing tells which is right, but both hosts have the same.
+**Fix.** Timestamps and ages use the latest time that the host or an answering peer remembers, within the bounds. A suspension only delays a
+remembered time, so the latest is the right one. Under drift nothing tells which is right, but both hosts have the same.
 
-**Cost.** Until a majority agrees, timestamps and the 410 of an expired result can be early by the drift of the fastest monotonic clock.
-Deletion uses the hosts' own readings, and still waits.
+**Failed attempt.** At first the host also remembered that time, and raised its lower bound to it. An independent test advanced both clocks of
+one host by 2 h: batches missed their deadlines for good, and health named the healthy host. The lower bound and health now use the host's own time.
+
+**Cost.** Until a majority agrees, timestamps and `stale` follow the monotonic clock that is furthest ahead. A peer's jump gives the same readings
+as the host's own suspension, which is the more common fault; 09ab128 was right for the first and wrong for the second. That has a strict expected failure.
 
 **Test.** `test_two_of_three_hosts_keep_one_time_after_both_clocks_of_one_have_stopped_or_drifted` in `tests/cluster/runtime/test_clock.py`.

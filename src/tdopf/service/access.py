@@ -27,11 +27,12 @@ from tdopf.cluster.catalog.tokens import (
 )
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT
-from tdopf.cluster.etcd.messages import Compare, EtcdError, Get
+from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError, Get
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.supervisor.token_replacement import is_etcd_awaiting_token_replacement
 from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 from tdopf.filesystem.durability import write_durably
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError
@@ -165,6 +166,9 @@ class AccessControl:
         items = [
             item for items in await confirm_reads(self._etcd, gets, result.reads, result.revision) for item in items
         ]
+        is_new_etcd = not self.etcd_revision or len(items) < len(self._etcd_rotations)
+        if is_new_etcd and await is_etcd_awaiting_token_replacement(self._context):
+            raise EtcdUnavailableError("etcd has restarted empty; `tdopf cluster resume` must replace the tokens")
         self._etcd_rotations = decode_rotations(items)
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}

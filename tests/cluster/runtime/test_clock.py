@@ -64,6 +64,13 @@ def test_time_stays_right_with_one_host_down_and_a_wrong_host_restarting(error):
         assert "host a" in wrong_clock and ("ahead" in wrong_clock) == (error > 0) and "no majority" in no_agreement
 
 
+def get_cluster_time(state):
+    clock = ClusterClock()
+    clock.state = state
+    with patch("time.monotonic", return_value=0.0):
+        return clock.get_time()
+
+
 def get_cluster_bounds(state):
     """Return the bounds that a process with ``state`` gets, as offsets."""
     clock = ClusterClock()
@@ -113,11 +120,33 @@ def test_two_of_three_hosts_keep_one_time_after_both_clocks_of_one_have_stopped_
     exchange_clocks(states, dict.fromkeys("abc", 0.0))
     states = {"a": states["a"], "b": replace(states["b"], offset=error)}
     exchange_clocks(states, {"a": 0.0, "b": error, "c": 0.0})
-    assert [state.offset for state in states.values()] == [max(error, 0.0)] * 2
+    assert list(map(get_cluster_time, states.values())) == [max(error, 0.0)] * 2
     states["c"] = None
     exchange_clocks(states, {"a": 0.0, "b": error, "c": 0.0})
-    assert [state.offset for state in states.values()] == [0.0] * 3
+    assert list(map(get_cluster_time, states.values())) == [0.0] * 3
     assert all(get_cluster_bounds(state) == (0.0, 0.0) for state in states.values())
+
+
+def advance_both_clocks_of_a_peer(seconds):
+    """Return the state of a healthy host, of whose two peers one is down and the other has jumped ahead."""
+    states = dict.fromkeys("abc")
+    exchange_clocks(states, dict.fromkeys("abc", 0.0))
+    states = {"a": states["a"], "b": replace(states["b"], offset=seconds)}
+    for _ in range(3):
+        exchange_clocks(states, {"a": 0.0, "b": seconds, "c": 0.0})
+    return states["a"]
+
+
+def test_jump_of_both_clocks_of_a_peer_ends_nothing_early_and_names_that_peer():
+    state = advance_both_clocks_of_a_peer(DAY)
+    assert get_cluster_bounds(state).earliest == 0.0
+    assert "host b" in state.find_problems()[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer's jump looks like this host's own suspension")
+def test_jump_of_both_clocks_of_a_peer_makes_no_result_stale():
+    now = START + get_cluster_time(advance_both_clocks_of_a_peer(DAY))
+    assert get_stale_reason(GRID, create_finished_case(START), now) is None
 
 
 def test_resumed_host_without_a_majority_has_no_upper_bound_in_the_past():

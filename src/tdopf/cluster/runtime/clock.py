@@ -4,6 +4,7 @@ Each supervisor compares the clocks of all hosts. Its gateways and coordinators 
 advance it with the host's monotonic clock, so reading the time never blocks.
 """
 
+import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
@@ -44,6 +45,7 @@ class ClockState(msgspec.Struct, frozen=True):
     is_confirmed: bool  # A majority has agreed on ``offset``, now or earlier.
     host_errors: dict[str, float] = {}  # The least distance of each answering host's clock; positive if it is ahead.
     known_bounds: TimeRange = UNBOUNDED_RANGE  # ``bounds``, with the lower bound of earlier majorities.
+    peer_lead_seconds: float = 0.0  # How far the latest time that an answering host remembers is ahead of ``offset``.
 
     @property
     def has_agreement(self) -> bool:
@@ -74,25 +76,26 @@ def compute_bounds(readings: Sequence[TimeRange], host_count: int) -> TimeRange:
 
 
 def update_clock_state(previous: ClockState | None, samples: Mapping[str, ClockSample], host_count: int) -> ClockState:
-    """Move the latest time that an answering host remembers as little as the new bounds require.
+    """Move the previous cluster time as little as the new bounds require.
 
-    So it stays right while the wall clocks disagree, also on a host that starts or was suspended, and hosts whose
-    monotonic clocks drift keep one time. If none remembers an agreement, the latest clock makes no event look old.
-    The known lower bound decreases only if a majority of clocks contradicts it.
+    So it stays right while the answering hosts disagree. A host that starts in that state takes over the time of a
+    host that remembers an agreement. If none does, it takes the upper bound, which makes no later event look old.
+    The known lower bound decreases only if a majority of clocks contradicts it. It ignores a peer's later time, which
+    may come from a jump of that peer's clocks as well as from this host's suspension.
     """
     readings = [sample.wall_offset for sample in samples.values()]
     bounds = compute_bounds(readings, host_count)
-    remembered = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
-    if previous and previous.is_confirmed:
-        remembered.append(previous.offset)
-    offset = bounds.clamp_time(max(remembered, default=max(readings).latest))
+    confirmed_offsets = [sample.confirmed_offset for sample in samples.values() if sample.confirmed_offset is not None]
+    remembered = [previous.offset] if previous and previous.is_confirmed else confirmed_offsets
+    offset = bounds.clamp_time(statistics.median_high(remembered) if remembered else max(readings).latest)
     errors = {name: sample.wall_offset.clamp_time(offset) - offset for name, sample in samples.items()}
     earliest = previous.known_bounds.earliest if previous else -UNBOUNDED_SECONDS
     if remembered and min(map(abs, errors.values())) <= CLOCK_TOLERANCE_SECONDS:
         earliest = max(earliest, offset - CLOCK_TOLERANCE_SECONDS)
     # Both clocks of a suspended host can stop, so a remembered time is never an upper bound.
     known_bounds = TimeRange(bounds.clamp_time(earliest), bounds.latest)
-    state = ClockState(offset, bounds, bool(remembered), errors, known_bounds)
+    peer_lead_seconds = bounds.clamp_time(max([offset, *confirmed_offsets])) - offset
+    state = ClockState(offset, bounds, bool(remembered), errors, known_bounds, peer_lead_seconds)
     return msgspec.structs.replace(state, is_confirmed=True) if state.has_agreement else state
 
 
@@ -117,8 +120,8 @@ class ClusterClock:
         return self.state is not None and not self.state.is_confirmed
 
     def get_time(self) -> float:
-        """Return the best estimate, for timestamps and ages."""
-        return time.monotonic() + self.state.offset if self.state else time.time()
+        """Return the best estimate, for timestamps and ages. Hosts that reach each other have the same."""
+        return time.monotonic() + self.state.offset + self.state.peer_lead_seconds if self.state else time.time()
 
     def get_bounds(self) -> TimeRange:
         """Return the range of the true time, for decisions that cannot be undone."""
