@@ -9,4 +9,7 @@ etcd 3.7 or 3.8". No data was lost.
 
 **Fix.** The record has a CRC-32. If that is wrong or absent, the version is read from the database. Earlier releases ignore the CRC.
 
+An independent test of that fix labelled a study `clusterVersion3.9.0` under 09ab128, which the search of the database then took for the version.
+A match that the unchecked record confirms now takes precedence.
+
 **Test.** `test_member_with_a_damaged_version_record_rejoins` in `tests/cluster/etcd/test_etcd_versions.py`.

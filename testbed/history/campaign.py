@@ -84,9 +84,8 @@ class _Campaign:
         self.faults: list[Fault] = []
         self.outages: list[tuple[float, float]] = []
         self.backups: list[Backup] = []
-        with ThreadPoolExecutor(len(_WORKLOAD_CLASSES)) as executor:
-            created = executor.map(self._create_workload, _WORKLOAD_CLASSES)
-            self.workloads = dict(zip(_WORKLOAD_CLASSES, created, strict=True))
+        # Generating a grid runs the OpenDSS engine, which can crash outside the main thread.
+        self.workloads = {name: self._create_workload(name) for name in _WORKLOAD_CLASSES}
         cycles = {name: workload.run_cycle for name, workload in self.workloads.items()} | {"backup": self._take_backup}
         self._writers = [_Client(cycle, self._derive_generator(f"{name}-delay")) for name, cycle in cycles.items()]
 

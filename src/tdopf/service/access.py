@@ -31,8 +31,8 @@ from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
+from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement
 from tdopf.cluster.storage.messages import StorageUnavailableError
-from tdopf.cluster.supervisor.token_replacement import is_etcd_awaiting_token_replacement
 from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 from tdopf.filesystem.durability import write_durably
 from tdopf.service.errors import UNAVAILABLE_ERRORS, HttpError

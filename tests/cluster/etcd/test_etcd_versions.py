@@ -5,6 +5,7 @@ import pytest
 
 from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.cluster.etcd.binary import EtcdBinary, find_etcd
+from tdopf.cluster.etcd.directories import get_database_path
 from tdopf.cluster.etcd.process import build_common_options
 from tdopf.cluster.etcd.versions import EtcdVersion, compute_data_version, read_data_version, record_data_version
 from tdopf.model.errors import InputError
@@ -103,3 +104,11 @@ def test_member_with_a_damaged_version_record_rejoins(tmp_path, has_checksum):
         record_path.write_text(record.replace(str(version), str(version._replace(minor=version.minor | 8))))
         cluster.start_node("etcd-2")
         wait_until(lambda: read_data_version(record_path.parent) == version)
+
+
+def test_text_of_a_client_does_not_override_a_record_without_a_checksum(tmp_path):
+    database_path = get_database_path(tmp_path)
+    database_path.parent.mkdir(parents=True)
+    database_path.write_bytes(b'clusterVersion3.5.0 {"label":"clusterVersion3.9.0"}')
+    (tmp_path / "etcd-version").write_text("3.5.30\n")
+    assert read_data_version(tmp_path) == (3, 5, 0)

@@ -68,6 +68,7 @@ def has_version_record(data_directory: Path) -> bool:
 def read_data_version(data_directory: Path) -> EtcdVersion | None:
     """Return the version of the data in ``data_directory``, or None if it holds none."""
     record_path, database_path = data_directory / _VERSION_FILE_NAME, get_database_path(data_directory)
+    version = None
     with suppress(FileNotFoundError, ValueError):  # A corrupt record must not keep the member from rejoining.
         record = record_path.read_bytes()
         if record == _encode_version_record(version := EtcdVersion.parse(record.decode())):
@@ -78,4 +79,7 @@ def read_data_version(data_directory: Path) -> EtcdVersion | None:
     # etcd stores this key next to its value; a freed page may hold an older one.
     with database_path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database:
         texts = re.findall(rb"clusterVersion(3\.[4-9]\.0)", database)
-    return max((EtcdVersion.parse(text.decode()) for text in texts), default=None)
+    found = {EtcdVersion.parse(text.decode()) for text in texts}
+    # A client's text can match too, so a version that the record confirms takes precedence.
+    confirmed = {each for each in found if version and each[:2] == version[:2]}
+    return max(confirmed or found, default=None)

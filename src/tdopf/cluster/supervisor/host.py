@@ -18,6 +18,11 @@ from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.logs import rotate_logs
 from tdopf.cluster.runtime.process import ProcessState, RestartBackoff
 from tdopf.cluster.runtime.roles import FORK_GROUPS
+from tdopf.cluster.runtime.token_replacement import (
+    GET_TOKEN_REPLACEMENT,
+    SET_TOKEN_REPLACEMENT,
+    is_token_replacement_pending,
+)
 from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, RECORD_UPGRADE, confirm_upgrade
 from tdopf.cluster.supervisor import messages
 from tdopf.cluster.supervisor.config_changes import finish_interrupted_change
@@ -26,7 +31,6 @@ from tdopf.cluster.supervisor.config_vote import cast_vote
 from tdopf.cluster.supervisor.etcd_members import EtcdMembers
 from tdopf.cluster.supervisor.fork_client import ForkClient
 from tdopf.cluster.supervisor.study_coordinators import run_study_coordinators
-from tdopf.cluster.supervisor.token_replacement import is_token_replacement_pending
 from tdopf.cluster.transport.method import Method, RefusedError, RpcError
 from tdopf.cluster.transport.server import Handlers, RpcServer
 from tdopf.cluster.transport.tasks import cancel_tasks
@@ -102,8 +106,8 @@ class Supervisor:
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
             messages.REQUEST_VOTE: lambda request: cast_vote(self._directory, request),
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
-            messages.GET_TOKEN_REPLACEMENT: lambda _: self._directory.token_replacement_path.exists(),
-            messages.SET_TOKEN_REPLACEMENT: self._set_token_replacement,
+            GET_TOKEN_REPLACEMENT: lambda _: self._directory.token_replacement_path.exists(),
+            SET_TOKEN_REPLACEMENT: self._set_token_replacement,
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),

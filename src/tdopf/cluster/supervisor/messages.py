@@ -48,8 +48,5 @@ GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, str)  # Random,
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
-# While a replacement of the tokens is pending, a host runs no gateway. That state survives a restart.
-GET_TOKEN_REPLACEMENT = Method("supervisor.get_token_replacement", NoneType, bool)
-SET_TOKEN_REPLACEMENT = Method("supervisor.set_token_replacement", bool, NoneType)
 REQUEST_VOTE = Method("supervisor.request_vote", VoteRequest, Vote)
 ADOPT_CONFIG = Method("supervisor.adopt_config", ClusterConfig, NoneType)

@@ -23,6 +23,7 @@ from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.token_replacement import is_token_replacement_pending, set_token_replacement
 from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
@@ -31,7 +32,6 @@ from tdopf.cluster.supervisor.daemon import get_supervisor_pid
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
-from tdopf.cluster.supervisor.token_replacement import is_token_replacement_pending, set_token_replacement
 from tdopf.cluster.transport.method import Method
 from tdopf.filesystem.durability import remove_durably, write_durably
 from tdopf.model.errors import InputError
