@@ -16,4 +16,5 @@ impedance, replays within 1e-7 pu and only gets a warning.
 **Cost.** Such a model must set `conn=delta`, including the two that agreed. Still open: a stored model, a balanced feeder that a
 forecast unbalances, single-phase loads, and a load of model 4, whose replay was 0.035 pu off in one of four cases.
 
-**Test.** The last two tests in `tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.
+**Test.** `test_constant_power_load_on_a_floating_neutral_of_an_unbalanced_feeder_is_refused` and the test after it in
+`tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.

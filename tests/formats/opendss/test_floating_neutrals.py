@@ -4,6 +4,7 @@ import pytest
 
 from tdopf.model.errors import InputError
 from tests.support.opendss import import_in_process, write_model
+from tests.support.original_models import SolvedModel
 
 DELTA_SECONDARY = """\
 New Load.lane bus1=a.1 phases=1 kv=7.2 kw=200
@@ -62,3 +63,24 @@ def test_constant_power_load_on_a_floating_neutral_of_an_unbalanced_feeder_is_re
 def test_wye_load_with_a_stable_floating_neutral_is_imported_with_a_warning(tmp_path, properties):
     (warning,) = import_commands(tmp_path, f"New Load.unit bus1=plant kv=0.48 kw=90 {properties}").warnings
     assert "conn=delta" in warning and warning.endswith("load.unit")
+
+
+CABLE = """\
+New Transformer.step buses=[a c] conns=[wye delta] kvs=[12.47 4.16] kvas=[2750 2750] xhl=5
+New Load.lane bus1=a.1 phases=1 kv=7.2 kw=250
+New Line.cable bus1=c bus2=d r1=0.1 x1=0.1 r0=0.3 x0=0.3 c1=300 c0=300 length=5 units=km
+Set VoltageBases=[12.47 4.16]
+CalcV
+"""
+
+
+@pytest.mark.parametrize("properties", ["kw=0 kvar=0", "kw=5 kvar=0", "kw=4 pf=0.88 vminpu=0.8 vmaxpu=1.2"])
+def test_wye_load_whose_neutral_a_cable_holds_replays_in_the_engine(tmp_path, properties):
+    assert SolvedModel(tmp_path, f"{CABLE}New Load.unit bus1=d kv=4.16 {properties}").compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize("properties", ["kw=0 kvar=0", "kw=5 kvar=0"])
+def test_stable_wye_load_with_a_phase_outside_its_band_replays_in_the_engine(tmp_path, properties):
+    lateral = "New Line.lateral bus1=d.1 bus2=e.1 phases=1 c1=300 c0=300 length=1 units=km\nCalcV"
+    commands = f"{CABLE}{lateral}\nNew Load.unit bus1=d kv=4.16 {properties}"
+    assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6

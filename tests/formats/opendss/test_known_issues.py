@@ -44,6 +44,17 @@ def test_wye_load_on_a_floating_neutral_replays_when_a_forecast_unbalances_its_f
     )
 
 
+@mark_open("below vminpu the load is an impedance, so the import sees a stable neutral", (AssertionError, SolveError))
+def test_wye_load_on_a_floating_neutral_replays_when_the_result_raises_it_into_its_band(tmp_path):
+    commands = (
+        "New Transformer.step buses=[a c] conns=[wye delta] kvs=[12.47 4.16] kvas=[2750 2750] xhl=5\n"
+        "New Line.cable bus1=c bus2=d r1=0.1 x1=0.1 r0=0.3 x0=0.3 c1=300 c0=300 length=15 units=km\n"
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=20\nNew Load.large bus1=d kv=4.16 kw=600\n"
+        "Set VoltageBases=[12.47 4.16]\nCalcV"
+    )
+    assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6
+
+
 @mark_open("the engine has no power flow for a load that rests on a jump of its model")
 def test_load_on_a_jump_replays_in_the_engine(tmp_path):
     commands = (

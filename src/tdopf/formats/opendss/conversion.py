@@ -10,7 +10,7 @@ from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines,
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_autotrans_taps, read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
-from tdopf.formats.opendss.floating_neutrals import check_ports
+from tdopf.formats.opendss.floating_neutrals import check_ports, solve_with_wide_bands
 from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, list_grounding_ports, read_loads, split_energised
@@ -97,7 +97,11 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     ders = read_ders(engine, list(energised[1:]), node_map, status.open_names)
     ders.rules.accepts_setpoints[np.isin(ders.name, encode_names(status.closed_generator_names))] = False
     rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
-    voltage_pu = volts[node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
+
+    def convert_to_pu(node_volts: ComplexArray) -> ComplexArray:
+        return node_volts[..., node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
+
+    voltage_pu = convert_to_pu(volts)
     problems = _find_open_ports(load_data.loads, voltage_pu, _MIN_LOAD_VOLTAGE_PU)
     problems += _find_open_ports(ders, node_data.no_load_pu, _MIN_DER_VOLTAGE_PU)
     if problems := problems + _find_reversed_ders(ders, node_data.no_load_pu):
@@ -105,7 +109,13 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
 
     is_supplied = node_data.geometry.find_supplied_loads(load_data.loads, voltage_pu)
     ports, port_warnings = check_ports(
-        load_data.loads, ders, is_supplied, voltage_pu, node_data.floating_mode_kv, node_data.compute_mode
+        load_data.loads,
+        ders,
+        is_supplied,
+        voltage_pu,
+        node_data.floating_mode_kv,
+        node_data.compute_mode,
+        lambda names: convert_to_pu(solve_with_wide_bands(engine, names)),
     )
     warnings += port_warnings
     is_open_phase = node_data.geometry.find_open_delta_phases(node_map.nodes, load_data.loads)

@@ -7,8 +7,11 @@ from collections.abc import Callable
 
 import numpy as np
 
+from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.grounding import find_floating_ports
 from tdopf.formats.opendss.import_warnings import format_warning
+from tdopf.formats.opendss.setpoints import SOLVE_WITHOUT_CONTROLS
+from tdopf.formats.opendss.syntax import quote_text
 from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray, expand_counts
 from tdopf.model.circuit import Ders, Loads
@@ -17,7 +20,9 @@ from tdopf.verification.loads import compute_port_voltages
 
 _CAUSE = "connected in wye to a floating neutral, as behind a delta winding; set conn=delta, or ground the neutral"
 _CONSTANT_POWER_MODELS = (1, 6)
-_BALANCE_TOLERANCE_PU = 1e-6
+_WIDE_BAND_PU = (0.7, 1.3)
+_MAX_STEP_PU = 1e-3  # Of a settled iteration: above rounding error, and far below an oscillation of the neutral.
+_DRIFT_ITERATION_COUNT = 1000  # A small unbalance moves the neutral slowly.
 _UNSUPPLIED = f"loads are on a conductor below {MIN_PHASE_VOLTAGE_PU} pu at no load, where no voltage limit applies"
 
 
@@ -26,18 +31,42 @@ def _list_names(elements: Loads | Ders, is_selected_port: BoolArray) -> list[str
     return [name.decode() for name in elements.name[np.unique(owner[is_selected_port])]]
 
 
-def _find_unstable_ports(loads: Loads, is_undetermined: BoolArray, voltage_pu: ComplexArray) -> BoolArray:
-    """Return the ports of the three-phase loads at constant power whose neutral an unbalance has displaced.
+def solve_with_wide_bands(engine: Engine, load_names: list[str]) -> ComplexArray:
+    """Give the loads ``load_names`` the band ``_WIDE_BAND_PU``, and return the node volts of two successive solves."""
+    for name in load_names:
+        engine.run_command(f"edit {quote_text(name)} vminpu={_WIDE_BAND_PU[0]} vmaxpu={_WIDE_BAND_PU[1]}")
+    volts = []
+    for iteration_count in (_DRIFT_ITERATION_COUNT, 1):
+        engine.run_command(f"{SOLVE_WITHOUT_CONTROLS} maxiterations={iteration_count}")
+        volts.append(engine.get_node_voltages().copy())
+    return np.array(volts)
 
-    Any unbalance splits the double root into two, between which the solver can alternate.
+
+def _find_unstable_ports(
+    loads: Loads,
+    is_undetermined: BoolArray,
+    voltage_pu: ComplexArray,
+    solve_widened: Callable[[list[str]], ComplexArray],
+) -> BoolArray:
+    """Return the ports of the three-phase loads whose neutral only the edge of their constant-power band holds.
+
+    Any unbalance splits the double root into two. Unless enough capacitance to ground separates them, the engine
+    oscillates, or moves the neutral until a phase leaves the band, however wide that is.
     """
     port = loads.offset[:-1][np.diff(loads.offset) == 3, None] + np.arange(3)
     load = np.flatnonzero(np.diff(loads.offset) == 3)[:, None]
-    own_pu = np.abs(compute_port_voltages(loads.port, voltage_pu))[port] / loads.rated_voltage_pu[load]
-    is_constant = ((loads.vmin_pu[load] < own_pu) & (own_pu < loads.vmax_pu[load])).any(axis=1)
+
+    def compute_own_voltages(node_pu: ComplexArray) -> FloatArray:
+        return np.abs(compute_port_voltages(loads.port, node_pu))[port] / loads.rated_voltage_pu[load]
+
+    own_pu = compute_own_voltages(voltage_pu)
+    is_in_band = (loads.vmin_pu[load] < own_pu) & (own_pu < loads.vmax_pu[load])
+    is_at_edge = is_undetermined[port].all(axis=1) & is_in_band.any(axis=1) & ~is_in_band.all(axis=1)
     is_unstable = np.zeros(len(loads.port), np.bool_)
-    is_unbalanced = np.ptp(own_pu, axis=1) > _BALANCE_TOLERANCE_PU
-    is_unstable[port[is_undetermined[port].all(axis=1) & is_constant & is_unbalanced]] = True
+    if is_at_edge.any():
+        own_pu, next_pu = map(compute_own_voltages, solve_widened(_list_names(loads, is_undetermined)))
+        is_stable = (_WIDE_BAND_PU[0] < own_pu) & (own_pu < _WIDE_BAND_PU[1]) & (abs(next_pu - own_pu) < _MAX_STEP_PU)
+        is_unstable[port[is_at_edge & ~is_stable.all(axis=1)]] = True
     return is_unstable
 
 
@@ -48,11 +77,13 @@ def check_ports(
     voltage_pu: ComplexArray,
     mode_kv: FloatArray,
     compute_mode: Callable[[IndexArray], FloatArray],
+    solve_widened: Callable[[list[str]], ComplexArray],
 ) -> tuple[IndexArray, tuple[str, ...]]:
-    """Refuse each DER and unbalanced load whose floating neutral no voltage-dependent load shares.
+    """Refuse each DER and unstable load whose floating neutral no voltage-dependent load shares.
 
     Return the ports to limit, and warnings. ``is_supplied`` marks load ports, and ``voltage_pu`` is the engine's
     solution. ``mode_kv`` is the network's floating mode, and ``compute_mode`` returns it with the given ports fixed.
+    ``solve_widened`` is ``solve_with_wide_bands`` in per unit.
     """
     is_closed = ~loads.is_open.repeat(np.diff(loads.offset))
     is_supplied = is_supplied & is_closed
@@ -65,7 +96,8 @@ def check_ports(
         free_mode_kv = compute_mode(loads.port[is_closed & is_voltage_dependent])
         is_undetermined = is_load_floating & find_floating_ports(free_mode_kv, loads.port)
         unsupported = _list_names(ders, needs_neutral & find_floating_ports(free_mode_kv, ders.port))
-        if unsupported := unsupported + _list_names(loads, _find_unstable_ports(loads, is_undetermined, voltage_pu)):
+        unsupported += _list_names(loads, _find_unstable_ports(loads, is_undetermined, voltage_pu, solve_widened))
+        if unsupported:
             raise InputError(*(f"{name} is {_CAUSE}" for name in unsupported))
     names_by_warning = {
         f"loads or DERs are {_CAUSE}": _list_names(ders, needs_neutral) + _list_names(loads, is_load_floating),
