@@ -19,8 +19,8 @@ and is sent to another member if it is contradicted. The check before a write is
 | Confirm a read at the first member's revision | A member that has skipped a transaction reports too low a revision |
 
 **Cost.** A read goes to a majority of the members at once instead of to one, and is repeated if a write separates the responses. A
-conditional write is followed by one such read. A node that reaches only a minority of the members, or a bare majority with a corrupt
-one, gets 503. With three members on one overloaded machine, the median read took 4.4 ms instead of 3.3 ms, and a write
+conditional write is followed by one such read. A node that reaches a bare majority with a corrupt member gets 503. One that
+[reaches a minority](cut-link-refuses-requests.md) accepts its answers after about a second. With three members on one overloaded machine, the median read took 4.4 ms instead of 3.3 ms, and a write
 of 2 kB about 13 ms as before.
 
 **Tests.** The two `test_*_falsifies_no_read_or_write` in `tests/cluster/etcd/test_etcd_corruption.py`.

@@ -1,4 +1,4 @@
-"""A coordinator whose host is cut off from the etcd leader gets answers from one member only, and confirms nothing."""
+"""The nodes of a host that is cut off from the etcd leader get answers from one member only."""
 
 import os
 import shutil
@@ -15,7 +15,7 @@ from testbed.service import encode_forecast, format_interval, write_grid
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("ip"), reason="requires root and iproute2")
 
 
-def test_coordinator_without_an_etcd_majority_keeps_no_grid(tmp_path):
+def test_coordinator_and_gateway_that_reach_one_etcd_member_publish(tmp_path):
     with create_network("abc") as network, start_deployment(tmp_path, network=network) as deployment:
         config, ca_file = deployment.config, deployment.directory.authority_certificate_path
         with Client(deployment.urls, deployment.tokens.admin, ca_file=ca_file) as client:
@@ -23,25 +23,16 @@ def test_coordinator_without_an_etcd_majority_keeps_no_grid(tmp_path):
             client.update_policy("example", is_priority=False)  # No other coordinator preempts its leader.
         etcd_host = config.get_node(deployment.run(find_etcd_leader)).host
         affected, other = sorted(config.get_nodes(Role.COORDINATOR), key=lambda node: node.host == etcd_host)
-        urls = [url for url in deployment.urls if f"//{affected.hostname}:" not in url]
-        host = deployment.get_host(affected.host)
+        urls = [url for url in deployment.urls if f"//{affected.hostname}:" in url]
 
         with (
             network.cut_links([(affected.host, etcd_host)]),
             Client(urls, deployment.tokens.admin, ca_file=ca_file) as client,
         ):
             deployment.stop_node(other.name)
-            log_offset = len(host.read_log(affected.name))
 
             def is_published():
                 return client.get_case("example", case.case_id).status == "published"
 
-            def has_campaign_failed():
-                log = host.read_log(affected.name)[log_offset:]
-                return "campaign failed" in log or "cannot obtain a lease" in log
-
             case = client.submit_forecast("example", encode_forecast(), format_interval(0), deadline=600)
-            # If the third host wins an etcd election meanwhile, the affected coordinator has a majority again.
-            wait_until(lambda: has_campaign_failed() or is_published(), timeout=120)
-            deployment.start_node(other.name)
             wait_until(is_published, timeout=120)

@@ -1,11 +1,12 @@
 import asyncio
 import socket
-from contextlib import aclosing
+from contextlib import aclosing, asynccontextmanager
 
 import pytest
 
 from tdopf.cluster.config.schema import Address, Role
 from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.majority import MajorityEtcdClient
 from tdopf.cluster.etcd.messages import Compare, Delete, EtcdError, EtcdUnavailableError, Get, Put, get_prefix_end
 from testbed.cluster import find_etcd_leader, wait_until_async
 
@@ -101,21 +102,40 @@ async def test_held_lease_outlives_its_time_to_live_until_revoked(context):
     assert await context.etcd.get("held") is None
 
 
-async def test_client_that_reaches_one_member_neither_keeps_nor_gets_a_lease(cluster, context):
-    lease = await context.etcd.grant_lease(3, timeout=60)
-    await context.etcd.put("minority", b"", lease=lease, timeout=60)
+@asynccontextmanager
+async def connect_to_one_member(client_type, cluster, context):
+    """Yield a client for which two of the three members are silent."""
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-        addresses = [
-            context.etcd.endpoints.get_addresses()[0],
-            *(Address(*each.getsockname()) for each in (first, second)),
-        ]
-        etcd = EtcdClient(lambda: addresses, cluster.directory.create_tls_context(server_side=False))
+        silent_addresses = [Address(*each.getsockname()) for each in (first, second)]
+        addresses = [*silent_addresses, context.etcd.endpoints.get_addresses()[0]]
+        etcd = client_type(lambda: addresses, cluster.directory.create_tls_context(server_side=False))
         try:
-            await asyncio.wait_for(etcd.hold_lease(lease, 3), 30)
-            with pytest.raises(EtcdUnavailableError):
-                await etcd.grant_lease(3, timeout=1)
+            yield etcd
         finally:
             await etcd.close()
+
+
+async def test_client_that_reaches_one_member_reads_writes_and_keeps_its_lease(cluster, context):
+    async with connect_to_one_member(EtcdClient, cluster, context) as etcd:
+        lease = await etcd.grant_lease(3, timeout=30)
+        holder = asyncio.create_task(etcd.hold_lease(lease, 3))
+        is_absent = Compare.create_revision("reachable", 0)
+        await etcd.transact([is_absent], [Put("reachable", b"first", lease)], timeout=30)
+        await asyncio.sleep(4)
+        result = await etcd.transact([is_absent], [Put("reachable", b"second")], [Get("reachable")], timeout=30)
+        assert (result.succeeded, result.reads[0][0].value) == (False, b"first")
+        assert (await etcd.get("reachable", timeout=30)).lease == lease
+        await etcd.revoke_lease(lease, timeout=30)
+        await asyncio.wait_for(holder, 60)
+
+
+async def test_majority_client_that_reaches_one_member_neither_keeps_nor_gets_a_lease(cluster, context):
+    lease = await context.etcd.grant_lease(3, timeout=60)
+    await context.etcd.put("minority", b"", lease=lease, timeout=60)
+    async with connect_to_one_member(MajorityEtcdClient, cluster, context) as etcd:
+        await asyncio.wait_for(etcd.hold_lease(lease, 3), 30)
+        with pytest.raises(EtcdUnavailableError):
+            await etcd.grant_lease(3, timeout=1)
 
     async def is_expired():
         return await context.etcd.get("minority") is None

@@ -1,6 +1,7 @@
 """HTTP requests to the JSON gateways of the etcd members, with failover between them."""
 
 import asyncio
+import math
 import ssl
 import time
 from collections import Counter
@@ -23,6 +24,7 @@ _RETRYABLE_CODES = {1, 2, 4, 13, 14}
 # These concern one member only, but share their codes with permanent errors.
 _RETRYABLE_MESSAGES = {"etcdserver: too many requests", "etcdserver: rpc not supported for learner"}
 _RETRY_DELAY_SECONDS = 0.05
+_CONFIRMATION_DELAY_SECONDS = 0.15
 # A member forwards a request to its leader only once, so one sent just after the leader stopped gets no answer.
 # It is sent to that member again after about one election; the delay then doubles, for slow disks.
 _FIRST_RESEND_SECONDS = 1.0
@@ -52,6 +54,7 @@ class EtcdEndpoints:
         self._queues = {name: RequestQueue(concurrency) for name, concurrency in CONCURRENCY.items()}
         self._attempts = BackgroundTasks()
         self.response_times: dict[Address, float] = {}
+        self.transaction_times: dict[Address, float] = {}  # The same, for transactions only.
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
@@ -115,22 +118,33 @@ class EtcdEndpoints:
         return address, response
 
     async def fetch_responses(
-        self, request: AdmittedRequest, body: Json, count_missing: Callable[[Responses], int]
+        self,
+        request: AdmittedRequest,
+        body: Json,
+        count_missing: Callable[[Responses], int],
+        report_delay: Callable[[], None] = lambda: None,
     ) -> Responses:
         """Return the members' responses or rejections, once ``count_missing`` of them is 0.
 
         That many members are asked at once. Another is tried when an attempt fails or, if the hedge budget permits,
-        after the request's ``hedge_delay``.
+        after the request's ``hedge_delay``. From ``_CONFIRMATION_DELAY_SECONDS`` after the first response,
+        ``report_delay`` and ``count_missing`` are called periodically.
         """
         data, queue = msgspec.json.encode(body), request.queue
         responses: dict[Address, Json | EtcdError] = {}
         running: dict[asyncio.Future[Json], Address] = {}
         send_counts: Counter[Address] = Counter()
         resend_times: dict[Address, float] = {}
-        missing_count, hedge_time = count_missing(responses), 0.0
+        missing_count, hedge_time, report_time = count_missing(responses), 0.0, math.inf
         try:
             while True:
                 now = time.monotonic()
+                if responses:
+                    report_time = min(report_time, now + _CONFIRMATION_DELAY_SECONDS)
+                if now >= report_time:
+                    report_delay()
+                    if not (missing_count := count_missing(responses)):
+                        return responses
                 members = sorted(self.get_addresses(), key=lambda member: send_counts[member])
                 ready = [
                     member
@@ -199,6 +213,8 @@ class EtcdEndpoints:
                 async with self._session.post(f"https://{address}/v3/{path}", data=data) as response:
                     result = _decode_response(address, await response.read())
             self.response_times[address] = time.monotonic()
+            if path == "kv/txn":
+                self.transaction_times[address] = self.response_times[address]
             return result
 
         return self._attempts.start(send_request(), log_failure=False)

@@ -12,6 +12,7 @@ from typing import Any
 
 from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient
+from tdopf.cluster.etcd.confirmations import ConfirmationPolicy
 from tdopf.cluster.etcd.endpoints import EtcdEndpoints
 from tdopf.cluster.etcd.messages import (
     Compare,
@@ -32,7 +33,7 @@ class MajorityEtcdClient(EtcdClient):
     """Each read-only transaction returns the keys and values that a majority of the members has at one revision."""
 
     def __init__(self, get_addresses: Callable[[], Sequence[Address]], tls_context: ssl.SSLContext) -> None:
-        super().__init__(get_addresses, tls_context)
+        super().__init__(get_addresses, tls_context, policy=ConfirmationPolicy.MAJORITY)
         self._reader = MajorityReader(self.endpoints)
         self.divergent_members = self._reader.divergent_members
 

@@ -1,13 +1,13 @@
-"""Sends a transaction, and returns only a result that a majority of the members confirms."""
+"""Sends a transaction, and returns only a result that enough members confirm."""
 
 import logging
 import time
 from collections.abc import Sequence
 from dataclasses import replace
 
-from tdopf.cluster.config.schema import compute_majority
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.agreement import Responses, find_agreeing_members, list_revisions
+from tdopf.cluster.etcd.confirmations import Confirmations
 from tdopf.cluster.etcd.endpoints import AdmittedRequest, EtcdEndpoints
 from tdopf.cluster.etcd.messages import (
     Compare,
@@ -37,9 +37,9 @@ NO_OP_WRITE = Delete("etcd/absent")
 
 
 class TransactionSender:
-    def __init__(self, endpoints: EtcdEndpoints, needs_majority: bool) -> None:
+    def __init__(self, endpoints: EtcdEndpoints, confirmations: Confirmations) -> None:
         self._endpoints = endpoints
-        self._needs_majority = needs_majority
+        self._confirmations = confirmations
         self._read_index_retry_time = 0.0
 
     async def send_read(
@@ -72,11 +72,12 @@ class TransactionSender:
         success: Sequence[Operation],
         failure: Sequence[Operation],
     ) -> TransactionResult:
-        """Return what a majority of the members answers. Later requests go to those members first."""
-        member_count, majority = len(self._endpoints.get_addresses()), self.count_confirmations()
+        """Return what the required number of members answers. Later requests go to those members first."""
+        member_count, confirmations = len(self._endpoints.get_addresses()), self._confirmations
         revision = 0  # If a concurrent write separates the responses, they are requested again at the newest revision.
 
         def count_missing(responses: Responses) -> int:
+            majority = confirmations.count_required(responses)
             is_separated = (
                 not (comparisons or revision) and len(responses) >= majority and len(list_revisions(responses)) > 1
             )
@@ -89,9 +90,9 @@ class TransactionSender:
                 replace(each, revision=each.revision or revision) if isinstance(each, Get) else each for each in success
             ]
             body = encode_transaction(comparisons, gets, failure)
-            responses = await self._endpoints.fetch_responses(request, body, count_missing)
+            responses = await self._endpoints.fetch_responses(request, body, count_missing, confirmations.start_probing)
             agreed = {address: responses[address] for address in find_agreeing_members(responses)}
-            if len(agreed) >= majority:
+            if len(agreed) >= (majority := confirmations.count_required(responses)):
                 self._endpoints.prefer_members(agreed)
                 if not isinstance(response := next(iter(agreed.values())), EtcdError):
                     # A member that has skipped a transaction reports too low a revision.
@@ -140,7 +141,7 @@ class TransactionSender:
             gets = [Get(put.key)] if put else []
         else:
             put, gets = None, [each for each in failure if isinstance(each, Get)]
-        if not gets or self.count_confirmations() == 1:
+        if not gets or self._confirmations.count_required() == 1:
             return True
         gets = [replace(get, revision=get.revision or result.revision) for get in gets]
         try:
@@ -152,6 +153,3 @@ class TransactionSender:
         if put is None:
             return reads == result.reads
         return [(item.value, item.mod_revision) for item in reads[0]] == [(put.value, result.revision)]
-
-    def count_confirmations(self) -> int:
-        return compute_majority(len(self._endpoints.get_addresses())) if self._needs_majority else 1
