@@ -22,6 +22,8 @@
 **Check.** Bisections of the load to 1e-10 met no failure on `case89_pegase`, `case162_ieee_dtc`, `case179_goc` and `case300_ieee`. Seed 9504 at 01:20 is `infeasible` by its
 ramp limits, and seed 241 is published at 1.0205 pu and `infeasible` at 1.02052 pu. A branch that only a feeder of 100-300 kW can relieve gives its degraded result.
 
+`ablation`, `discrete` and `convergence generated` lose no case [against 09ab128](results-dearer-than-documented.md).
+
 **Failed attempts.** A strict tolerance of 1e-7, the runs' own, left the search undecided on five of nine networks; smaller steps, a slower barrier
 and three times the iterations did not help. A shift by the violations at the diagnosis's feasible point needs such a point, which those networks lack.
 

@@ -18,6 +18,8 @@ voltage threshold at seed 241 too. Both act only after the ordinary runs have fa
 The ninth, a 30 kW feeder that alone must relieve a 10 MW branch, is solved by the [`relaxed` run](edge-of-feasibility.md) that follows.
 
 **Cost.** Such a case takes one more search and one more run. If that run fails, it ends as `did not converge`, naming the branch, and has no table of violations.
-No full-scale case with these prices was rerun.
+No full-scale case with these prices was rerun. With optimized devices, `rescaled` can follow all the other runs: an independent test on small grids
+counted 800 to 2,900 iterations, of which it needed 16 to 120. A large grid would miss its deadline; 09ab128 did not converge on the one such case that was compared.
+`ablation`, `discrete` and `convergence generated` lose no case [against 09ab128](results-dearer-than-documented.md).
 
 **Test.** `tests/solver/test_degraded_results.py`, where a test had asserted the false verdict.

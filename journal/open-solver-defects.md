@@ -33,6 +33,6 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. At full scale, seed 301, both publish the cold forecast: `exact` in 21 iterations, and `single-step` in 77, after its first run fails. Warm forecasts were not rerun |
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
-| IEEE's neutral-to-earth voltage feeder gets no verdict at limits of 0.8 and 1.2 pu | A displaced neutral puts one leg below and the other above the limits at any bus voltage. The diagnosis alternates between bus voltages for its 80 iterations. It was not traced further |
+| IEEE's neutral-to-earth voltage feeder can get no verdict | A displaced neutral puts one leg below and the other above the limits. Of 12 combinations of load and limits, 11 are `infeasible`, one of them only by the strict diagnosis. At 70% load and limits of 0.9 and 1.1 pu, both diagnoses use their 80 iterations. Over 500 cases on small feeders with a displaced neutral all had a result or a verdict, so that alone is not the cause |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |

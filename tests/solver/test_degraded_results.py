@@ -212,9 +212,13 @@ def create_congested_grid(directory, rating_mva, load_kw):
 def test_branch_that_only_a_feeders_excess_relieves_gives_a_degraded_result(tmp_path, load_kw, voltage_pu):
     """The rating admits the feeder at ``voltage_pu``. At 3 MW, its line's overload makes lower voltages cheaper."""
     files = solve_and_verify(create_congested_grid(tmp_path, 10 + load_kw / 1e3 * voltage_pu**2, load_kw), None)
-    assert read_summary(files)["degraded"]
-    lowest_pu = 0.7 if load_kw == 3000 else voltage_pu - 4e-3  # The branch's reactive losses use part of its rating.
-    assert lowest_pu <= read_rows(files, "buses.parquet")[1]["vm_pu"] <= voltage_pu + 1e-3
+    summary, vm_pu = read_summary(files), read_rows(files, "buses.parquet")[1]["vm_pu"]
+    assert summary["degraded"]
+    assert summary["emergency_feeder_count"] == 1
+    assert any(row["limit"] == "voltage_min" and row["exceeds_emergency"] for row in read_rows(files)) == (vm_pu < 0.9)
+    expected_pu = 0.7 if load_kw == 3000 else voltage_pu
+    # The branch's reactive losses use part of its rating.
+    assert max(expected_pu - 4e-3, 0.7) <= vm_pu <= expected_pu + 1e-3
 
 
 def test_branch_that_only_a_feeder_of_30_kw_relieves_gives_a_degraded_result(tmp_path):

@@ -214,3 +214,48 @@ def test_small_independent_deficit_is_listed_with_the_size_that_it_has_alone(loa
     assert deficits.pop(b"bus.112") > 300
     assert deficits == pytest.approx(expected, rel=0.1)
     assert (b"bus.124" in deficits) == (load_mw > 65)
+
+
+@pytest.mark.parametrize("load_mw", [19.9998, 19.99985, 19.9997])
+def test_surplus_below_the_tolerance_at_each_bus_is_listed_once(tmp_path, load_mw):
+    """The generator's minimum is 20 MW, and the bus tie divides the surplus between both buses."""
+    (tmp_path / "tie.m").write_text(f"""mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1.06 0.94; 2 1 {load_mw} 0 0 0 1 1 0 115 1 1.06 0.94];
+        mpc.gen = [1 0 0 100 -100 1 100 1 20 20; 1 0 0 30 -30 1 100 1 0 0];
+        mpc.branch = [1 2 0 1e-4 0 0 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 30 0; 2 0 0 2 50 0];
+    """)
+    with pytest.raises(InfeasibleError, match=r"^infeasible: .*surplus") as raised:
+        solve_transmission(read_matpower(tmp_path / "tie.m"))
+    assert "without those imbalances" not in str(raised.value)
+    assert raised.value.violations[""].value.sum() == pytest.approx(load_mw - 20, rel=0.1)
+
+
+def solve_parallel_branches(directory, first_branch, second_branch):
+    """Each branch is its MATPOWER columns from RATE_A on. The generators can cause any transfer up to 100 MW."""
+    (directory / "loop.m").write_text(f"""mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 115 1 1.06 0.94; 2 2 30 0 0 0 1 1 0 115 1 1.06 0.94];
+        mpc.gen = [1 0 0 100 -100 1 100 1 100 -100; 2 0 0 100 -100 1 100 1 100 -100];
+        mpc.branch = [1 2 0 0.1 0 {first_branch}; 1 2 0 0.1 0 {second_branch}];
+        mpc.gencost = [2 0 0 2 30 0; 2 0 0 2 50 0];
+    """)
+    return solve_transmission(read_matpower(directory / "loop.m"))
+
+
+@pytest.mark.parametrize("shift_deg", [7, 10, 20])
+def test_circulating_flow_of_a_phase_shifter_is_listed_with_its_size(tmp_path, shift_deg):
+    """At the least flow, both voltages are 0.94 pu and each branch has half of the shift."""
+    with pytest.raises(InfeasibleError, match="above the rating") as raised:
+        solve_parallel_branches(tmp_path, f"50 0 0 1 {shift_deg} 1 -360 360", "50 0 0 0 0 1 -360 360")
+    limits = raised.value.violations[""]
+    expected_mva = 100 * 0.94**2 * np.radians(shift_deg / 2) / 0.1
+    assert limits.value[limits.limit == b"apparent_power_max"].max() == pytest.approx(expected_mva, rel=0.01)
+
+
+def test_exclusive_angle_limits_are_described_once_and_without_an_imbalance(tmp_path):
+    with pytest.raises(InfeasibleError, match=r"^infeasible: branch\.") as raised:
+        solve_parallel_branches(tmp_path, "0 0 0 1 10 1 5 7", "0 0 0 0 0 1 -4 4")
+    assert "without those imbalances" not in str(raised.value)
+    assert raised.value.violations[""].value == pytest.approx([4.5, 4.5], abs=0.05)  # A tenth of the excess.

@@ -163,7 +163,9 @@ def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdic
         )
         if not second:
             return ConvergenceError("did not converge: the first run failed, but the limits can hold")
-        if second.limit_penalty < fraction * second.balance_penalty:
+        # Both parts assume that the next Newton step removes the limits' residuals. Only master_penalty measures them.
+        has_feasible_limits = second.balance_penalty > fraction * second.master_penalty
+        if has_feasible_limits and second.limit_penalty < fraction * second.balance_penalty:
             corrected = list_violated_limits(iterate.point, iterate.options.feasibility_tolerance)
             reason = str(error).replace(limits.description, corrected.description)
             return InfeasibleError(reason, {**error.violations, "": corrected})
@@ -186,6 +188,8 @@ def add_independent_causes(
         for _ in range(_FURTHER_SEARCH_LIMIT):
             # The margin keeps the search away from the edge of feasibility.
             relief = (1 + options.significant_error_fraction) * _tabulate_imbalances(network, latest)
+            if not relief.any():  # Only branch limits are listed, so the search would find them again.
+                break
             is_listed |= relief != 0
             load_mw, load_mvar = np.array([network.buses.load_mw, network.buses.load_mvar]) - relief.T
             network = replace(network, buses=replace(network.buses, load_mw=load_mw, load_mvar=load_mvar))

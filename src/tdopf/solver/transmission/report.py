@@ -48,6 +48,7 @@ class _Violation(NamedTuple):
 def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits:
     """Return the violations above ``tolerance`` (per unit or radians) that are near the largest of their kind.
 
+    If none is above ``tolerance``, the largest ones are listed, since their sum is the cause.
     Voltage and generator bounds are never soft, so their conflicts appear as violated balances.
     """
     problem, model = point.problem, point.problem.formulation
@@ -65,6 +66,8 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     # The excess is that of the amount, so it is positive in every listed row. A binding limit's omits the slack.
     angle_excess, relative_excess = np.split(point.softness.limits * limit_amounts / scale, [angle_count])
     flow_excess = relative_excess / (np.sqrt(1 + relative_excess) + 1) / np.sqrt(model.flow_weight)
+    if (largest_amount := max(abs(balance).max(), limit_amounts.max(initial=0.0))) <= tolerance:
+        tolerance = problem.options.significant_error_fraction * largest_amount
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
