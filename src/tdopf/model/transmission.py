@@ -55,6 +55,16 @@ class UnitShares:
 
 
 @dataclass(frozen=True, slots=True)
+class UnitLimit:
+    """A generating unit's permanent limit on the total power of several machines."""
+
+    label: str
+    generator_index: IndexArray
+    limit_mva: float
+    is_active_power: bool  # limit_mva is in MW, and reactive power does not count.
+
+
+@dataclass(frozen=True, slots=True)
 class Generators:
     """An optional field is None if no generator uses it."""
 
@@ -77,6 +87,7 @@ class Generators:
     is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
     terminal_limit_mw: FloatArray | None = None  # The largest |P| at which its terminal allows its whole range of Q.
     unit_shares: UnitShares | None = None
+    unit_limits: tuple[UnitLimit, ...] | None = None
 
     @property
     def active_cost(self) -> CostCurves:

@@ -8,7 +8,6 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.model_blobs import decode_header, encode_header
 from tdopf.model.element_index import index_grid
-from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
 
@@ -26,12 +25,3 @@ def test_version_3_model_keeps_the_schedule_of_an_equivalent(tmp_path):
     blob = encode_header(replace(grid.header, transmission=network))
     index = index_grid(replace(grid, header=decode_header(blob[:8] + bytes([3]) + blob[9:])))
     assert parse_forecast(b"element,scale\ngen.*,0.8\n", index).transmission.generators.p_max_mw[0] == 40
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit's limit applies to each of its machines")
-def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path):
-    model = CgmesModel()
-    for identifier in ("G3", "G4"):
-        model.add_machine(identifier, "B", (0, 200), "PLANT")
-    model.add_limit("PLANT", 220, "ActivePowerLimit")
-    assert apply_forecast(model, tmp_path, "element,scale\ngen.*,2\n").generators.p_max_mw[2:].sum() <= 220 + 1e-6

@@ -5,10 +5,13 @@ import zipfile
 import pytest
 
 from tdopf.formats.bus_branch.network import ConversionTask
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.formats.grid.model_blobs import decode_header, encode_header
 from tdopf.formats.powsybl.conversion import convert_model
 from tdopf.model.errors import InputError
+from tdopf.model.forecast import create_empty_forecast
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
-from tests.formats.powsybl.test_powsybl import build_archive, format_object
+from tests.formats.powsybl.test_powsybl import build_archive, format_object, write_grid
 from tests.support.cgmes_files import CgmesModel
 
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
@@ -121,6 +124,79 @@ def test_machine_gets_the_share_of_one_that_a_forecast_stops(tmp_path, rated_mva
             model.update(identifier, {"RotatingMachine.ratedS": rated_mva}, "EQ")
     generators = apply_forecast(model, tmp_path, f"element,in_service,scale\n{rows}\n").generators
     assert [generators.p_min_mw[2], generators.p_max_mw[2]] == pytest.approx(expected_mw)
+
+
+def create_limited_unit(limit, class_name="ActivePowerLimit", limits_mw=(0, 200)):
+    """G3 and G4, of -100 to 100 Mvar each, share the unit PLANT."""
+    model = CgmesModel()
+    for identifier in ("G3", "G4"):
+        model.add_machine(identifier, "B", limits_mw, "PLANT")
+    model.add_limit("PLANT", limit, class_name)
+    return model
+
+
+@pytest.mark.parametrize(
+    ("limit", "class_name", "rows", "expected_mw"),
+    [
+        (220, "ActivePowerLimit", "gen.*,,2", [110, 110]),
+        (150, "ActivePowerLimit", "gen.*,,1", [75, 75]),
+        (150, "ActivePowerLimit", "gen.G4,,0.3", [100, 30]),
+        (150, "ActivePowerLimit", "gen.G4,false,", [150]),
+        (250, "ApparentPowerLimit", "gen.*,,1", [75, 75]),
+        (260, "ApparentPowerLimit", "gen.G4,false,\ngen.G3,,2", [240]),
+    ],
+)
+def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path, limit, class_name, rows, expected_mw):
+    model = create_limited_unit(limit, class_name)
+    generators = apply_forecast(model, tmp_path, f"element,in_service,scale\n{rows}\n").generators
+    assert generators.p_max_mw[generators.in_service][2:] == pytest.approx(expected_mw)
+
+
+def test_stored_limit_of_a_unit_bounds_both_directions_without_a_forecast(tmp_path):
+    (tmp_path / "model.zip").write_bytes(create_limited_unit(150, limits_mw=(-180, 200)).build_archive())
+    header = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1).header
+    forecast = create_empty_forecast(decode_header(encode_header(header)))
+    generators = forecast.transmission.generators
+    assert [generators.p_min_mw[2:].sum(), generators.p_max_mw[2:].sum()] == pytest.approx([-150, 150])
+    assert forecast.warnings == (
+        "the permanent limit of GeneratingUnit 'PLANT' limits the sum of gen.3, gen.4 to 150 MW",
+    )
+
+
+@pytest.mark.parametrize(
+    ("class_name", "expected"), [("ActivePowerLimit", "150 MW"), ("ApparentPowerLimit", "250 MVA")]
+)
+def test_unit_that_cannot_meet_its_permanent_limit_is_refused(class_name, expected):
+    with pytest.raises(InputError, match=f"'PLANT': its machines .* need {expected} .* allows 120"):
+        create_limited_unit(120, class_name, (150, 200)).convert()
+
+
+def test_asynchronous_machines_divide_the_permanent_limit_of_their_unit(tmp_path):
+    model = CgmesModel()
+    model.define("GeneratingUnit", "WIND", {"minOperatingP": 0, "maxOperatingP": 100})
+    state = {"RotatingMachine.p": -40, "RotatingMachine.q": 0, "RegulatingCondEq.controlEnabled": False}
+    state["asynchronousMachineType"] = ":AsynchronousMachineKind.generator"
+    for identifier in ("M1", "M2"):
+        model.add_equipment(
+            "AsynchronousMachine", identifier, ["B"], {"RotatingMachine.GeneratingUnit": "#WIND"}, state
+        )
+    model.add_limit("WIND", 96, "ActivePowerLimit")
+    with pytest.raises(InputError, match=r"1\.25 times the model's, .* allow 1\.2 times"):
+        apply_forecast(model, tmp_path, "element,scale\nbus.*,1.25\n")
+    model.add_limit("WIND", 70, "ActivePowerLimit")
+    with pytest.raises(InputError, match="'WIND': its machines are fixed at 80 MVA"):
+        model.convert()
+
+
+def test_permanent_limit_of_a_battery_bounds_its_converter(tmp_path):
+    model = CgmesModel()
+    model.define("BatteryUnit", "CELLS")
+    model.add_equipment(
+        "PowerElectronicsConnection", "BATTERY", ["B"], {"PowerElectronicsUnit": "#CELLS"}, {"p": 12, "q": 0}
+    )
+    model.add_limit("CELLS", 15, "ActivePowerLimit")
+    with pytest.raises(InputError, match=r"it must run at 16 MW.* allows 15 MW"):
+        apply_forecast(model, tmp_path, "element,p_mw\ngen.BATTERY,16\n")
 
 
 def convert_with_dc_limit(powsybl, owner, class_name, value, kind="PATL"):

@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass, field
 
+from tdopf.model.transmission import UnitLimit
+
 BASE_MVA = 100.0
 INTERNAL_VOLTAGE_LIMITS_PU = (0.5, 1.5)  # For a bus that is no equipment, such as a transformer's star point.
 
@@ -107,3 +109,4 @@ class Elements:
     dc_lines: list[DcLine]
     warnings: list[str]
     shared_limits: dict[str, SharedLimit] = field(default_factory=dict)  # By the id of the generator or load.
+    unit_limits: list[UnitLimit] = field(default_factory=list)

@@ -31,8 +31,10 @@ from tdopf.model.transmission import (
     SharedLimits,
     Statuses,
     TransmissionNetwork,
+    UnitLimit,
     UnitShares,
 )
+from tdopf.model.unit_limits import apply_unit_limits
 
 _SMALLEST_REACTANCE_PU = 1e-5  # Replaces a zero impedance.
 _ZERO_IMPEDANCE_PU = 1e-7  # A winding of a star equivalent can cancel to a rounding error.
@@ -81,12 +83,13 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
     network = TransmissionNetwork(
         BASE_MVA,
         _build_buses(numbers, compute_first_assigned_number(bus_numbers)),
-        _build_generators(elements.generators, bus_index),
+        _build_generators(elements.generators, bus_index, elements.unit_limits),
         _build_branches(elements.branches, bus_index, elements.warnings),
         dc_lines=_build_dc_lines(elements.dc_lines, bus_index) if has_dc_line else None,
         statuses=statuses,
         shared_limits=_build_shared_limits(elements, bus_index),
     )
+    apply_unit_limits(network)  # Only to validate: a forecast scales the ranges before a limit narrows them.
     names = [
         ElementName(f"bus.{number}", identifier.strip(), name.strip())
         for bus, number in numbers.items()
@@ -226,7 +229,7 @@ def _build_unit_shares(items: list[Generator]) -> UnitShares | None:
     )
 
 
-def _build_generators(items: list[Generator], bus_index: dict[Bus, int]) -> Generators:
+def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_limits: list[UnitLimit]) -> Generators:
     if not items:
         raise InputError("the model has no generator")
     p_min, p_max = _collect_field(items, "p_limits_mw").T.copy()
@@ -250,6 +253,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int]) -> Gene
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
         terminal_limit_mw=terminal_limit_mw if np.isfinite(terminal_limit_mw).any() else None,
         unit_shares=_build_unit_shares(items),
+        unit_limits=tuple(unit_limits) or None,
     )
     lowest, highest = compute_active_power_range(generators)
     if len(rows := np.flatnonzero(generators.in_service & ~(lowest <= highest))):

@@ -57,6 +57,7 @@ from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_pac
 from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.unit_limits import apply_unit_limits
 
 _LISTED_NAME_COUNT = 8
 _NAME_COLUMNS = (Column("feeder"), Column("element", required=True))
@@ -195,8 +196,8 @@ def _override_network(
     network = apply_shared_limits(apply_transmission_overrides(own, values))
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
-    network = replace(network, generators=generators)
-    warnings += limit_warnings
+    network, unit_warnings = apply_unit_limits(replace(network, generators=generators))
+    warnings += [*limit_warnings, *unit_warnings]
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)

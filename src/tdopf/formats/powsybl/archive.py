@@ -6,7 +6,6 @@ import re
 import sys
 import zipfile
 import zlib
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import IO
@@ -65,6 +64,7 @@ class Archive:
     terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # The AC terminals, by equipment id.
     dc_terminals: dict[str, list[CimObject]] = field(default_factory=dict)  # By equipment id.
     windings: dict[str, CimObject] = field(default_factory=dict)  # By terminal id.
+    units: dict[str, dict[str, CimObject]] = field(default_factory=dict)  # By equipment id, then by their own.
     battery_ids: set[str] = field(default_factory=set)  # Each PowerElectronicsConnection that has only batteries.
     out_of_service_ids: set[str] = field(default_factory=set)
     warnings: list[str] = field(default_factory=list)
@@ -127,17 +127,16 @@ def _read_service_states(archive: Archive) -> None:
 
 def _read_units(archive: Archive) -> None:
     """Find the batteries, and take the equipment of each unit that is out of service out of service too."""
-    units = defaultdict(list)  # By the id of the equipment.
     for item in archive.objects.values():
         for name in ("RotatingMachine.GeneratingUnit", "PowerElectronicsConnection.PowerElectronicsUnit"):
             if name in item.properties:
-                units[item.id].append(archive.get_target(item, name))
+                archive.units.setdefault(item.id, {})[item.properties[name]] = archive.get_target(item, name)
         if connection_id := item.properties.get("PowerElectronicsUnit.PowerElectronicsConnection"):
-            units[connection_id].append(item)
-    for identifier, items in units.items():
-        if all(item.id in archive.out_of_service_ids for item in items):
+            archive.units.setdefault(connection_id, {})[item.id] = item
+    for identifier, units in archive.units.items():
+        if archive.out_of_service_ids.issuperset(units):
             archive.out_of_service_ids.add(identifier)
-        if all(item.class_name == "BatteryUnit" for item in items):
+        if all(item.class_name == "BatteryUnit" for item in units.values()):
             archive.battery_ids.add(identifier)
 
 

@@ -21,6 +21,25 @@ _STEADY_STATE_PROPERTIES = {
     }.items()
     for class_name in class_names.split()
 }
+_CONTROL_FLAG = "RegulatingCondEq.controlEnabled"
+# By property of the SSH profile: the others without which pypowsybl replaces it with its normal value, or with 0.
+_REQUIRED_PROPERTIES = {
+    "EnergyConsumer.p": ["EnergyConsumer.q"],
+    "RotatingMachine.p": ["RotatingMachine.q"],
+    "RotatingMachine.q": ["RotatingMachine.p"],
+    "EquivalentInjection.p": ["EquivalentInjection.q"],
+    "ExternalNetworkInjection.p": ["ExternalNetworkInjection.q"],
+    "EnergySource.activePower": ["EnergySource.reactivePower"],
+    "PowerElectronicsConnection.p": ["PowerElectronicsConnection.q"],
+    "ACDCConverter.targetPpcc": ["ACDCConverter.p", "ACDCConverter.q", "ACDCConverter.targetUdc"],
+    "ShuntCompensator.sections": [_CONTROL_FLAG],
+    "TapChanger.step": ["TapChanger.controlEnabled"],
+}
+_REQUIRED_BY_CLASS = {"AsynchronousMachine": [_CONTROL_FLAG, "AsynchronousMachine.asynchronousMachineType"]}
+_NORMAL_PROPERTIES = {
+    "ShuntCompensator.sections": "ShuntCompensator.normalSections",
+    "TapChanger.step": "TapChanger.normalStep",
+}
 _EXPONENTS = ("pVoltageExponent", "qVoltageExponent")
 _VOLTAGE_DEPENDENT_SHARES = ("pConstantCurrent", "qConstantCurrent", "pConstantImpedance", "qConstantImpedance")
 _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
@@ -108,6 +127,24 @@ def check_imported_equipment(archive: Archive, network: Any) -> None:
         )
         if not (is_imported or is_internal_switch or is_exchange or item.class_name in _CLASSES_WITHOUT_EFFECT):
             problems.append(f"{item.format_label()}: this class, or its data or connection, is not supported")
+    if problems:
+        raise InputError(*problems)
+
+
+def check_steady_state(archive: Archive, dispatched_ids: set[str]) -> None:
+    """Raise ``InputError`` for each stated value that pypowsybl drops. Those of ``dispatched_ids`` have no effect."""
+    problems = []
+    for item in archive.objects.values():
+        terminals = archive.terminals.get(item.id, [])
+        if item.id in dispatched_ids or (terminals and not any(map(archive.is_connected, terminals))):
+            continue
+        for name in sorted(item.properties.keys() & _REQUIRED_PROPERTIES.keys()):
+            required = _REQUIRED_PROPERTIES[name] + _REQUIRED_BY_CLASS.get(item.class_name, [])
+            missing = [other for other in required if other not in item.properties]
+            if missing and item.parse_number(name) != item.parse_number(_NORMAL_PROPERTIES.get(name, ""), 0.0):
+                problem = f"its SSH profile has {name}, but lacks the mandatory {' and '.join(missing)}"
+                problems.append(f"{item.format_label()}: {problem}")
+                break
     if problems:
         raise InputError(*problems)
 

@@ -60,6 +60,7 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     apply_voltage_limits(archive, buses)
     fixed_mva = injections.add_fixed_injections(network, buses)
     generators = sorted(list_generators(network, buses, archive), key=get_id)
+    checks.check_steady_state(archive, {generator.id for generator in generators if not generator.is_scheduled})
     generators += sorted(injections.list_compensators(network, buses), key=get_id)
     generators.sort(key=lambda generator: generator.id in archive.battery_ids)
     dc_lines = sorted(injections.list_dc_lines(network, buses, archive), key=get_id)

@@ -7,12 +7,15 @@ from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any
 
+import numpy as np
+
 from tdopf.formats.bus_branch.elements import Bus, DcLine, Elements, Generator, LoadLimit, SharedLimit
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.boundaries import get_boundary_kv
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.topology import SwitchGraph, list_feeding_converters
 from tdopf.model.errors import InputError
+from tdopf.model.transmission import UnitLimit
 
 _FLOW_LIMIT_CLASSES = ("CurrentLimit", "ApparentPowerLimit", "ActivePowerLimit")
 _KINDS = ("patl", "patlt", "tatl", "tc", "tct", "highvoltage", "lowvoltage")
@@ -26,6 +29,7 @@ class OperationalLimit:
     kind: str  # In lower case.
     value: float  # In A, MVA, MW or kV.
     terminals: list[CimObject]
+    unit: CimObject | None  # The generating unit or battery that has the limit, which then bounds the terminals' sum.
 
     def convert_to_mva(self, base_kv: float) -> float:
         return self.value * (math.sqrt(3) * base_kv / 1e3 if self.item.class_name == "CurrentLimit" else 1.0)
@@ -34,11 +38,13 @@ class OperationalLimit:
 def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool = False) -> Iterator[OperationalLimit]:
     """Yield the limits on AC or DC terminals. One on equipment, a line or a unit applies to all of its terminals."""
     container_terminals: dict[str | None, list[CimObject]] = defaultdict(list)
+    units: dict[str, CimObject] = {}
     for identifier, terminals in archive.terminals.items():
         if (item := archive.get_object(identifier)).class_name == "ACLineSegment":
             container_terminals[item.properties.get("Equipment.EquipmentContainer")] += terminals
-        elif unit_id := item.properties.get("RotatingMachine.GeneratingUnit"):
-            container_terminals[unit_id] += terminals
+        elif len(own_units := archive.units.get(identifier, {})) == 1:
+            container_terminals[next(iter(own_units))] += terminals
+            units |= own_units
     for item in archive.objects.values():
         if item.class_name not in class_names:
             continue
@@ -46,7 +52,7 @@ def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool 
         limit_type = archive.get_target(item, "OperationalLimit.OperationalLimitType")
         terminal = archive.get_target(limit_set, "OperationalLimitSet.Terminal")
         if "Terminal.ConductingEquipment" in terminal.properties or terminal.get_dc_equipment_id():
-            terminals = [terminal]
+            terminals, equipment_id = [terminal], ""
         else:
             equipment_id = limit_set.properties.get("OperationalLimitSet.Equipment", "")
             terminals = archive.terminals.get(equipment_id) or container_terminals.get(equipment_id, [])
@@ -57,7 +63,8 @@ def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool 
         if direction == "low" and item.class_name == "ActivePowerLimit":
             value = abs(value)
         if terminals and 0 < value < _UNLIMITED_VALUE:
-            yield OperationalLimit(item, _get_limit_kind(limit_type, item, direction), value, terminals)
+            kind = _get_limit_kind(limit_type, item, direction)
+            yield OperationalLimit(item, kind, value, terminals, units.get(equipment_id))
 
 
 def _get_limit_kind(limit_type: CimObject, limit: CimObject, direction: str) -> str:
@@ -105,7 +112,8 @@ class FlowLimits:
         self._generators = {generator.id: generator for generator in elements.generators}
         loads = {load.id: load for bus in elements.buses for load in bus.load_limits}
         self._injections: dict[str, Generator | LoadLimit] = {**loads, **self._generators}
-        self._reduced_limits = elements.shared_limits
+        self._reduced_limits, self._unit_limits = elements.shared_limits, elements.unit_limits
+        self._generator_index = {generator.id: index for index, generator in enumerate(elements.generators)}
         self._converters = {
             converter_id: (line, end)
             for line in elements.dc_lines
@@ -126,6 +134,8 @@ class FlowLimits:
             if is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
                 if all(map(self._archive.is_connected, limit.terminals)):
                     self._add_problem(limit, "a transformer's current limit needs OperationalLimitSet.Terminal")
+            elif limit.unit:
+                self._apply_unit_limit(limit, limit.unit)
             elif equipment.id not in self._graph.is_closed:
                 self._apply_limit(limit, limit.terminals)
             elif self._graph.is_closed[equipment.id] and self._can_carry_flow(limit.terminals[0]):
@@ -142,6 +152,31 @@ class FlowLimits:
                 self._check_dc_limit(limit, terminal)
         if self._problems:
             raise InputError(*self._problems.values())
+
+    def _apply_unit_limit(self, limit: OperationalLimit, unit: CimObject) -> None:
+        """Reserve a part of ``limit`` for each asynchronous machine, which is a load; generators share the rest."""
+        machines = [(item, self._injections.get(self._element_ids.get(item.id, ""))) for item in limit.terminals]
+        loads = [machine for _, machine in machines if isinstance(machine, LoadLimit)]
+        generators = [
+            each for _, each in machines if isinstance(each, Generator) and (each.in_service or each.can_close)
+        ]
+        terminals = [item for item, machine in machines if machine in (*loads, *generators)]
+        if len(terminals) < 2:
+            self._apply_limit(limit, terminals)
+            return
+        limit_mva = min(self._convert_to_mva(limit, terminal) for terminal in terminals)
+        is_active_power = limit.item.class_name == "ActivePowerLimit"
+        load_mva = [abs(load.power_mva.real if is_active_power else load.power_mva) for load in loads]
+        if (total_mva := sum(load_mva)) > limit_mva:
+            self._add_problem(
+                limit, f"its machines are fixed at {total_mva:g} MVA, above this limit of {limit_mva:g} MVA"
+            )
+        for load, power_mva in zip(loads, load_mva, strict=True):
+            share = power_mva / total_mva if total_mva else 1 / len(loads)
+            _record_injection_limit(limit, load, power_mva if generators else share * limit_mva)
+        if generators:
+            rows = np.array(sorted(self._generator_index[generator.id] for generator in generators), np.int32)
+            self._unit_limits.append(UnitLimit(unit.format_label(), rows, limit_mva - total_mva, is_active_power))
 
     def _apply_shared_limit(
         self, limit: OperationalLimit, present: list[CimObject], returning: list[CimObject]
@@ -166,7 +201,7 @@ class FlowLimits:
 
     def _add_problem(self, limit: OperationalLimit, problem: str) -> None:
         dc_equipment_id, archive = limit.terminals[0].get_dc_equipment_id(), self._archive
-        equipment = (
+        equipment = limit.unit or (
             archive.get_object(dc_equipment_id) if dc_equipment_id else archive.get_equipment(limit.terminals[0])
         )
         self._problems[equipment.id] = f"{limit.item.format_label()} of {equipment.format_label()}: {problem}"

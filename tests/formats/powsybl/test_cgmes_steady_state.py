@@ -1,0 +1,39 @@
+"""Entries of the SSH profile that lack a mandatory property."""
+
+import re
+import zipfile
+
+import pytest
+
+from tdopf.formats.bus_branch.network import ConversionTask
+from tdopf.formats.powsybl.conversion import convert_model
+from tdopf.model.errors import InputError
+from tests.formats.powsybl.test_powsybl import build_archive
+from tests.support.cgmes_files import CgmesModel
+
+pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
+
+
+@pytest.mark.parametrize(
+    "name", ["EnergyConsumer.q", "TapChanger.controlEnabled", "RegulatingCondEq.controlEnabled", "ACDCConverter.q"]
+)
+def test_entry_that_would_lose_its_stated_value_is_refused(powsybl, name):
+    with zipfile.ZipFile(powsybl.create_four_substations_node_breaker_network().save_to_binary_buffer("CGMES")) as file:
+        files = {path: file.read(path).decode() for path in file.namelist()}
+    path = next(path for path in files if path.endswith("_SSH.xml"))
+    files[path] = re.sub(r"(TapChanger\.step|ShuntCompensator\.sections)>\d+<", r"\1>0<", files[path])
+    convert_model(ConversionTask(build_archive(files), {}, (0.9, 1.1)))
+    files[path] = re.sub(f"<cim:{name}>[^<]*</cim:{name}>", "", files[path])
+    with pytest.raises(InputError, match=f"lacks the mandatory {name}"):
+        convert_model(ConversionTask(build_archive(files), {}, (0.9, 1.1)))
+
+
+def test_incomplete_entry_is_accepted_only_if_it_has_no_effect():
+    model = CgmesModel()
+    model.add_equipment("AsynchronousMachine", "M", ["B"], {}, {"RotatingMachine.p": 0, "RotatingMachine.q": 0})
+    assert model.convert().network.buses.load_mw.sum() == 300
+    model.update("M", {"RotatingMachine.p": 40})
+    with pytest.raises(InputError, match=r"'M': .* lacks the mandatory .*asynchronousMachineType"):
+        model.convert()
+    model.update("M_T1", {"ACDCTerminal.connected": False})
+    assert model.convert().network.buses.load_mw.sum() == 300
