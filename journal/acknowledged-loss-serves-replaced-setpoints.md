@@ -9,6 +9,6 @@ replaced setpoints with 200. For a grid whose deletion was lost, the command wor
 
 **Fix.** That forecast time gives 404, with or without a quorum; `TIME-r0` stays readable. The command reports the deletion and exits with 0.
 
-**Limit.** The mark records only the newest publication. If a later forecast was lost too, nothing shows that a correction preceded it.
+A correction that [precedes a later lost publication](lost-correction-before-a-later-loss.md) needed further evidence.
 
 **Test.** `test_forecast_time_does_not_name_the_revision_that_a_lost_correction_replaced` in `tests/cluster/catalog/test_catalog.py`.

@@ -1,5 +1,6 @@
 """The marks and counters of the storage nodes after a loss of etcd's data, or of their own."""
 
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -8,7 +9,7 @@ from tdopf.cluster.backup import restore
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.catalog import Catalog
-from tdopf.cluster.catalog.errors import MetadataBehindError
+from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Delete, Put
 from tdopf.cluster.storage.messages import StorageUnavailableError
@@ -129,6 +130,55 @@ async def test_change_of_retention_during_an_upgrade_survives_an_earlier_release
     """Directory version 3 drops the fields that it does not know."""
     catalog = Catalog(grid.etcd, grid.blobs, are_hosts_upgraded=lambda: False)
     assert (await catalog.update_policy(grid.name, result_retention_seconds=1e9)).retention_version == 0
+
+
+async def publish_correction(grid, minute, revision=1):
+    accept = partial(grid.catalog.accept_forecast, revision=revision)
+    return await grid.publish_case(await grid.submit_case(minute, f"correction {revision}", accept=accept))
+
+
+async def acknowledge_rollback(grid, values):
+    await advance_marks(grid)
+    await roll_back_etcd(grid, values)
+    await grid.catalog.acknowledge_metadata_loss(grid.name)
+
+
+@pytest.mark.parametrize("loses_later_forecast", [False, True])
+@pytest.mark.parametrize("has_second_loss", [False, True])
+async def test_forecast_time_of_a_lost_correction_names_no_case(grid, loses_later_forecast, has_second_loss):
+    earlier, replaced = grid.cases
+    values = await read_values(grid)
+    await publish_correction(grid, 1)
+    if loses_later_forecast:
+        await grid.publish_case(await grid.submit_case(2))
+    await acknowledge_rollback(grid, values)
+    later = await grid.publish_case(await grid.submit_case(3))
+    if has_second_loss:
+        values = await read_values(grid)
+        await grid.publish_case(await grid.submit_case(4))
+        await acknowledge_rollback(grid, values)
+
+    with pytest.raises(NoResultError, match="correction"):
+        await grid.catalog.get_current_revision(grid.name, replaced.forecast_time)
+    assert await grid.reload_case(replaced) == replaced
+    for case in (earlier, later):
+        assert await grid.catalog.get_current_revision(grid.name, case.forecast_time) == case
+
+
+async def test_correction_that_precedes_a_loss_stays_the_current_revision(grid):
+    correction = await publish_correction(grid, 1)
+    values = await read_values(grid)
+    await grid.publish_case(await grid.submit_case(2))
+    await acknowledge_rollback(grid, values)
+    assert await grid.catalog.get_current_revision(grid.name, correction.forecast_time) == correction
+
+
+async def test_stored_marks_do_not_grow_with_the_corrections(grid):
+    mark_counts = set()
+    for revision in (1, 2, 3):
+        await publish_correction(grid, 1, revision)
+        mark_counts.add(sum(grid.name in name for name in await grid.blobs.read_marks()))
+    assert len(mark_counts) == 1
 
 
 async def test_cached_mark_is_discarded_only_once_every_group_lacks_it(grid):

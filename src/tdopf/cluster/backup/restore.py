@@ -25,7 +25,7 @@ from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
 from tdopf.cluster.catalog.grid_store import GridStore, UnusedGridId, list_range_deletions
 from tdopf.cluster.catalog.marks import format_restoration_counter
 from tdopf.cluster.catalog.tokens import apply_revocations
-from tdopf.cluster.catalog.transitions import mark_restored
+from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
@@ -187,7 +187,7 @@ def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRe
     """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
     record = mark_restored(grid.record, unused.id.incarnation)
     if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
-        record = replace(record, latest=None, lost_until=record.latest.case.sequence_time)
+        record = mark_publications_lost(record, record.latest.case.sequence_time)
     return replace(grid, record=record)
 
 

@@ -29,8 +29,10 @@ from tdopf.cluster.catalog.marks import (
     Mark,
     check_against_mark,
     compute_mark,
+    format_correction_counter,
     format_restoration_counter,
     format_retention_counter,
+    get_correction_time,
     get_retention_version,
     has_later_deletion,
     merge_stored_marks,
@@ -39,6 +41,7 @@ from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import (
     Change,
+    mark_publications_lost,
     mark_restored,
     miss_deadlines,
     record_finish_bound,
@@ -362,25 +365,25 @@ class GridStore:
         """
         marks = await self.refresh_marks()
         mark = marks.get(grid.name, Mark())
+        ids = [GridId(grid.name, each) for each in range(grid.incarnation, mark.incarnation + 1)]
         if grid.incarnation < mark.incarnation and not has_later_deletion(marks, grid.id):
-            later_ids = (GridId(grid.name, each) for each in range(grid.incarnation, mark.incarnation + 1))
             # The versions of two incarnations are not comparable, so any change in a later one counts as lost.
             is_changed = any(
-                get_retention_version(marks, each) > (grid.retention_version if each == grid.id else 0)
-                for each in later_ids
+                get_retention_version(marks, each) > (grid.retention_version if each == grid.id else 0) for each in ids
             )
             grid = mark_restored(remove_retention(grid) if is_changed else grid, mark.incarnation)
         if grid.retention_version < (version := get_retention_version(marks, grid.id)):
             grid = replace(remove_retention(grid), retention_version=version)
         if compute_mark(grid) >= mark or grid.incarnation != mark.incarnation:
             return grid
-        lost_until = mark.sequence_time
-        newest_time = max(grid.newest_accepted_time or lost_until, lost_until)
-        return replace(grid, latest=None, lost_until=lost_until, newest_accepted_time=newest_time)
+        return mark_publications_lost(grid, mark.sequence_time, max(get_correction_time(marks, each) for each in ids))
 
     async def advance_marks(self, grids: list[GridRecord]) -> None:
-        """Raise each stored mark that is behind its grid's incarnation, newest publication or retention periods."""
+        """Raise each stored mark that is behind its grid's incarnation, publications or retention periods."""
         counters = {format_retention_counter(grid.id): Mark(grid.retention_version) for grid in grids}
+        for grid in grids:
+            if grid.latest and grid.latest.case.revision:
+                counters[format_correction_counter(grid.id)] = Mark(compute_mark(grid).microseconds)
         await self._store_marks({grid.name: compute_mark(grid) for grid in grids} | counters)
 
     async def advance_deletion_marks(self) -> None:

@@ -44,6 +44,16 @@ def format_restoration_counter(grid: GridId) -> str:
     return f"#restoration:{grid.name}:{grid.incarnation}"
 
 
+def format_correction_counter(grid: GridId) -> str:
+    """Return the name of the counter that holds the ``Mark.microseconds`` of the newest published correction."""
+    return f"#correction:{grid.name}:{grid.incarnation}"
+
+
+def get_correction_time(marks: Mapping[str, Mark], grid: GridId) -> datetime:
+    """Return the sequence time of the newest published correction of ``grid``; without one, the minimum time."""
+    return Mark(microseconds=marks.get(format_correction_counter(grid), Mark()).incarnation).sequence_time
+
+
 def get_retention_version(marks: Mapping[str, Mark], grid: GridId) -> int:
     return marks.get(format_retention_counter(grid), Mark()).incarnation
 

@@ -122,6 +122,13 @@ class GridPolicy(Struct, frozen=True):
     screens_contingencies: bool = False  # Off because it takes 15 ms of CPU per outage; see journal/contingencies.md.
 
 
+class SequenceRange(Struct, frozen=True, array_like=True):
+    """The sequence times from ``start`` up to, but not including, ``end``."""
+
+    start: datetime
+    end: datetime
+
+
 class GridRecord(Struct, frozen=True, omit_defaults=True):
     """Every change to a grid or its cases is a compare-and-swap on this record."""
 
@@ -139,6 +146,8 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     # A restored backup had forecasts up to this time. Clients may have seen later results, which it lacks.
     restored_until: datetime | None = None
     retention_version: int = 0  # Increases with each change of a retention period, once every host is upgraded.
+    # A correction that etcd has lost may have replaced any case whose time is in one of these ranges.
+    lost_correction_ranges: tuple[SequenceRange, ...] = ()
 
     @property
     def id(self) -> GridId:

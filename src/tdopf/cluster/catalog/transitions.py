@@ -15,14 +15,15 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, NoResultError
-from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication
+from tdopf.cluster.catalog.marks import compute_mark
+from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication, SequenceRange
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
 from tdopf.model.forecast_time import format_time
 from tdopf.results.warm_starts import COLD_START
 
 _MAX_REASON_LENGTH = 4000
-_REVISION_RANGE = timedelta(microseconds=1000)  # The sequence times of one forecast: a revision has three digits.
+_REVISION_COUNT = 1000  # The sequence times of one forecast: a revision has three digits.
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,10 +139,31 @@ def miss_deadlines(grid: GridRecord, overdue: Iterable[CaseRecord], now: float) 
     return write_cases(grid, [mark_missed(case, now) for case in overdue])
 
 
+def mark_publications_lost(
+    grid: GridRecord, lost_until: datetime, correction_time: datetime | None = None
+) -> GridRecord:
+    """Return ``grid`` without its ``latest``. ``correction_time`` is that of the newest published correction."""
+    ranges, published_until = _list_lost_correction_ranges(grid), compute_mark(grid).sequence_time
+    if correction_time and published_until < correction_time:
+        ranges += (SequenceRange(published_until, min(correction_time, lost_until)),)
+    grid = replace(grid, newest_accepted_time=max(grid.newest_accepted_time or lost_until, lost_until))
+    return replace(grid, latest=None, lost_until=lost_until, lost_correction_ranges=ranges)
+
+
 def check_correction_not_lost(grid: GridRecord, case: CaseRecord) -> None:
-    """Raise if ``case`` is the current revision of its forecast only because etcd has lost a published later one."""
-    if grid.lost_until and case.sequence_time < grid.lost_until < case.forecast_time + _REVISION_RANGE:
-        raise NoResultError(f"case {case.case_id} of grid {grid.name!r} was replaced by a correction, which is lost")
+    """Raise if ``case`` may be the current revision of its forecast only because etcd has lost a published one."""
+    if any(each.start <= case.sequence_time < each.end for each in _list_lost_correction_ranges(grid)):
+        raise NoResultError(
+            f"etcd has lost a correction that may have replaced case {case.case_id} of grid {grid.name!r}; "
+            f"to read that case anyway, append -r{case.revision} to the forecast time"
+        )
+
+
+def _list_lost_correction_ranges(grid: GridRecord) -> tuple[SequenceRange, ...]:
+    """Directory version 3 stores no correction counter, so a revision in ``lost_until`` is evidence too."""
+    if (end := grid.lost_until) and (revision := end.microsecond % _REVISION_COUNT):
+        return (*grid.lost_correction_ranges, SequenceRange(end - timedelta(microseconds=revision), end))
+    return grid.lost_correction_ranges
 
 
 def withdraw_case(grid: GridRecord, case: CaseRecord, newest_forecasts: Sequence[CaseRecord], now: float) -> Change:

@@ -40,8 +40,11 @@ def get_bucket(digest: str) -> int:
 
 
 def merge_marks(*replicas: Marks) -> Marks:
-    """Return the highest mark of each grid."""
-    return {grid: max(other[grid] for other in replicas if grid in other) for marks in replicas for grid in marks}
+    """Return the highest mark of each grid. Of a counter's entries, named ``#COUNTER/VALUE``, the highest remains."""
+    merged = {grid: max(other[grid] for other in replicas if grid in other) for marks in replicas for grid in marks}
+    entries = sorted((name for name in merged if name.startswith("#")), key=lambda name: (len(name), name))
+    highest_entries = set({name.partition("/")[0]: name for name in entries}.values())
+    return {name: value for name, value in merged.items() if name in highest_entries or not name.startswith("#")}
 
 
 def compute_transfer_timeout(size: int) -> float:
