@@ -218,3 +218,25 @@ def test_mutated_table_is_refused_or_has_the_declared_types(data):
     else:
         for record in records:
             assert all(map(isinstance, record.values(), (str | None, int | None, float | None, bool | None)))
+
+
+ELEMENT_COLUMNS = (
+    Column("element", required=True),
+    Column("p_mw", ColumnKind.NUMBER),
+    Column("in_service", ColumnKind.BOOLEAN),
+)
+
+
+@pytest.mark.parametrize("row", ["bus.2,80,", "branch.1,,FALSE", "load.*,1e-3"])
+def test_data_row_above_the_header_is_refused(row):
+    data = f"Forecast\n{row}\nelement,p_mw,in_service\ngen.2,100,\n".encode()
+    with pytest.raises(InputError, match=r"line 2, .* is above the header"):
+        parse_table(data, "table", ELEMENT_COLUMNS)
+    assert len(parse_table(data, "table", ELEMENT_COLUMNS, is_lenient=True).data) == 1
+
+
+@pytest.mark.parametrize("row", ["Version,3", "Total,1200,", "name,MW,flag", "day.csv,9.1.2027", "1,2,3", "#bus.2,80,"])
+def test_title_with_a_number_is_ignored(row):
+    assert (
+        len(parse_table(f"{row}\nelement,p_mw,in_service\ngen.2,100,\n".encode(), "table", ELEMENT_COLUMNS).data) == 1
+    )

@@ -41,6 +41,8 @@ _MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
 _HEADER_SEARCH_BYTES = 1 << 16
 _THREE_DECIMALS = re.compile(rb"\.\d\d\d(?![\deE])")
 _DATA_CELL = re.compile(r"\.\S|\*|^\W*\d")  # An element's name or a number.
+_ELEMENT_NAME = re.compile(r"[a-z]+\.\S|\*|(feeder|limits)$", re.IGNORECASE)
+_NUMBER_OR_BOOLEAN = re.compile(r"[+-]?(\d+([.,]\d*)?|[.,]\d+|inf)(e[+-]?\d+)?|true|false|yes|no|on|off|[tfyn]", re.I)
 # Files that people send in place of a table, by their first bytes.
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "encoded as UTF-16",
@@ -109,6 +111,8 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenie
             (cells, header), delimiter = _read_parquet(data, source, columns), ","
         else:
             header, delimiter, body_offset = _find_header(data, source, columns)
+            if not is_lenient:
+                _check_title_rows(data[:body_offset], delimiter, _match_header(header, source, columns), source)
             cells, is_regular = _read_csv(data, header, delimiter, body_offset, source, columns)
             if not is_lenient and not is_regular:
                 check_rows(data[body_offset:].decode(errors="replace"), delimiter, len(header), source)
@@ -196,6 +200,21 @@ def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[l
         expected = ", ".join(sorted(required or known))
         raise InputError(f"{source}: no header row with the columns {expected}; expected UTF-8 CSV or Parquet")
     return best_candidate  # _match_header reports its missing columns.
+
+
+def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], source: str) -> None:
+    """Refuse a data row in ``data``, which ends with the header. ``columns`` is by position."""
+    for line_number, line in enumerate(data.splitlines()[:-1], 1):
+        row = next(csv.reader([line.decode("utf-8-sig", errors="replace")], delimiter=delimiter, skipinitialspace=True))
+        cells = {columns[index]: cell.strip() for index, cell in enumerate(row) if index in columns and cell.strip()}
+        values = [cell for column, cell in cells.items() if column.kind is not ColumnKind.TEXT]
+        has_values = bool(values) and all(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
+        has_name = all(_ELEMENT_NAME.match(cell) for column, cell in cells.items() if column.name == "element")
+        if has_values and has_name and all(column in cells for column in columns.values() if column.required):
+            raise InputError(
+                f"{source}: line {line_number}, {abbreviate_cells(row)}, reads like a data row, but is above the "
+                "header; move the header to the top, or remove the line"
+            )
 
 
 def _check_not_joined(ignored: list[str], has_line_break: bool, source: str) -> None:

@@ -1,0 +1,17 @@
+# Data rows above the header were ignored as titles
+
+**Found by** an independent test of the clients.
+
+**Symptom.** After `sort forecast.csv`, the rows of `branch` and `bus` precede the header `element`. The case was published without them
+and without a warning.
+
+**Cause.** Every line above the header counted as a title.
+
+**Fix.** Every CSV table refuses a line above its header that fills the required columns, names an element if the table has them, and has
+only numbers and Booleans as values.
+
+**Rejected.** Reading those rows would apply a title that happens to fit, such as an example.
+
+**Cost.** In a table without `element`, a title such as `Version,3` is refused if it fits the required columns.
+
+**Test.** `test_data_row_above_the_header_is_refused` in `tests/formats/tables/test_table.py`.
