@@ -220,6 +220,7 @@ def test_dc_line_of_an_idle_plant_runs_if_the_island_can_balance(tmp_path, ends,
     changes += f"mpc.dcline = [{ends} 1 0 0 0 0 1 1 {p_min_mw} 80 -30 30 -30 30 0 0];"
     outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
     assert outputs_mw == pytest.approx([200, 0, 0], abs=0.1)
+    warnings = [warning for warning in warnings if "may ramp from 0 MW" not in warning]
     assert [warning.split()[0] for warning in warnings if not warning.startswith("price_per_mwh")] == expected
 
 
@@ -238,7 +239,7 @@ def test_idle_plant_keeps_the_converter_that_supplies_reactive_power_to_the_load
     assert solve_table(read_changed_grid(tmp_path, changes), CALM_OUTAGE)[0] == pytest.approx([200, 0, 0], abs=1e-3)
 
 
-@pytest.mark.parametrize(("measured_mw", "expected_mw"), [((80, 80), [80, -80]), ((20, -20), [30, -30])])
+@pytest.mark.parametrize(("measured_mw", "expected_mw"), [((80, 80), [10, -10]), ((20, -20), [30, -30])])
 def test_isolated_storage_units_keep_only_ramp_limits_that_balance(tmp_path, measured_mw, expected_mw):
     grid = read_changed_grid(tmp_path, "mpc.gen(3, GEN_STATUS) = 1; mpc.gen([2 3], PMIN) = -80;")
     table = "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,{}\ngen.3,,{}\n".format(*measured_mw)
@@ -259,6 +260,15 @@ def test_idle_island_that_loses_a_generator_has_no_ramp_limit_that_prevents_its_
     outputs_mw, warnings = solve_table(read_changed_grid(tmp_path, changes), table)
     assert outputs_mw[1:] == pytest.approx([expected_mw, 0], abs=0.4)
     assert any(warning.startswith("gen.3 is shut down") for warning in warnings)
+
+
+def test_generator_at_zero_keeps_its_ramp_limit_in_an_island_that_cannot_balance(tmp_path):
+    grid = read_changed_grid(tmp_path, "mpc.gen(3, GEN_STATUS) = 1; mpc.gen([2 3], PMIN) = -80;")
+    outputs_mw, warnings = solve_table(
+        grid, "element,in_service,measured_p_mw\nbranch.2,false,\ngen.2,,0\ngen.3,,-80\n"
+    )
+    assert outputs_mw[1:] == pytest.approx([10, -10], abs=0.01)
+    assert any(warning.startswith("gen.3 may ramp from 0 MW") for warning in warnings)
 
 
 def test_isolated_storage_units_may_exceed_their_ramp_to_supply_losses(tmp_path):

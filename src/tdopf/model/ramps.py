@@ -26,7 +26,7 @@ def apply_ramp_limits(
 
     The range must be within reach of every origin within ``uncertainty_mw``; raises ``InputError`` if no output is.
     The range takes precedence: a generator that cannot reach it is fixed at its nearer end. The generators of an island
-    without load have no ramp limit if it would prevent a balance, since their output has already dropped.
+    without load may also ramp from 0 MW if only that gives a balance, since their output has already dropped.
     """
     if header.settings.generator_ramp_mw is None:
         return forecast
@@ -46,12 +46,19 @@ def apply_ramp_limits(
         p_max_mw=override_values(generators.p_max_mw, np.clip(origin_mw + reach_mw, *power_range)),
     )
     feeder_buses = list_connected_buses(header, forecast.feeders)
-    unramped = replace(network, generators=own)
-    is_exempt = find_unbalanced_generators(unramped, ramped, forecast.is_shut_down, feeder_buses)
+    step_mw = header.settings.generator_ramp_mw * np.minimum(interval_count, 1)
+    lowest_mw, highest_mw = np.clip([-step_mw, step_mw], *compute_active_power_range(own))
+    dropped = replace(own, p_min_mw=np.fmin(ramped.p_min_mw, lowest_mw), p_max_mw=np.fmax(ramped.p_max_mw, highest_mw))
+    is_exempt = find_unbalanced_generators(
+        replace(network, generators=dropped), ramped, forecast.is_shut_down, feeder_buses
+    )
+    if len(rows := np.flatnonzero(is_exempt & generators.in_service)):
+        warning = f"{_format_generator_names(rows)} may ramp from 0 MW, to balance an island without load"
+        forecast = replace(forecast, warnings=(*forecast.warnings, warning))
     ramped = replace(
         ramped,
-        p_min_mw=np.where(is_exempt, own.p_min_mw, ramped.p_min_mw),
-        p_max_mw=np.where(is_exempt, own.p_max_mw, ramped.p_max_mw),
+        p_min_mw=np.where(is_exempt, dropped.p_min_mw, ramped.p_min_mw),
+        p_max_mw=np.where(is_exempt, dropped.p_max_mw, ramped.p_max_mw),
     )
     return replace(forecast, transmission=replace(network, generators=ramped), generators_without_ramps=own)
 
