@@ -10,7 +10,7 @@ That check raced with the FIN, which follows the body in the stream and can be l
 ## Fix
 
 The fence reads the keys of conflicting writes on arrival. If one exists, `service/connection_probe.py` sends the first byte
-of the response, and waits until the client's kernel has acknowledged it. A kernel answers new data for a closed socket with
+of the response's [TLS record](probe-read-as-success.md), and waits until the client's kernel has acknowledged it. A kernel answers new data for a closed socket with
 RST, so an acknowledgement proves that the client had not closed it after that conflicting write. A conflicting write that
 the transaction finds later, and that counts as concurrent, requires the same proof. A connection remembers its last proof.
 

@@ -3,22 +3,39 @@
 import ctypes
 import shutil
 import socket
+import ssl
 import struct
 import subprocess
 import time
-from contextlib import closing
-from http.client import HTTPConnection
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPSConnection
 
 import pytest
 
 from testbed.cluster import wait_until
-from testbed.service import encode_forecast, format_interval
+from testbed.service import encode_forecast, format_interval, use_https
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 6
+SCHEMES = ("http", "https")  # Of gateway-0 and gateway-1.
 
 
-def create_connection(cluster):
-    return closing(HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120))
+@pytest.fixture(scope="module", autouse=True)
+def https_gateway(cluster):
+    with use_https(cluster):
+        yield
+
+
+@pytest.fixture(params=range(len(SCHEMES)), ids=SCHEMES)
+def gateway_index(request):
+    return request.param
+
+
+def create_connection(cluster, gateway_index):
+    scheme, address = cluster.urls[gateway_index].split("://")
+    if scheme == "http":
+        return closing(HTTPConnection(address, timeout=120))
+    context = ssl.create_default_context(cafile=cluster.directory.authority_certificate_path)
+    return closing(HTTPSConnection(address, timeout=120, context=context))
 
 
 def send_request(cluster, connection, method, path, body=b""):
@@ -32,12 +49,35 @@ def read_status(connection):
 
 
 def count_handled_requests(cluster, method, path):
-    return cluster.read_log("gateway-0").count(f'"method":"{method}","path":"/v1/{path}"')
+    logs = "".join(cluster.read_log(f"gateway-{index}") for index in range(len(SCHEMES)))
+    return logs.count(f'"method":"{method}","path":"/v1/{path}"')
 
 
 def send_abandoned_request(cluster, connection, method, path, body=b""):
+    handled_count = count_handled_requests(cluster, method, path)
+    send = send_with_delayed_fin if isinstance(connection, HTTPSConnection) else send_with_queued_fin
+    send(cluster, connection, method, path, body)
+    wait_until(lambda: count_handled_requests(cluster, method, path) > handled_count)
+
+
+def send_with_queued_fin(cluster, connection, method, path, body):
+    """Loopback delays no packet, but the FIN waits behind the body of a second request, which fills the buffers."""
+    cluster.pause_node("gateway-0")
+    try:
+        send_request(cluster, connection, method, path, body)
+        connection.sock.sendall(b"GET /healthz HTTP/1.1\r\nHost: gateway\r\nContent-Length: 1000000000\r\n\r\n")
+        connection.sock.setblocking(False)
+        with suppress(BlockingIOError):
+            while True:
+                connection.sock.send(bytes(1 << 20))
+        connection.close()
+    finally:
+        cluster.resume_node("gateway-0")
+
+
+def send_with_delayed_fin(cluster, connection, method, path, body):
     """The client's kernel answers no packet until the socket is closed, and its FIN follows the request by 1 s."""
-    handled_count, client_socket = count_handled_requests(cluster, method, path), connection.sock
+    client_socket = connection.sock
     drop_instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
     program = struct.pack("HP", 1, ctypes.addressof(drop_instruction))
     client_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
@@ -45,12 +85,11 @@ def send_abandoned_request(cluster, connection, method, path, body=b""):
     time.sleep(1)
     client_socket.shutdown(socket.SHUT_RDWR)  # For TCP, the same as close.
     client_socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
-    wait_until(lambda: count_handled_requests(cluster, method, path) > handled_count)
 
 
 @pytest.fixture(params=["new", "reused"])
-def connection(request, cluster, grid):
-    with create_connection(cluster) as connection:
+def connection(request, cluster, grid, gateway_index):
+    with create_connection(cluster, gateway_index) as connection:
         connection.connect()
         for _ in range(2 if request.param == "reused" else 0):  # The second write is probed.
             send_request(cluster, connection, "PATCH", f"grids/{grid}/policy", b"{}")
@@ -89,8 +128,8 @@ def test_abandoned_policy_update_yields_to_a_later_one(cluster, client, grid, co
     assert client.get_grid(grid).policy.result_retention_seconds is None
 
 
-def test_open_connections_alternate_in_conflicting_writes(cluster, grid):
-    with create_connection(cluster) as first, create_connection(cluster) as second:
+def test_open_connections_alternate_in_conflicting_writes(cluster, grid, gateway_index):
+    with create_connection(cluster, gateway_index) as first, create_connection(cluster, gateway_index) as second:
         for body, expected_status in [(b"{}", 200), (b'{"interval_seconds": 10}', 200), (b"[", 422), (b"{}", 200)]:
             for connection in (first, second):
                 send_request(cluster, connection, "PATCH", f"grids/{grid}/policy", body)
@@ -99,11 +138,28 @@ def test_open_connections_alternate_in_conflicting_writes(cluster, grid):
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
 @pytest.mark.parametrize("option", ["--http1.0", "-HExpect:100-continue", "-HExpect:"])
-def test_curl_submits_a_large_table_after_a_conflicting_write(cluster, client, grid, tmp_path, option):
+def test_curl_submits_a_large_table_after_a_conflicting_write(cluster, client, grid, tmp_path, gateway_index, option):
     client.delete_grid(grid)
     client.add_grid(tmp_path / "grid")
     (tmp_path / "table.csv").write_bytes(encode_forecast() + b"\n" * 2_000_000)
-    url = f"{cluster.urls[0]}/v1/grids/{grid}/forecasts/{format_interval(0)}"
+    url = f"{cluster.urls[gateway_index]}/v1/grids/{grid}/forecasts/{format_interval(0)}"
     options = ["--fail", "--noproxy", "*", option, "--oauth2-bearer", cluster.tokens.admin]
+    options += ["--cacert", cluster.directory.authority_certificate_path]
     subprocess.run(["curl", *options, "--upload-file", tmp_path / "table.csv", url], check=True, capture_output=True)
     assert len(client.list_cases(grid)) == 1
+
+
+def test_gateway_that_dies_during_a_write_has_sent_no_part_of_a_response(cluster, grid, gateway_index):
+    """Perl's LWP reads any incomplete status line as an HTTP/0.9 response with status 200."""
+    name, received = f"gateway-{gateway_index}", b""
+    uploads = cluster.directory.get_node_directory(name) / "uploads"
+    wait_until(lambda: not any(uploads.iterdir()))
+    with create_connection(cluster, gateway_index) as connection:
+        headers = {"Authorization": f"Bearer {cluster.tokens.admin}", "Content-Length": "1"}
+        connection.request("PUT", f"/v1/grids/{grid}", headers=headers)
+        wait_until(lambda: any(uploads.iterdir()))  # The probe precedes the upload.
+        cluster.kill_node(name)
+        with suppress(ConnectionError, ssl.SSLError):
+            received = connection.sock.recv(100)
+    cluster.wait_until_ready(name)
+    assert received == b""
