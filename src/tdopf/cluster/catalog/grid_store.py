@@ -23,7 +23,13 @@ from tdopf.cluster.catalog.checked_reads import (
 )
 from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum, is_damaged
 from tdopf.cluster.catalog.deadlines import DeadlineTracker
-from tdopf.cluster.catalog.errors import DamagedRecordError, GridDeletedError, LeadershipLostError, NotFoundError
+from tdopf.cluster.catalog.errors import (
+    DamagedRecordError,
+    GridDeletedError,
+    LeadershipLostError,
+    MetadataBehindError,
+    NotFoundError,
+)
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
 from tdopf.cluster.catalog.marks import (
     Mark,
@@ -131,6 +137,8 @@ class GridStore:
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
         self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
+        self._checked_connection_count = 0  # The marks were read after this many connections to etcd were opened.
+        self._mark_refreshes = ReadBatcher(self._refresh_after_reconnection)
         self._collection_revision = 0  # Of ``keys.COLLECTION_START``, when it was last read.
         self._collection_read_time = -math.inf  # When that revision was first read.
         self._deadlines: dict[GridId, DeadlineTracker] = defaultdict(DeadlineTracker)
@@ -151,6 +159,12 @@ class GridStore:
             record = self._observe_grid(item, read_started) if item else None
             if check_mark:
                 check_against_mark(name, record, decode_tombstone(tombstone), marks)
+                if self._checked_connection_count < self._etcd.endpoints.opened_connection_count:
+                    await self._mark_refreshes.read(None)
+                try:
+                    check_against_mark(name, record, decode_tombstone(tombstone), self.cached_marks or marks)
+                except MetadataBehindError:  # Only marks that precede the read tell a loss from a concurrent write.
+                    continue
             if isinstance(grid, GridId):
                 _check_identity(grid, record)
             if item is None or record is None:
@@ -408,6 +422,17 @@ class GridStore:
             feeder_refs = (feeder.blob for feeder in manifest.feeders)
             await self._blobs.require_stored({model.manifest, manifest.header, manifest.index, *feeder_refs})
         return conditions
+
+    async def _refresh_after_reconnection(self, _: list[None]) -> list[None]:
+        """etcd loses data only in a restart, which no clock shows to a process that was suspended meanwhile."""
+        connection_count = self._etcd.endpoints.opened_connection_count
+        try:
+            await self.refresh_marks()
+        except StorageUnavailableError:  # The cache applies until it expires.
+            await CLUSTER_CLOCK.confirm_time()
+            await self.get_marks()
+        self._checked_connection_count = max(self._checked_connection_count, connection_count)
+        return [None]
 
     async def _discard_lost_marks(self, earlier: dict[str, Mark]) -> None:
         """Remove each of ``earlier`` from the cache unless a majority of some group still has it.

@@ -55,12 +55,22 @@ class EtcdEndpoints:
         self._attempts = BackgroundTasks()
         self.response_times: dict[Address, float] = {}
         self.transaction_times: dict[Address, float] = {}  # The same, for transactions only.
+        self.opened_connection_count = 0  # Increases before the first response of a restarted member.
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
+        async def count_connection(*_: object) -> None:
+            self.opened_connection_count += 1
+
+        tracing = aiohttp.TraceConfig()
+        tracing.on_connection_create_end.append(count_connection)
         connector = aiohttp.TCPConnector(ssl=self._tls_context, limit=0, keepalive_timeout=600)
         return aiohttp.ClientSession(
-            connector=connector, headers=_HEADERS, skip_auto_headers=OMITTED_HEADERS, timeout=aiohttp.ClientTimeout()
+            connector=connector,
+            headers=_HEADERS,
+            skip_auto_headers=OMITTED_HEADERS,
+            timeout=aiohttp.ClientTimeout(),
+            trace_configs=[tracing],
         )
 
     def get_addresses(self) -> list[Address]:
