@@ -15,8 +15,8 @@ collection and backups still need a majority.
 **Failed attempt.** With a new, hedged probe in every round, etcd's leader missed its heartbeats when the links returned, and the
 reproduction got 503 in four of five runs. The likely cause is the TLS handshakes of the pending probes. A member now has one probe at a time.
 
-**Cost.** Requests wait for over a second at the start of the cut. A corrupt member that is also the only reachable one is not detected
-by that process, which is two independent faults.
+**Cost.** Requests wait for over a second at the start of the cut. A corrupt member that is also the only reachable one was not detected
+by that process, until it [forwarded its reads](only-reachable-member-is-corrupt.md).
 
 **Tests.** `tests/cluster/etcd/test_etcd_confirmations.py`, with an expected failure for the two faults;
 `test_client_that_reaches_one_member_reads_writes_and_keeps_its_lease` in `tests/cluster/etcd/test_etcd_client.py`; and

@@ -118,7 +118,7 @@ async def test_two_reachable_members_must_agree(etcd, members):
         await read_value(etcd, timeout=3)
 
 
-@pytest.mark.xfail(strict=True, reason="no member contradicts a corrupt one that is the only reachable member")
+@pytest.mark.xfail(strict=True, reason="nothing contradicts a corrupt member whose supervisor reaches no other")
 async def test_only_reachable_member_serves_no_stale_record(etcd, members):
     members[0].value = "stale"
     set_has_leader(members[1:], False)

@@ -125,6 +125,13 @@ Operation = Get | Put | Delete
 
 
 @dataclass(frozen=True, slots=True)
+class ReadTransaction:
+    comparisons: list[Compare]
+    success: list[Get]
+    failure: list[Get]
+
+
+@dataclass(frozen=True, slots=True)
 class RangeResult:
     items: list[KeyValue]
     revision: int

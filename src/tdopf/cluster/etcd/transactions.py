@@ -2,9 +2,10 @@
 
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 
+from tdopf.cluster.config.schema import Address, compute_majority
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.agreement import Responses, find_agreeing_members, list_revisions
 from tdopf.cluster.etcd.confirmations import Confirmations
@@ -18,6 +19,7 @@ from tdopf.cluster.etcd.messages import (
     Get,
     Operation,
     Put,
+    ReadTransaction,
     TransactionResult,
     decode_revision,
     decode_transaction,
@@ -35,9 +37,15 @@ _READ_INDEX_TIMEOUT_SECONDS = 0.7
 _READ_INDEX_STALL_SECONDS = 7.0
 NO_OP_WRITE = Delete("etcd/absent")
 
+# Repeats a read on the host of the member at the address. None means that the member's own answer applies.
+ReadForwarder = Callable[[Address, ReadTransaction], Awaitable[TransactionResult | None]]
+
 
 class TransactionSender:
-    def __init__(self, endpoints: EtcdEndpoints, confirmations: Confirmations) -> None:
+    def __init__(
+        self, endpoints: EtcdEndpoints, confirmations: Confirmations, forward_read: ReadForwarder | None = None
+    ) -> None:
+        self._forward_read = forward_read
         self._endpoints = endpoints
         self._confirmations = confirmations
         self._read_index_retry_time = 0.0
@@ -95,6 +103,11 @@ class TransactionSender:
             if len(agreed) >= (majority := confirmations.count_required(responses)):
                 self._endpoints.prefer_members(agreed)
                 if not isinstance(response := next(iter(agreed.values())), EtcdError):
+                    is_minority = len(agreed) < compute_majority(member_count)
+                    if is_minority and self._forward_read:
+                        read = ReadTransaction(list(comparisons), _select_gets(success), _select_gets(failure))
+                        if result := await self._forward_read(next(iter(agreed)), read):
+                            return result
                     # A member that has skipped a transaction reports too low a revision.
                     return decode_transaction(response, revision or max(list_revisions(agreed)))
                 if not revision:
@@ -140,8 +153,8 @@ class TransactionSender:
             put = min(puts, key=lambda each: len(each.value), default=None)
             gets = [Get(put.key)] if put else []
         else:
-            put, gets = None, [each for each in failure if isinstance(each, Get)]
-        if not gets or self._confirmations.count_required() == 1:
+            put, gets = None, _select_gets(failure)
+        if not gets or (self._confirmations.count_required() == 1 and not self._forward_read):
             return True
         gets = [replace(get, revision=get.revision or result.revision) for get in gets]
         try:
@@ -153,3 +166,7 @@ class TransactionSender:
         if put is None:
             return reads == result.reads
         return [(item.value, item.mod_revision) for item in reads[0]] == [(put.value, result.revision)]
+
+
+def _select_gets(operations: Sequence[Operation]) -> list[Get]:
+    return [each for each in operations if isinstance(each, Get)]

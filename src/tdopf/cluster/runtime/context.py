@@ -13,6 +13,7 @@ import aiohttp
 from tdopf.cluster.config.directory import ClusterDirectory, Tokens
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.client import EtcdClient
+from tdopf.cluster.etcd.forwarded_reads import forward_read
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.runtime.status import GET_STATUS, NodeStatus
 from tdopf.cluster.storage.client import BlobClient
@@ -45,7 +46,11 @@ class ClusterContext:
 
     @cached_property
     def etcd(self) -> EtcdClient:
-        return EtcdClient(partial(self._get_addresses, Role.ETCD), self.directory.create_tls_context(server_side=False))
+        return EtcdClient(
+            partial(self._get_addresses, Role.ETCD),
+            self.directory.create_tls_context(server_side=False),
+            forward_read=lambda address, read: forward_read(self.config, self.rpc, address, read),
+        )
 
     @cached_property
     def blobs(self) -> BlobClient:

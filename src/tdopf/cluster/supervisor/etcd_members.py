@@ -12,6 +12,7 @@ from tdopf.cluster.config.schema import NodeConfig
 from tdopf.cluster.etcd import recovery
 from tdopf.cluster.etcd.directories import delete_replaced_directories, is_witness
 from tdopf.cluster.etcd.evidence import DiskEvidence
+from tdopf.cluster.etcd.forwarded_reads import FORWARD_READ
 from tdopf.cluster.etcd.gate import EtcdGate
 from tdopf.cluster.etcd.isolated import delete_scratch_copies
 from tdopf.cluster.etcd.member import EtcdMember
@@ -51,6 +52,7 @@ class EtcdMembers:
             recovery.READ_ENTRY_DIGESTS: lambda request: self._get_member(request).gate.read_entry_digests(request),
             recovery.LIST_VOTER_URLS: lambda request: self._get_member(request).gate.list_voter_urls(),
             recovery.READ_REPLICA: lambda request: self._get_member(request).reader.read_ranges(request.ranges),
+            FORWARD_READ: lambda read: self._context.etcd.answer_forwarded_read(read),
         }
 
     async def run_member(self, config: NodeConfig, state: ProcessState) -> None:
