@@ -2,6 +2,7 @@
 
 import io
 import time
+from contextlib import suppress
 from datetime import UTC, datetime
 from statistics import median_low
 from typing import Annotated
@@ -20,6 +21,7 @@ from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS
 from tdopf.cluster.catalog.records import BatchRecord, GridId, GridRecord
 from tdopf.cluster.config.schema import Role, compute_majority
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.transport.tasks import map_concurrently
 from tdopf.formats.result.csv_output import encode_csv_chunks
 from tdopf.formats.result.files import NODES_FILE
 from tdopf.model.case_status import CaseStatus
@@ -37,6 +39,7 @@ ROUTES = RouteTable("Batches")
 
 _BATCH_PATH = "/v1/grids/{grid}/batches/{batch}"
 _MAX_FREE_SPACE_FRACTION = 0.5  # A full disk would stop the forecasts too.
+_CONCURRENT_READ_COUNT = 3
 
 BatchId = Annotated[
     str, Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$(?!\n)", description="Chosen by the client: letters, digits, - and _.")
@@ -111,8 +114,16 @@ async def get_batch(gateway: Gateway, request: web.Request, grid: GridName, batc
 async def list_batches(gateway: Gateway, grid: GridName) -> list[Batch]:
     """List a grid's batches, newest first."""
     grid_id = (await gateway.catalog.get_grid(grid)).id
+
+    async def describe_unless_evicted(record: BatchRecord) -> Batch | None:
+        with suppress(NotFoundError):
+            return await _describe_batch(gateway, grid_id, record)
+        return None
+
     records = await gateway.catalog.batches.list_batches(grid_id)
-    return [await _describe_batch(gateway, grid_id, record) for record in records]
+    batches = await map_concurrently(describe_unless_evicted, records, _CONCURRENT_READ_COUNT)
+    await gateway.catalog.store.check_exists(grid_id)
+    return list(filter(None, batches))
 
 
 @ROUTES.add("DELETE", _BATCH_PATH, Access.SUBMIT)
@@ -127,6 +138,9 @@ async def cancel_batch(gateway: Gateway, grid: GridName, batch: BatchId) -> Batc
 @ROUTES.add("GET", _BATCH_PATH + "/summary", Access.READ)
 async def get_batch_summary(gateway: Gateway, grid: GridName, batch: BatchId) -> list[StudySummary]:
     """Get one row for each submitted study of a batch."""
+    grid_id, record = await _find_batch(gateway, grid, batch)
+    cases = await gateway.catalog.batches.list_studies(grid_id, record)
+    await gateway.catalog.batches.get_batch(grid_id, batch)  # An eviction would have emptied the list.
     return [
         StudySummary(
             index=int(case.case_id.rpartition(".")[2]),
@@ -138,7 +152,7 @@ async def get_batch_summary(gateway: Gateway, grid: GridName, batch: BatchId) ->
             master_iterations=case.master_iterations,
             reason=case.reason,
         )
-        for case in await gateway.catalog.batches.list_studies(*await _find_batch(gateway, grid, batch))
+        for case in cases
     ]
 
 
@@ -185,7 +199,11 @@ async def _find_batch(gateway: Gateway, grid: str, batch_id: str) -> tuple[GridI
 
 
 async def _describe_batch(gateway: Gateway, grid: GridId, record: BatchRecord) -> Batch:
-    record, counts = await gateway.catalog.batches.read_progress(grid, record)
+    while True:
+        counted, counts = await gateway.catalog.batches.read_progress(grid, record)
+        # A cancellation or an eviction since ``record`` was read would have changed the counts too.
+        if (record := await gateway.catalog.batches.get_batch(grid, record.batch_id)) == counted:
+            break
     finished_count = count_final_statuses(counts)
     status: BatchStatus = "missed_deadline" if record.is_expired else "running"
     if record.is_cancelled:
