@@ -15,8 +15,8 @@ storage node that did not answer.
 
 **Rejected.** Deleting nothing during a loss: a model's manifest never expires, so the disks would never be freed.
 
-**Costs.** One collection interval's garbage stays for as long as the loss does. A blob that a lost manifest shares with
-another case is still deleted when that case expires.
+**Costs.** One collection interval's garbage stays for as long as the loss does. Blobs that a lost manifest
+[shares with another record](lost-manifest-shares-a-blob.md) needed a further fix.
 
 **Tests.** `test_lost_blob_is_reported_and_does_not_stop_the_collection` and the two after it, in
 `tests/cluster/collection/test_collector.py`.

@@ -62,7 +62,7 @@ class ReferenceWalker:
             blob_lists = await map_concurrently(self.list_case_blobs, cases, _CONCURRENT_READS)
             yield [ref for refs in blob_lists for ref in refs]
         for manifest in {model.manifest for model in models | index.models}:
-            yield await self._list_model_blobs(manifest)
+            yield await self.list_model_blobs(manifest)
 
     async def list_case_blobs(self, case: CaseRecord) -> list[BlobRef]:
         """Return the unexpired blobs of ``case``, without those of its model."""
@@ -71,8 +71,12 @@ class ReferenceWalker:
             refs += (case.forecast, case.initial_state, case.result, case.tables, case.violations, case.contingencies)
         has_nodes = self._lists_node_voltages and (self._lists_expired or not case.nodes_expired)
         if case.result and has_nodes and (data := await self._read_unless_lost(case.result, self.lost_manifests)):
-            refs += json.decode(data, type=_ResultBlobs).files[NODES_FILE].blobs
+            refs += self.list_node_blobs(data)
         return list(filter(None, refs))
+
+    def list_node_blobs(self, manifest: bytes) -> tuple[BlobRef, ...]:
+        """Return the stripes of a result's node voltages, and then their footer."""
+        return json.decode(manifest, type=_ResultBlobs).files[NODES_FILE].blobs
 
     async def _iterate_cases(self, grid: GridSnapshot, index: ArchiveIndex) -> AsyncIterator[Sequence[CaseRecord]]:
         prefixes = (keys.format_list_prefix(grid.record.name, studies=studies) for studies in (False, True))
@@ -84,7 +88,7 @@ class ReferenceWalker:
             if is_listed and (data := await self._read_unless_lost(page.blob, self.lost_archive_blobs)):
                 yield [case for case in decode_page(data).values() if isinstance(case, CaseRecord)]
 
-    async def _list_model_blobs(self, ref: BlobRef) -> list[BlobRef]:
+    async def list_model_blobs(self, ref: BlobRef) -> list[BlobRef]:
         if not (data := await self._read_unless_lost(ref, self.lost_manifests)):
             return [ref]
         manifest = json.decode(data, type=ModelManifest)

@@ -4,6 +4,7 @@ Every decision rests on values that a majority of the etcd members agree on. Con
 """
 
 import asyncio
+import math
 import time
 from collections import Counter
 from contextlib import suppress
@@ -104,7 +105,8 @@ class _Collector:
                 async for batch in walker.iterate_batches(grid):
                     digests.add_blobs(batch)
                 losses |= dict.fromkeys(walker.lost_manifests)
-                losses |= dict.fromkeys(walker.lost_archive_blobs, grid.record.policy.result_retention_seconds)
+                period = grid.record.policy.result_retention_seconds
+                losses |= dict.fromkeys(walker.lost_archive_blobs, math.inf if period is None else period)
             if losses.keys() <= previous_losses.keys():
                 return grids, losses, digests
             previous_losses = losses

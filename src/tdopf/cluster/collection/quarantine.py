@@ -1,7 +1,8 @@
 """Keeps the blobs that only a lost manifest or archive blob may name. See journal/collection-enlarged-a-loss.md.
 
 Nothing tells these from garbage. The first collection that finds a loss therefore lists every stored blob that no
-record names, expired or not. That list is kept for as long as the loss matters, and all later garbage is deleted.
+record names, expired or not, and each one that the lost blob may share with a record. That list is kept for as long as
+the loss matters, and all later garbage is deleted.
 """
 
 from collections.abc import Sequence
@@ -12,7 +13,8 @@ from msgspec import DecodeError, Struct, json, msgpack
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checksums import create_record_put, has_valid_checksum
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot
-from tdopf.cluster.catalog.references import ReferenceWalker
+from tdopf.cluster.catalog.records import CaseRecord
+from tdopf.cluster.catalog.references import ReadBlob, ReferenceWalker
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.messages import Delete
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
@@ -22,7 +24,7 @@ from tdopf.cluster.storage.digest import BlobRef
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageError
 from tdopf.cluster.storage.sweep import BlobSweep, DigestSet
 
-# By lost blob: how long after its loss everything that it names has expired. None if only its own expiry ends the loss.
+# By lost blob: how long after its loss everything that it names has expired. None for a manifest.
 Losses = dict[BlobRef, float | None]
 
 
@@ -50,7 +52,7 @@ async def read_quarantined_digests(
     now, clock_gaps = await measure_time_bounds(context)
     times = {ref.digest: min(quarantine.detection_times.get(ref.digest, now.latest), now.latest) for ref in losses}
     if not times.items() <= quarantine.detection_times.items() or not sweep.list_addresses() <= quarantine.addresses:
-        digests = await _list_unnamed_digests(context, sweep, grids)
+        digests = await _list_uncertain_digests(context, sweep, grids, losses)
         quarantine = Quarantine(times, sweep.list_addresses(), digests.encode_digests())
         with suppress(StorageError):  # The next collection lists them again.
             ref = await context.blobs.put_using_reserve(msgpack.encode(quarantine))
@@ -65,7 +67,34 @@ async def read_quarantined_digests(
     return own_digests.encode_digests() + (b"" if all(map(has_expired, losses)) else quarantine.digests)
 
 
-async def _list_unnamed_digests(context: ClusterContext, sweep: BlobSweep, grids: Sequence[GridSnapshot]) -> DigestSet:
+class _SharedBlobWalker(ReferenceWalker):
+    """Collects the blobs that a lost one may name too. A result's manifest, tables and stripes are only its own."""
+
+    def __init__(self, read_blob: ReadBlob, *, has_lost_cases: bool) -> None:
+        super().__init__(read_blob, lists_expired=True)
+        self._has_lost_cases = has_lost_cases
+        self.shared_digests = DigestSet()
+
+    async def list_case_blobs(self, case: CaseRecord) -> list[BlobRef]:
+        if self._has_lost_cases:
+            refs = (case.forecast, case.initial_state, case.violations, case.contingencies)
+            self.shared_digests.add_blobs(filter(None, refs))
+        return await super().list_case_blobs(case)
+
+    def list_node_blobs(self, manifest: bytes) -> tuple[BlobRef, ...]:
+        refs = super().list_node_blobs(manifest)
+        if len(refs) > 1:
+            self.shared_digests.add_blobs(refs[-1:])
+        return refs
+
+    async def list_model_blobs(self, ref: BlobRef) -> list[BlobRef]:
+        self.shared_digests.add_blobs(refs := await super().list_model_blobs(ref))
+        return refs
+
+
+async def _list_uncertain_digests(
+    context: ClusterContext, sweep: BlobSweep, grids: Sequence[GridSnapshot], losses: Losses
+) -> DigestSet:
     stored, named = await sweep.list_stored_digests(), DigestSet()
 
     async def read_stored_blob(ref: BlobRef) -> bytes:
@@ -73,8 +102,10 @@ async def _list_unnamed_digests(context: ClusterContext, sweep: BlobSweep, grids
             raise BlobNotFoundError(f"no storage node lists blob {ref.digest}")
         return await context.blobs.get(ref)
 
+    walker = _SharedBlobWalker(read_stored_blob, has_lost_cases=any(each is not None for each in losses.values()))
     for grid in grids:
-        async for batch in ReferenceWalker(read_stored_blob, lists_expired=True).iterate_batches(grid):
+        async for batch in walker.iterate_batches(grid):
             named.add_blobs(batch)
+    named.subtract_digests(walker.shared_digests)
     stored.subtract_digests(named)
     return stored

@@ -278,7 +278,9 @@ class Session:
             results, node_parts, cpu_seconds = zip(*outputs, strict=True)
             upload = None
             if task.stores_nodes:
-                storing = self._blobs.put_stripe(b"".join(node_parts), self.tag.case_id)
+                # No other case has this stripe, so none that expires takes it from a lost manifest.
+                suffix = f"{self.tag.grid}/{self.tag.case_id}/{self.tag.solve_id}".encode()
+                storing = self._blobs.put_stripe(b"".join([*node_parts, suffix]), self.tag.case_id)
                 upload = self._uploads.start(storing, log_failure=False)
                 if not (is_confirmation or request.is_hedge):
                     unconfirmed.append((len(group), upload))
