@@ -1,5 +1,6 @@
 """Faults of one coordinator process, for ``testbed.patching``. A switch file has that process's ID."""
 
+import ctypes
 import os
 import threading
 import time
@@ -32,6 +33,8 @@ def install_coordinator_faults(switch_directory):
         end_time = time.monotonic() + 6 * is_active("long step")
         while time.monotonic() < end_time:
             pass
+        if is_active("native call"):
+            ctypes.PyDLL(None).sleep(6)  # Unlike ``CDLL``, this holds the GIL.
         if is_active("blocked loop"):
             time.sleep(600)
         return get_bus_voltages(*arguments)

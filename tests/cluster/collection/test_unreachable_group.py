@@ -2,11 +2,13 @@ from functools import partial
 
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config import layout
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.operations import add_storage_group
 from tdopf.cluster.supervisor.ports import is_port_free
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history, use_small_archive_pages
+from tests.support.known_failures import mark_known_failure
 
 
 async def publish_results(context):
@@ -43,6 +45,18 @@ def test_first_collection_after_a_groups_addition_continues_without_the_earlier_
         first_group = cluster.get_node_names("storage")
         cluster.run(publish_results)
         cluster.run(add_storage_group)
+        for name in first_group:
+            cluster.stop_node(name)
+        assert cluster.run(is_new_garbage_deleted)
+
+
+@mark_known_failure("an unreadable manifest may name any blob", StorageUnavailableError)
+def test_collection_continues_without_a_group_whose_manifests_have_no_mirror_yet(tmp_path):
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        first_group = cluster.get_node_names("storage")
+        cluster.run(publish_results)
+        cluster.run(partial(update_config, change=partial(layout.add_storage_group, is_port_free=is_port_free)))
+        cluster.wait_until_ready()
         for name in first_group:
             cluster.stop_node(name)
         assert cluster.run(is_new_garbage_deleted)

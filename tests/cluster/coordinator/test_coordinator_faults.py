@@ -45,10 +45,10 @@ def leader(cluster, client):
 
 @pytest.fixture
 def run_with_fault(client, switch_directory):
-    def run_case(fault, process):
+    def run_case(fault, process, deadline=60):
         (switch_directory / fault).write_text(str(process))
         try:
-            return run_forecast(client, "grid", next(INTERVAL_INDICES), deadline=60)
+            return run_forecast(client, "grid", next(INTERVAL_INDICES), deadline=deadline)
         finally:
             (switch_directory / fault).unlink()
 
@@ -81,6 +81,12 @@ def test_step_on_the_event_loop_that_outlasts_the_lease_ends_no_term(leader, run
 def test_leader_whose_event_loop_is_blocked_is_replaced(cluster, leader, run_with_fault):
     case = run_with_fault("blocked loop", cluster.get_pid(leader))
     cluster.kill_node(leader)
+    assert case.status == "published", case.reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the thread that renews the lease needs the GIL")
+def test_native_call_that_holds_the_gil_beyond_the_lease_ends_no_term(leader, run_with_fault):
+    case = run_with_fault("native call", EVERY_PROCESS, deadline=15)
     assert case.status == "published", case.reason
 
 

@@ -11,9 +11,11 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from tdopf.cluster.etcd import isolated
+from tdopf.cluster.etcd.binary import find_etcd
 from tdopf.cluster.etcd.directories import archive_directory
-from tdopf.cluster.etcd.member_client import MemberStatus
-from tdopf.cluster.etcd.messages import EtcdError
+from tdopf.cluster.etcd.member_client import MemberClient, MemberStatus
+from tdopf.cluster.etcd.messages import EtcdError, Get
 from tdopf.cluster.etcd.process import EtcdSettings
 from tdopf.cluster.etcd.quota import clear_space_alarms
 from tdopf.cluster.etcd.repair import RepairMonitor
@@ -22,6 +24,7 @@ from tdopf.cluster.etcd.wal import list_segments
 from testbed.cluster import start_cluster, wait_until
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value, read_replica
 from tests.cluster.etcd.test_etcd_rejoin import list_kept_directories
+from tests.support.known_failures import mark_known_failure
 from tests.support.simulated_cluster import simulate
 
 NamedMember = namedtuple("NamedMember", "name")
@@ -154,6 +157,29 @@ def test_stopped_member_on_a_full_disk_serves_reads_without_a_quorum(small_disk)
             assert read_replica(cluster, "etcd-0") == b"saved"
         finally:
             filler_path.unlink()
+
+
+@mark_known_failure("etcd reads only a copy of the directory, which fits nowhere", OSError)
+def test_stopped_member_serves_reads_without_space_on_disk_or_in_memory(small_disk, tmp_path_factory, monkeypatch):
+    async def read_copy(_):
+        client = MemberClient(cluster.directory.create_tls_context(server_side=False))
+        data_directory = cluster.directory.get_node_directory("etcd-0") / "data"
+        try:
+            async with isolated.run_isolated_etcd(cluster.directory, find_etcd(), client, data_directory) as address:
+                return [item.value for item in (await client.read_ranges(address, [Get("\0", "\0")]))[0]]
+        finally:
+            await client.close()
+
+    with (small_disk / "filler").open("wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free)
+    with start_cluster(tmp_path_factory.mktemp("cluster"), roles=["etcd"]) as cluster:
+        for _ in range(3):  # A later write makes the commit index of the first durable.
+            put_value(cluster, b"saved")
+        wait_until(lambda: read_replica(cluster, "etcd-0") == b"saved")
+        cluster.stop_node("etcd-0")
+        monkeypatch.setattr(isolated, "get_scratch_directory", lambda _: small_disk)
+        monkeypatch.setattr(isolated, "_MEMORY_DIRECTORY", small_disk)
+        assert b"saved" in cluster.run(read_copy)
 
 
 def test_replaced_directories_are_deleted_from_a_full_disk_and_diverged_ones_are_not(tmp_path):

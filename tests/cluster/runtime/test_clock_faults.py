@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -14,6 +15,7 @@ from testbed.clocks import enable_clock_faults, set_clock_error
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster, wait_until
 from testbed.deployment import start_deployment
 from tests.cluster.catalog.test_catalog import GridDriver, publish_history
+from tests.support.known_failures import mark_known_failure
 
 DAY = 86400.0
 
@@ -43,6 +45,26 @@ def test_jump_of_a_single_machines_clock_deletes_no_result(tmp_path, monkeypatch
             cluster.start()
         assert cluster.run(lambda context: is_kept(context, 30 * DAY))
         wait_until(lambda: not cluster.run(lambda context: is_kept(context, 1e-6)))
+
+
+@mark_known_failure("a read cannot tell a corrected clock from the passage of time")
+def test_result_that_a_single_machine_publishes_with_a_slow_clock_stays_readable(tmp_path, monkeypatch):
+    async def publish_and_correct_clock(context):
+        grid = GridDriver(context)
+        await grid.register_model()
+        await grid.elect_leader()
+        await grid.catalog.update_policy(grid.name, result_retention_seconds=30 * DAY)
+        set_clock_error(cluster, -60 * DAY)
+        with patch.object(time, "time", lambda: time.time_ns() / 1e9 - 60 * DAY):
+            case, *_ = await publish_history(grid, range(2))
+            await collect_garbage(context, 0.0)
+        set_clock_error(cluster, 0.0)
+        await collect_garbage(context, 0.0)
+        return await grid.reload_case(case)
+
+    enable_clock_faults(monkeypatch)
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        assert not cluster.run(publish_and_correct_clock).result_expired
 
 
 def test_time_stays_right_after_both_supervisors_restart_without_agreement(tmp_path, monkeypatch):
