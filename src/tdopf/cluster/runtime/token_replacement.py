@@ -5,9 +5,9 @@ from contextlib import suppress
 from types import NoneType
 
 from tdopf.cluster.config.schema import HostConfig, Role, compute_majority
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.transport.method import Method, UnavailableError
-from tdopf.cluster.transport.tasks import AttemptsFailedError, gather_quorum
+from tdopf.cluster.transport.method import Method, RpcError, UnavailableError, is_remote_error
 
 # While a replacement of the tokens is pending, a host runs no gateway. That state survives a restart.
 GET_TOKEN_REPLACEMENT = Method("supervisor.get_token_replacement", NoneType, bool)
@@ -25,23 +25,39 @@ async def is_token_replacement_pending(context: ClusterContext) -> bool:
 
 
 async def is_etcd_awaiting_token_replacement(context: ClusterContext) -> bool:
-    """Return whether the first majority of the etcd members' hosts that answers has the record.
+    """Return False if a majority of the etcd members' hosts lacks the record, and otherwise True if one has it.
 
-    Another host may have been unreachable when the records were written or removed.
+    A minority may have missed its writing or its removal. Too few answers raise ``EtcdUnavailableError``.
     """
     addresses = [context.config.get_host(member.host).address for member in context.config.get_nodes(Role.ETCD)]
     calls = [context.rpc.call(each, GET_TOKEN_REPLACEMENT, None, timeout=_READ_TIMEOUT_SECONDS) for each in addresses]
-    try:
-        return all(await gather_quorum(calls, compute_majority(len(calls))))
-    except AttemptsFailedError:  # Hosts of directory version 3 do not have the method.
-        return False
+    replies = list[bool]()
+    for call in asyncio.as_completed(calls):
+        try:
+            replies.append(await call)
+        except RpcError as error:
+            if is_remote_error(error, NotImplementedError):  # A host of directory version 3.
+                replies.append(False)
+        if replies.count(False) >= compute_majority(len(calls)):
+            return False
+    if not any(replies):
+        raise EtcdUnavailableError("no majority of the etcd members' hosts confirms that the tokens are current")
+    return True
 
 
 async def set_token_replacement(context: ClusterContext, *, is_pending: bool) -> None:
-    """Return once each reachable host has stored ``is_pending``, and has stopped or started its gateways."""
+    """Return once each reachable host has stored ``is_pending``, and has stopped or started its gateways.
+
+    A new record that reaches no majority of the etcd members' hosts raises ``UnavailableError``.
+    """
+    reached_names = set[str]()
 
     async def call_supervisor(host: HostConfig) -> None:
         with suppress(UnavailableError):
             await context.rpc.call(host.address, SET_TOKEN_REPLACEMENT, is_pending, timeout=_UPDATE_TIMEOUT_SECONDS)
+            reached_names.add(host.name)
 
     await asyncio.gather(*map(call_supervisor, context.config.hosts))
+    members = context.config.get_nodes(Role.ETCD)
+    if is_pending and sum(member.host in reached_names for member in members) < compute_majority(len(members)):
+        raise UnavailableError("no majority of the etcd members' hosts has recorded that the tokens must be replaced")
