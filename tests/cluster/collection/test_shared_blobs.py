@@ -13,7 +13,7 @@ from tdopf.results import lifecycle
 from tests.cluster.catalog.test_catalog import publish_history, use_small_archive_pages
 from tests.cluster.collection.test_collector import list_copies, lose_blob, wait_for_copies
 from tests.support.known_failures import mark_known_failure
-from tests.support.simulated_cluster import simulate, start_warm_cluster
+from tests.support.simulated_cluster import replace_numerics, simulate, start_warm_cluster
 
 
 async def lose_archive_index(cluster, grid):
@@ -71,6 +71,7 @@ async def test_blob_of_a_lost_result_manifest_outlives_an_expired_result_that_na
 
 @simulate
 async def test_equal_results_share_no_stripe(monkeypatch):
+    replace_numerics(monkeypatch)
     cluster, leader, _ = await start_warm_cluster()
     monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda *_: ([0.0, 0.0], b"part"))
     stripes = []
