@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from tdopf.cluster.catalog.checked_reads import read_from_majority
 from tdopf.cluster.config.schema import Address
 from tdopf.cluster.etcd.directories import get_database_path
 from tdopf.cluster.etcd.messages import Compare, EtcdUnavailableError, Get, Put, decode_transaction, encode_transaction
@@ -65,6 +66,12 @@ async def etcd(cluster, damaged_value, monkeypatch):
 
 async def test_only_reachable_member_serves_no_wrong_value(etcd):
     assert (await etcd.get("key", timeout=60)).value == SAVED_VALUE
+
+
+async def test_catalog_confirms_an_absent_key_and_a_value_without_a_checksum(etcd):
+    await etcd.get("key", timeout=60)
+    reads = await read_from_majority(etcd, [Get("absent"), Get("key")])
+    assert [[item.value for item in items] for items in reads] == [[], [SAVED_VALUE]]
 
 
 async def test_read_fails_if_the_only_other_running_member_disagrees(cluster, etcd):

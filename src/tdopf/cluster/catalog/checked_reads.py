@@ -1,7 +1,7 @@
 """Linearizable reads that return no damaged record.
 
-One member's answer is used if each of its records has a valid checksum. Otherwise a majority of the members must return
-the same records, and a checksum that is wrong there too raises ``DamagedRecordError``.
+The client has each answer confirmed by its ``ConfirmationPolicy``. A record without a valid checksum is read again, and
+a checksum that is still wrong raises ``DamagedRecordError``.
 """
 
 from collections.abc import Iterable, Sequence
@@ -9,8 +9,8 @@ from dataclasses import replace
 
 from tdopf.cluster.catalog.checksums import has_valid_checksum, is_damaged
 from tdopf.cluster.catalog.errors import DamagedRecordError
+from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient
-from tdopf.cluster.etcd.majority import MajorityReader
 from tdopf.cluster.etcd.messages import Get, KeyValue, get_prefix_end
 
 
@@ -51,12 +51,8 @@ async def confirm_reads(
 
 async def read_from_majority(etcd: EtcdClient, requests: Sequence[Get], revision: int = 0) -> list[list[KeyValue]]:
     """Return what a majority of the members holds at ``revision`` (0: the current one). This checks no checksum."""
-    revision = revision or (await etcd.get_range(replace(requests[0], limit=1))).revision
-    reader = MajorityReader(etcd.endpoints)
-    try:
-        return await reader.read_keys([replace(each, revision=each.revision or revision) for each in requests])
-    finally:
-        await reader.close()
+    gets = [replace(each, revision=each.revision or revision) for each in requests]
+    return (await etcd.transact([], gets, traffic_class=TrafficClass.RANGE_READ)).reads
 
 
 def require_intact(items: Iterable[KeyValue]) -> list[KeyValue]:
