@@ -1,7 +1,7 @@
 # The cost of the correctness fixes
 
 `python -m benchmarks.main_job --forecasts 7` on a generated full-scale grid (seed 9606), on 32 virtual AMD EPYC cores of a shared host.
-In each comparison the two commits ran alternately, three times each. Fixes after 2cdcedf are not included.
+In each comparison the two commits ran alternately, three times each.
 
 | Each run | 09ab128 | 461c0ff | 09ab128 | 2cdcedf |
 |---|---|---|---|---|
@@ -13,5 +13,22 @@ In each comparison the two commits ran alternately, three times each. Fixes afte
 Iterations were equal. In the first comparison the median run took 3% more CPU time, and the slower runs waited longer for the host's CPUs.
 The second, on a quieter host, shows no difference in CPU time or latency. Its one steady change is the time to publish a result and read it:
 38, 41 and 35 ms against 32, 32 and 25 ms.
+
+A third comparison includes the [comparison of moves with holding](results-dearer-than-documented.md), which only grids with optimized devices pay for.
+
+| Each run | 09ab128 | 99b6d26 |
+|---|---|---|
+| **`main_job --seeds 9808 --forecasts 5 --idle-seconds 2`:** published, in all | 18 of 18 | 18 of 18 |
+| Warm latency: p50, s | 1.78, 1.77, 1.56 | 1.67, 1.72, 1.68 |
+| Core-seconds per warm solve | 31.8, 31.1, 29.3 | 30.6, 31.2, 30.0 |
+| Core-seconds per interval, idle included | 59, 61, 50 | 66, 94, 67 |
+| **`real_day --as-found --feeders 2400 --seed 9501 --hours 18.75-19.5`:** published, in all | 27 of 27 | 27 of 27 |
+| Warm latency: p50, s | 3.8, 3.7, 3.5 | 6.1, 6.2, 6.1 |
+| Warm latency: maximum, s | 5.5, 5.3, 5.2 | 13.4, 13.5, 12.9 |
+| Warm iterations: p50; maximum | 20; 29 | 32; 91 |
+| Cold latency, s | 10.3, 9.8, 9.7 | 17.3, 17.5, 16.3 |
+| Core-seconds per warm interval | 93, 92, 89 | 156, 157, 149 |
+
+The idle cluster used more CPU time in each run. That figure is extrapolated from 2 s, so its size is uncertain, and its cause was not traced.
 
 The [changelog](../CHANGELOG.md) gives each fix's own cost. [Batches](batch-studies-start-cold.md) now start cold, which this job does not measure.
