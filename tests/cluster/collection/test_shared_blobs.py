@@ -73,7 +73,8 @@ async def test_blob_of_a_lost_result_manifest_outlives_an_expired_result_that_na
 async def test_equal_results_share_no_stripe(monkeypatch):
     replace_numerics(monkeypatch)
     cluster, leader, _ = await start_warm_cluster()
-    monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda *_: ([0.0, 0.0], b"part"))
+    finalize = lifecycle.LoadedFeeder.finalize_case
+    monkeypatch.setattr(lifecycle.LoadedFeeder, "finalize_case", lambda *arguments: (finalize(*arguments)[0], b"part"))
     stripes = []
 
     async def put_stripe(data, _):
