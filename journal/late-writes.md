@@ -31,6 +31,12 @@ A proxy that holds a request and then delivers it on an open connection presents
 then. So does the network, if a client gives up but leaves its socket open. Only `Tdopf-Request-Id` and a cancellation distinguish the two. Likewise a gateway of an earlier release runs its own
 code until its host is upgraded: that of 2ed56e9 ignores cancellations, and neither it nor 09ab128 has these conditions.
 
+HAProxy 2.6 does hold requests. With `maxconn 1` and a long poll in progress, it queued a change of policy, and delivered it after
+its client had timed out and made another change. That undid the later change in 3 of 3 runs, and in 0 of 3 with `option abortonclose`.
+Had the client waited instead, the gateway would have received the same packets at the same times, and would have had to apply
+the write. So any rule that refuses the first refuses the second too. Dating a request by its connection does not help, since a proxy
+can connect late. Requiring a request ID or a precondition would refuse every existing plain HTTP client.
+
 ## Costs
 
 One more etcd read for each write, and one more commit for each that is no submission. A slow write that overlaps a conflicting

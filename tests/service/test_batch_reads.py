@@ -8,7 +8,7 @@ import pytest
 
 from tdopf.cluster.catalog import batches
 from tdopf.cluster.catalog.errors import NotFoundError
-from tdopf.service.handlers.batches import get_batch_summary, list_batches
+from tdopf.service.handlers.batches import cancel_batch, get_batch_summary, list_batches
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
 from tests.cluster.catalog.test_catalog import run_with_grid
 from tests.cluster.catalog.test_study_queue import submit_batch
@@ -41,7 +41,7 @@ def run_before_first_count(grid, operation):
 async def test_cancelled_batch_is_not_listed_as_finished(grid):
     batch, _ = await submit_batch(grid, study_count=0)
     await grid.catalog.batches.accept_study(grid.id, batch, 0, "last", await grid.put_text(0))
-    with run_before_first_count(grid, lambda: grid.catalog.batches.cancel_batch(grid.id, batch.batch_id)) as gateway:
+    with run_before_first_count(grid, lambda: cancel_batch(gateway, grid.name, batch.batch_id)) as gateway:
         assert [each.status for each in await list_batches(gateway, grid.name)] == ["cancelled"]
 
 

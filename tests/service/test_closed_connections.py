@@ -75,12 +75,16 @@ def send_with_queued_fin(cluster, connection, method, path, body):
         cluster.resume_node("gateway-0")
 
 
-def send_with_delayed_fin(cluster, connection, method, path, body):
-    """The client's kernel answers no packet until the socket is closed, and its FIN follows the request by 1 s."""
-    client_socket = connection.sock
+def drop_incoming_packets(client_socket):
     drop_instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
     program = struct.pack("HP", 1, ctypes.addressof(drop_instruction))
     client_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+def send_with_delayed_fin(cluster, connection, method, path, body):
+    """The client's kernel answers no packet until the socket is closed, and its FIN follows the request by 1 s."""
+    client_socket = connection.sock
+    drop_incoming_packets(client_socket)
     send_request(cluster, connection, method, path, body)
     time.sleep(1)
     client_socket.shutdown(socket.SHUT_RDWR)  # For TCP, the same as close.

@@ -223,3 +223,19 @@ def test_write_that_a_proxy_holds_on_an_open_connection_does_not_undo_a_later_on
         proxy_connection.request("PATCH", f"/v1/grids/{grid}/policy", body, headers)
         proxy_connection.getresponse().read()
     assert client.get_grid(grid).policy.result_retention_seconds is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway cannot order the events during its pause")
+def test_sole_writer_can_move_to_a_paused_gateway(cluster, grid):
+    with send_head(cluster, "GET", "grids") as connection:
+        connection.getresponse().read()
+        cluster.pause_node("gateway-0")
+        try:
+            with Client(cluster.urls[1:], cluster.tokens.admin, timeout=60) as other_client:
+                other_client.update_policy(grid, interval_seconds=10)
+            headers = {"Authorization": f"Bearer {cluster.tokens.admin}"}
+            connection.request("PATCH", f"/v1/grids/{grid}/policy", b"{}", headers)
+            time.sleep(0.5)  # Writes within 0.3 s count as concurrent.
+        finally:
+            cluster.resume_node("gateway-0")
+        assert connection.getresponse().status == 200

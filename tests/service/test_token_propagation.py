@@ -211,3 +211,20 @@ async def test_storage_counters_confirm_no_token_until_every_host_is_upgraded(cl
             with disconnect_etcd(gateway):
                 assert await get_statuses(restarted, cluster.tokens.read) == [503]
             assert await get_statuses(restarted, cluster.tokens.read, rotation.token) == [401, 200]
+
+
+async def test_only_a_loss_of_data_lowers_the_known_etcd_revision(cluster):
+    """A write that arrives with too low a revision conflicts with its client's previous one."""
+    async with run_access_control(cluster, "first", is_paused=True) as gateway:
+        access, transact = gateway.access, gateway.context.etcd.transact
+        written_revision = access.etcd_revision + 1000
+
+        async def complete_write_during_read(*arguments, **options):
+            access.etcd_revision = written_revision
+            return await transact(*arguments, **options)
+
+        with patch.object(gateway.context.etcd, "transact", complete_write_during_read):
+            await access.refresh_rotations()
+        assert access.etcd_revision == written_revision
+        await access.refresh_rotations()
+        assert access.etcd_revision < written_revision

@@ -162,6 +162,7 @@ class AccessControl:
 
     async def _read_rotations(self, _: list[None]) -> list[None]:
         started_at, gets = time.monotonic(), [Get(keys.TOKENS + scope) for scope in self._rotations]
+        known_revision = self.etcd_revision
         result = await self._etcd.transact([], gets, traffic_class=TrafficClass.READ_BATCH)
         items = [
             item for items in await confirm_reads(self._etcd, gets, result.reads, result.revision) for item in items
@@ -172,7 +173,9 @@ class AccessControl:
         self._etcd_rotations = decode_rotations(items)
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
-        self.etcd_revision = result.revision
+        # A write may have overtaken this read. Only a loss of etcd's data puts the read before ``known_revision``.
+        if not known_revision <= result.revision <= self.etcd_revision:
+            self.etcd_revision = result.revision
         self._adopt_rotations(self._etcd_rotations)
         self._confirmed_at, self._refreshed_at = max(self._confirmed_at, started_at), time.monotonic()
         return [None]

@@ -203,7 +203,7 @@ class WriteFence:
             own_revisions = {item.mod_revision for item in items.values() if item.value == self._attempt_id}
             conflict_revision = max({item.mod_revision for item in newer} - own_revisions, default=0)
             if conflict_revision > self._revision and not await self._is_recent():
-                raise HttpError(503, "a conflicting write has taken effect since this one arrived, so it was refused")
+                raise HttpError(503, "this write was refused, since a conflicting write may have followed its arrival")
             await self._probe.confirm_open_after(conflict_revision)
             self._revision = self._probed_revision = result.revision
 
