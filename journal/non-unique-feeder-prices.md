@@ -11,8 +11,6 @@ interval: for the DER, 102.6 $/MWh between one-sided derivatives of 96.7 and 108
 null if that exceeds 1% of its price. An idle DER at a node of a shared limit is null; that includes one at either outer end,
 whose price is unique.
 
-Still open: a limit that coincides with a DER's own bound. The two act on different quantities, and are dependent only
-through the other active limits, so comparing phasors cannot find them. It needs a rank test of the feeder's active
-constraints.
+A limit that coincides with a DER's own bound needs [another test](limit-at-a-der-bound.md).
 
-**Test.** The last three tests in `tests/local/test_feeder_prices.py`, of which the last is expected to fail.
+**Test.** `tests/local/test_feeder_prices.py`.

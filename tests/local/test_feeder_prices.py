@@ -156,17 +156,42 @@ def test_idle_der_between_redundant_limits_has_no_price(tmp_path, bus, commands)
     assert prices[["generator.b", "generator.c", "generator.idle"]].isna().tolist() == [False, False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit's redundancy with a DER's bound is not detected")
-def test_line_rated_at_the_output_of_its_der_has_no_price(tmp_path):
+def create_tie_study(directory):
+    """Return a study with a DER behind a line, and the ``rating_scale`` at which that line carries its largest P."""
     commands = "New Line.tie bus1=c.2 bus2=d.2 phases=1 r1=1 x1=1 r0=1 x0=1 c1=0 c0=0 normamps=100\n"
     commands += "New Generator.d bus1=d.2 phases=1 kv=7.2 kw=70 minkvar=0 maxkvar=0\nCalcVoltageBases\n"
-    study = Study(tmp_path, commands=commands)
     # The voltage limit holds bus c, so the current at 70 kW does not depend on the other controls.
     base_volts, amps = VOLTAGE_MIN_PU * 12470 / 3**0.5, 10.0
     for _ in range(9):
         amps = 70e3 / (amps + (base_volts**2 - amps**2) ** 0.5)
-    row = {"feeder": "f", "element": "line.tie", "rating_scale": amps / 100}
-    saving, cost = compute_one_sided_derivatives(study, lambda step: row | {"rating_scale": amps / 100 - step}, 1e-3)
-    if not abs(saving) < 0.01 * cost:
-        pytest.fail(f"the rating is not at the DER's bound: the derivatives are {saving} and {cost}")
-    assert np.isnan(read_rows(study.solve_case(row), "limits").shadow_price["line.tie"])
+    return Study(directory, commands=commands), amps / 100
+
+
+def test_line_rated_at_the_output_of_its_der_has_no_price(tmp_path):
+    study, scale = create_tie_study(tmp_path)
+    row = {"feeder": "f", "element": "line.tie", "rating_scale": scale}
+    saving, cost = compute_one_sided_derivatives(study, lambda step: row | {"rating_scale": scale - step}, 1e-3)
+    assert abs(saving) < 0.01 * cost
+    files = study.solve_case(row)
+    assert read_rows(files, "limits").shadow_price[["line.branch", "line.tie"]].isna().tolist() == [False, True]
+    assert read_rows(files, "ders").price_per_mwh.isna().tolist() == [False, False, False, True]
+
+
+@pytest.mark.parametrize("offset", [-5e-5, 5e-5])
+def test_line_rated_near_the_output_of_its_der_has_the_price_of_that_side(tmp_path, offset):
+    study, scale = create_tie_study(tmp_path)
+    row = {"feeder": "f", "element": "line.tie", "rating_scale": scale * (1 + offset)}
+    saving, cost = compute_one_sided_derivatives(study, lambda step: row | {"rating_scale": scale - step}, 1e-3)
+    files, expected = study.solve_case(row), saving if offset > 0 else cost
+    assert 100 * read_rows(files, "limits").shadow_price["line.tie"] == pytest.approx(expected, abs=0.01 * cost)
+    assert read_rows(files, "ders").price_per_mwh.notna().all()
+
+
+def test_voltage_limit_at_a_step_between_two_offers_has_no_price(tmp_path):
+    study = Study(tmp_path, commands="New Generator.d bus1=c.2 phases=1 kv=7.2 kw=70 minkvar=0 maxkvar=0\n")
+    offer = {"feeder": "f", "element": "generator.d", "cost_per_mwh": 200}
+    files = study.solve_case(offer)
+    assert read_rows(files, "limits").shadow_price.notna().all()
+    bound = {"feeder": "f", "element": "generator.c", "p_mw": read_rows(files, "ders").p_kw["generator.c"] / 1e3}
+    limit = read_rows(study.solve_case(offer, bound), "limits").loc["node.c.2"]
+    assert np.isnan([limit.shadow_price, limit.feeder_shadow_price]).all()

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
 
+UNIQUE_PRICE_FRACTION = 0.01  # A feeder's price is unique if it is determined to within this fraction.
+
 
 @dataclass(frozen=True, slots=True)
 class TransmissionPrices:
@@ -28,6 +30,7 @@ class LimitPrice(NamedTuple):
     price: float  # Per pu of a voltage, or per 100% of a rating.
     is_shared: bool  # With a limit on the same voltage or current, so that only their sum is unique.
     uncertainty: float = 0.0  # The width of the interval of valid prices, where a load's model changes at this voltage.
+    bound_response: float = 0.0  # The change of ``price`` under a small shift of the DERs' bounds.
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,14 +5,13 @@ import numpy as np
 from tdopf.model.arrays import FloatArray, IntegerArray
 from tdopf.model.capability import compute_capability_lines
 from tdopf.model.circuit import Circuit
-from tdopf.model.prices import FeederPrices, TransmissionPrices
+from tdopf.model.prices import UNIQUE_PRICE_FRACTION, FeederPrices, LimitPrice, TransmissionPrices
 from tdopf.model.ratings import get_rated_element
 from tdopf.model.result import LIMIT_PRICE_SCHEMA, Columns
 from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork, find_bus_indices
 from tdopf.verification.findings import Elements
 
-# A voltage limit's price is unique if it is determined to within this fraction, or this many $/h per pu.
-_UNIQUE_FRACTION, _UNIQUE_PRICE_PER_PU = 0.01, 0.1
+_UNIQUE_PRICE_PER_PU = 0.1  # A limit's price is also unique if it is determined to within this many $/h per pu.
 
 
 def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: Columns) -> Columns:
@@ -24,7 +23,7 @@ def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: C
     for limit in {row[1] for row in rows}:
         own = [each for each in prices.limits if each.limit == limit]
         indices = [each.subject_index for each in own]
-        totals[limit] = _keep_unique_price(sum(each.price for each in own), sum(each.uncertainty for each in own))
+        totals[limit] = _keep_unique_price(own)
         is_current = limit == b"current_max"
         names = (
             [get_rated_element(circuit, index).encode() for index in indices]
@@ -32,15 +31,18 @@ def price_feeder_limits(circuit: Circuit, prices: FeederPrices | None, limits: C
             else ports.list_names(indices)
         )
         for name, each in zip(names, own, strict=True):
-            by_row[name, limit] = np.nan if each.is_shared else _keep_unique_price(each.price, each.uncertainty)
+            by_row[name, limit] = np.nan if each.is_shared else _keep_unique_price([each])
     # The ratings of a feeder are relaxed together by a common fraction of each.
     unit = np.where(limits["limit"] == b"current_max", limits["bound"], 1.0)
     columns = np.array([[by_row.get(row, 0.0) for row in rows], [totals[row[1]] for row in rows]]) / unit
     return {"shadow_price": columns[0], "feeder_shadow_price": columns[1]}
 
 
-def _keep_unique_price(price: float, uncertainty: float) -> float:
-    return np.nan if uncertainty > max(_UNIQUE_FRACTION * price, _UNIQUE_PRICE_PER_PU) else price
+def _keep_unique_price(limits: list[LimitPrice]) -> float:
+    """Return the total price of ``limits``, or NaN if it is not unique."""
+    price = sum(each.price for each in limits)
+    uncertainty = sum(each.uncertainty for each in limits) + abs(sum(each.bound_response for each in limits))
+    return np.nan if uncertainty > max(UNIQUE_PRICE_FRACTION * price, _UNIQUE_PRICE_PER_PU) else price
 
 
 def price_transmission_limits(
