@@ -7,6 +7,7 @@ from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.transmission.iterate import MasterIterate, compute_step_lengths
 from tdopf.solver.transmission.newton import NewtonSystem
 from tdopf.solver.transmission.problem import MasterProblem, Softness
+from tdopf.solver.transmission.refinement import refine_direction
 from tdopf.solver.transmission.start import build_cold_start
 from tests.support.transmission_networks import BUS_COUNT, NETWORK_VARIANTS, create_network
 
@@ -96,3 +97,17 @@ def test_step_lengths_stop_at_the_fraction(point):
     moved = take_step(iterate, direction, *compute_step_lengths(iterate, direction, 0.9))
     assert (moved.s / iterate.s).min() == pytest.approx(0.1)
     assert (moved.z / iterate.z).min() == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize("dual_step", [1.0, 2.0, 3.0, 5.0])
+def test_refined_direction_is_finite_between_opposite_active_limits(dual_step):
+    """No step relieves both angle limits of a branch, and their slacks are lost in rounding."""
+    problem = MasterProblem(create_network())
+    model, iterate = problem.formulation, build_cold_start(problem)
+    rows = model.angle_start + np.flatnonzero(model.angle_terminal >> 1 == 0)
+    iterate.s[rows], iterate.z[rows] = 1e-30, 1e6
+    system = NewtonSystem(problem.evaluate_point(iterate))
+    direction = MasterIterate(*map(np.zeros_like, (iterate.x, iterate.y, iterate.s, iterate.z)))
+    direction.z[rows] = dual_step
+    refined = refine_direction(system, direction, 0.0)
+    assert np.isfinite(np.concatenate([refined.x, refined.y, refined.s, refined.z], axis=None)).all()

@@ -30,7 +30,10 @@ def refine_direction(system: NewtonSystem, direction: MasterIterate, tolerated_r
         return vector - scale * system.compute_limit_response(scale * vector).z
 
     matrix = LinearOperator((len(scale), len(scale)), multiply_matrix, dtype=np.float64)
-    solution, _ = cg(matrix, scale * direction.z, rtol=_RELATIVE_TOLERANCE, maxiter=_ITERATION_LIMIT)
+    with np.errstate(all="ignore"):
+        solution, _ = cg(matrix, scale * direction.z, rtol=_RELATIVE_TOLERANCE, maxiter=_ITERATION_LIMIT)
+    if not np.isfinite(solution).all():  # The matrix is singular if no variable can relieve an active limit.
+        return direction
     correction = system.compute_limit_response(scale * solution)
     length = compute_step_lengths(iterate, correction, FRACTION_TO_BOUNDARY)[1]
     return direction.add_multiple(length, correction)
