@@ -6,7 +6,7 @@
 
 **Fix.** A feeder with both kinds minimizes each alone. The lesser is listed if no bus voltage removes it, or if it remains at the present voltage and both kinds
 need that voltage to move in one direction. For the transmission network, the search is repeated without the listed imbalances. Its result is added if its largest
-imbalance is new, and had about that size in the first search.
+imbalance is new, and had about that size in the first search. If a feeder is at fault too, the repeated search omits the feeders' limits.
 
 | Rejected | Why |
 |---|---|
@@ -17,7 +17,9 @@ imbalance is new, and had about that size in the first search.
 two, and one case whose single solve named another cause. Of the 28 PGLib verdicts, two gain causes. `benchmarks.infeasible --buses 300 --feeders 60 --seed 8801`
 has every cause and no bystander in all ten scenarios.
 
-**Cost.** A verdict on the transmission network takes about ten more iterations: 37 instead of 25 for a branch. Only three further searches are made, and none if
-a feeder is also at fault.
+**Cost.** A verdict on the transmission network takes about ten more iterations: 37 instead of 25 for a branch. Only three further searches are made.
+
+**Still open.** A deficit of 0.1 MW beside one of 100 MW is omitted; one of 0.3 MW is listed. The first search ends at a barrier that alone causes 0.3 MW there,
+so the sizes of the two searches disagree. It has a strict expected failure in `tests/solver/test_known_verdicts.py`.
 
 **Test.** `tests/solver/test_verdicts.py`.

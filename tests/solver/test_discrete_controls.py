@@ -150,7 +150,7 @@ def read_tap_changer_grid(directory, seed):
     )
 
 
-@pytest.mark.parametrize("seed", [0, 2, 13, 18, 20])
+@pytest.mark.parametrize("seed", sorted(set(range(21)) - {1, 8}))  # Those two are infeasible at any position.
 def test_moves_never_cost_more_than_holding_at_another_bus_voltage(tmp_path, seed):
     grid = read_tap_changer_grid(tmp_path, seed)
     held, optimized = (solve_grid(grid, create_forecast(grid, hold=np.full(2, x)), process_count=1) for x in (1.0, 0.0))
@@ -242,6 +242,23 @@ def test_isolated_feasible_positions_are_found(tmp_path, seed, voltage_min_pu):
     """The widest margin of any positions is between 0.00007 and 0.0022 pu, and a step is 0.00625 pu."""
     grid = read_grid_directory(write_regulator_chain(tmp_path, seed, voltage_min_pu=voltage_min_pu), process_count=1)
     assert read_summary(solve_grid(grid, None, process_count=1))["held_device_count"] == 0
+
+
+@pytest.mark.parametrize("seed", range(13))  # Seed 13 is in test_known_convergence.py.
+def test_regulator_chain_has_results_up_to_a_voltage_minimum_and_verdicts_above_it(tmp_path, seed):
+    grid = read_grid_directory(write_regulator_chain(tmp_path, seed), process_count=1)
+
+    def is_solved(voltage_min_pu):
+        try:
+            files = solve_grid(grid, create_forecast(grid, voltage_min_pu=np.array([voltage_min_pu])), process_count=1)
+        except InfeasibleError:
+            return False
+        assert read_summary(files)["held_device_count"] == 0
+        return True
+
+    outcomes = list(map(is_solved, (0.945, 0.95, 0.955, 0.96, 0.965)))
+    assert outcomes[0]
+    assert outcomes == sorted(outcomes, reverse=True)
 
 
 def test_holding_starts_from_the_last_solution_and_unprofitable_steps_get_no_trial(grid, monkeypatch):

@@ -10,9 +10,10 @@ from tdopf.synthetic.generate import generate_grid
 from testbed.grids import write_grid_directory
 from tests.solver.test_degraded_results import STIFF_TRANSMISSION
 from tests.solver.test_discrete_controls import write_regulator_chain
-from tests.solver.test_edge_of_feasibility import solve_with_voltage_minimum
+from tests.solver.test_edge_of_feasibility import solve_verified_network, solve_with_voltage_minimum
 from tests.solver.test_excess_prices import solve_table
 from tests.support.known_failures import mark_known_failure
+from tests.support.transmission_networks import create_network, update_rows
 
 RESONANT_FEEDER = """New Circuit.c basekv=12.47 bus1=head MVAsc3=2000 MVAsc1=2000
 New Line.l bus1=head bus2=p r1=0.1 x1=0.2 r0=0.3 x0=0.5 length=1 normamps=400
@@ -52,3 +53,11 @@ def test_ungrounded_secondary_at_its_resonance_passes_the_release_check(tmp_path
     grid = read_grid_directory(tmp_path, process_count=1)
     for percent in range(30, 130, 5):
         assert solve_table(grid, f"feeder,element,scale\nf,load.a,{percent / 100}\n")
+
+
+@mark_known_failure("a rated branch of 1e-7 pu or less stalls every run", ConvergenceError)
+def test_rated_branch_of_almost_no_impedance_has_a_result():
+    for reactance_pu in (1e-7, 1e-8, 1e-9):
+        for index in range(8):
+            values = {"reactance_pu": reactance_pu, "resistance_pu": 0, "charging_pu": 0}
+            solve_verified_network(update_rows(create_network(), "branches", index, **values))

@@ -15,7 +15,7 @@ from tdopf.solver.transmission_only import solve_transmission
 from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from testbed.loads import scale_loads
 from tests.solver.test_degraded_results import create_congested_grid, set_limits
-from tests.solver.test_excess_prices import create_grid
+from tests.solver.test_excess_prices import create_grid, solve_table
 from tests.support.solving import update_conditions
 from tests.support.transmission_networks import add_island, create_network, update_rows
 
@@ -214,6 +214,29 @@ def test_small_independent_deficit_is_listed_with_the_size_that_it_has_alone(loa
     assert deficits.pop(b"bus.112") > 300
     assert deficits == pytest.approx(expected, rel=0.1)
     assert (b"bus.124" in deficits) == (load_mw > 65)
+
+
+def create_two_branch_grid(directory):
+    """Return a grid whose buses 2 and 3 each have one branch of 50 MVA. Feeder f is at the generator's bus."""
+    (directory / "case.m").write_text("""mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 69 1 1.05 0.95; 2 1 0 0 0 0 1 1 0 69 1 1.1 0.9; 3 1 0 0 0 0 1 1 0 69 1 1.1 0.9];
+        mpc.gen = [1 0 0 500 -500 1 100 1 1000 0];
+        mpc.branch = [1 2 0 0.001 0 50 0 0 0 0 1 -360 360; 1 3 0 0.001 0 50 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 20 0];
+    """)
+    (directory / "f.dss").write_text(HEALTHY_FEEDER)
+    write_grid_directory(directory, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss"}])
+    return read_grid_directory(directory, process_count=1)
+
+
+@pytest.mark.parametrize("load_mw", [52, 49])
+def test_small_independent_deficit_is_listed_if_a_feeder_is_at_fault_too(tmp_path, load_mw):
+    table = f"feeder,element,p_mw,rating_scale\n,bus.2,150,\n,bus.3,{load_mw},\nf,line.trunk,,0.1\n"
+    with pytest.raises(InfeasibleError) as raised:
+        solve_table(create_two_branch_grid(tmp_path), table)
+    assert raised.value.violations.keys() == {"", "f"}
+    assert (b"bus.3" in raised.value.violations[""].element) == (load_mw > 50)
 
 
 @pytest.mark.parametrize("load_mw", [19.9998, 19.99985, 19.9997])

@@ -179,9 +179,11 @@ def add_independent_causes(
 
     A cause spreads small imbalances over its neighbours, so they cannot all be listed. The search is repeated with the
     listed imbalances removed from the loads: their consequences vanish, and an independent cause keeps its size.
+    If a feeder is at fault too, those searches omit the feeders' limits.
     """
-    if not isinstance(error, InfeasibleError) or error.violations.keys() != {""}:
+    if not isinstance(error, InfeasibleError) or "" not in error.violations:
         return error
+    ignores_feeder_limits = verdict.ignores_feeder_limits or len(error.violations) > 1
     network, options, latest = iterate.problem.network, iterate.problem.options, error.violations[""]
     limits, is_listed = latest, np.zeros_like(verdict.imbalances, bool)
     with suppress(ConvergenceError, FeederStateLostError):
@@ -199,7 +201,7 @@ def add_independent_causes(
             )
             iterate.iteration_count = previous.iteration_count
             certificate = _find_certificate(
-                iterate, observe, verdict.dispatch, ignores_feeder_limits=verdict.ignores_feeder_limits
+                iterate, observe, verdict.dispatch, ignores_feeder_limits=ignores_feeder_limits
             )
             if not certificate or not certificate.is_conclusive(options.certificate_margin):
                 break
@@ -213,7 +215,8 @@ def add_independent_causes(
                 break
             latest = further_error.violations[""]
             limits = limits.append_rows(replace(latest, description=f"without those imbalances, {latest.description}"))
-    return InfeasibleError(str(error).replace(error.violations[""].description, limits.description), {"": limits})
+    reason = str(error).replace(error.violations[""].description, limits.description)
+    return InfeasibleError(reason, {**error.violations, "": limits})
 
 
 def _tabulate_imbalances(network: TransmissionNetwork, limits: ViolatedLimits) -> FloatArray:
