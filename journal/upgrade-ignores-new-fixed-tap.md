@@ -9,9 +9,13 @@
 **Fix.** The coordinator reads the missing values from the result's own model, for the feeders where a fixed device differs from
 the new model.
 
-**Open.** `tdopf solve --initial-state` has no earlier model, and carries such a result's settings over, with a warning that names the
-feeder. A result directory holds neither its forecast nor its model, and the earlier release's `model_digest` cannot be recomputed, so a
-changed model and a stated `setting` leave the same files. Taking the model's setting would be wrong for the second, and a refusal would stop it.
+`tdopf solve --initial-state` has no earlier model. A result directory holds neither its forecast nor its model, and the earlier
+release's `model_digest` cannot be recomputed, so a changed model and a stated `setting` leave the same files. The command therefore
+refuses, and names the device and both settings, until the forecast states one.
 
-**Test.** `tests/cluster/coordinator/test_model_settings.py`, and `test_command_warns_about_a_fixed_tap_of_unknown_origin` in
-`tests/local/test_initial_state.py`. The open case is in `tests/formats/opendss/test_known_issues.py`.
+**Rejected.** A warning still published the outdated tap. Taking the model's setting would be wrong after a stated `setting`.
+
+**Cost.** A local series that had stated a fixed device's `setting` must state it once more after the upgrade.
+
+**Test.** `tests/cluster/coordinator/test_model_settings.py`, and `test_command_needs_the_setting_of_a_fixed_tap_of_unknown_origin` in
+`tests/local/test_initial_state.py`.

@@ -20,6 +20,7 @@ from tdopf.cli.terminal import print_fields, show_progress
 from tdopf.cpu import count_cores
 
 if TYPE_CHECKING:
+    from tdopf.model.forecast import Forecast
     from tdopf.model.grid import Grid
 
 _MAX_PRINTED_VIOLATIONS = 50
@@ -52,8 +53,10 @@ def read_grid(
             click.echo(f"Warning: {warning}", err=True)
 
 
-def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> bytes | None:
-    from tdopf.formats.forecast.initial_state import list_undecided_feeders, read_initial_state, read_interval_seconds
+def _load_initial_state(
+    path: Path, grid: "Grid", forecast: "Forecast | None", forecast_time: str | None
+) -> bytes | None:
+    from tdopf.formats.forecast.initial_state import check_undecided_devices, read_initial_state
     from tdopf.formats.result.decoding import decode_summary
     from tdopf.formats.result.files import read_result_directory
     from tdopf.model.element_index import index_grid
@@ -74,12 +77,7 @@ def _load_initial_state(path: Path, grid: "Grid", forecast_time: str | None) -> 
         click.echo(f"Warning: {path} is a result of grid {summary.get('grid')!r}, not {grid.header.name!r}", err=True)
     state = derive_initial_state(settings, files)
     if state is not None and settings.optimize_discrete_controls:
-        for name in sorted(list_undecided_feeders(index_grid(grid), state, read_interval_seconds(state))):
-            click.echo(
-                f"Warning: feeder {name}: a fixed device keeps its setting in {path}, which differs from the model's. "
-                "An earlier release wrote that result; if the model has changed since, give setting in the forecast",
-                err=True,
-            )
+        check_undecided_devices(index_grid(grid), state, forecast, str(path))
     return scale_ramp_limits(settings, state, origin, end)
 
 
@@ -152,8 +150,10 @@ def solve_locally(
 
     forecast_time = format_time(parse_time(time)) if time else None
     grid, model_digest = read_grid(grid_directory, process_count, uses_cache)
-    initial_state = _load_initial_state(initial_state_path, grid, forecast_time) if initial_state_path else None
     forecast, forecast_digest = read_forecast_with_digest(forecast_path, grid)
+    initial_state = (
+        _load_initial_state(initial_state_path, grid, forecast, forecast_time) if initial_state_path else None
+    )
     try:
         with show_progress("Solving, iteration", is_enabled=not is_verbose) as report_progress:
             files = solve_grid(
