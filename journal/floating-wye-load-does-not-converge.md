@@ -13,8 +13,8 @@ impedance, replays within 1e-7 pu and only gets a warning.
 
 **Rejected.** Reading the load as a delta always has a solution, but 0.05 pu from that of the engine.
 
-**Cost.** Such a model must set `conn=delta`, including the two that agreed. Still open: a stored model, a balanced feeder that a
+**Cost.** Such a model must set `conn=delta`, including the two that agreed. [A later fix](floating-neutral-not-reproduced.md) covers a balanced feeder that a
 forecast unbalances, single-phase loads, and a load of model 4, whose replay was 0.035 pu off in one of four cases.
 
 **Test.** `test_constant_power_load_on_a_floating_neutral_of_an_unbalanced_feeder_is_refused` and the test after it in
-`tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.
+`tests/formats/opendss/test_floating_neutrals.py`.

@@ -1,4 +1,4 @@
-# A result can hold a load between the sides of a jump (open)
+# The export of a load between the sides of a jump did not replay
 
 **Found by** a comparison with the OpenDSS engine.
 
@@ -17,4 +17,8 @@ solver publishes the mean of that cycle.
 
 Where a feeder has controls, a fix must keep each such load out of a range of voltages around its edge, which is a discrete choice for each port.
 
-**Test.** `test_load_on_a_jump_replays_in_the_engine` in `tests/formats/opendss/test_known_issues.py` is expected to fail.
+**Fix.** The export replaces such a load by generators of its solved power, as it does a DER that the engine would not follow. The
+published values are unchanged, and the engine's own load still has no power flow there. On a
+[floating neutral](floating-neutral-not-reproduced.md), where the jump moves voltages by 0.03 pu, the release check refuses the result.
+
+**Test.** `test_load_on_a_jump_replays_in_the_engine` in `tests/formats/opendss/test_exported_state.py`.

@@ -15,7 +15,8 @@ or oscillates.
 import replay in the engine within 1e-5 pu under voltage limits of 0.85 to 1.15 pu. Of the 68 that are refused, 40 do not. The other 28 replay
 only because the result takes two phases above `vmaxpu`; under the default limits, none does.
 
-**Open.** Two of the 56 have all phases below `vminpu` at the import, and do not replay under the default limits.
+Two of the 56 have all phases below `vminpu` at the import, and did not replay under the default limits until
+[the export held their neutral](floating-neutral-not-reproduced.md).
 
 **Test.** `test_wye_load_whose_neutral_a_cable_holds_replays_in_the_engine` and the test after it in
-`tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.
+`tests/formats/opendss/test_floating_neutrals.py`.

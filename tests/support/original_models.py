@@ -52,7 +52,8 @@ class SolvedModel:
     def compute_voltage_error(self, *commands):
         """Compare with the engine after ``commands``."""
         replay = solve_original(self.path, *commands)
-        return np.abs(replay.get_voltage_pu(self.feeder.circuit) - self.solution.voltage_pu).max()
+        rotation = np.exp(-1j * np.radians(self.feeder.circuit.source_angle_deg))
+        return np.abs(rotation * replay.get_voltage_pu(self.feeder.circuit) - self.solution.voltage_pu).max()
 
     def write_export(self):
         """Write the setpoint script, and return the command that runs it."""

@@ -194,11 +194,15 @@ class Circuit:
     regulators: tuple[Regulator, ...]
     capacitors: tuple[SwitchedCapacitor, ...]
     ends_in_snapshot_mode: bool = True  # False if the model's files leave the engine in another solution mode.
+    # For each port of the loads and then the DERs: its floating neutral, or -1. A neutral with only impedance loads
+    # does not count. None if there is none, and in a model before version 4.
+    floating_neutral_index: IndexArray | None = None
     # The remaining fields serve only the export of a result.
     # (element, winding, imported tap) of each AutoTrans under a RegControl. None in a model before version 4.
     autotrans_taps: tuple[tuple[str, int, float], ...] | None = None
     switch_states: tuple[SwitchState, ...] = ()  # Only if the model does not end in snapshot mode.
     spellings: dict[str, bytes] = field(default_factory=dict)  # Of the names that the model does not spell in UTF-8.
+    source_angle_deg: float = 0.0
 
 
 def compute_base_ratios(circuit: Circuit) -> FloatArray:

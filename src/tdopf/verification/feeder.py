@@ -18,6 +18,7 @@ from tdopf.verification.findings import (
     Findings,
     Violation,
 )
+from tdopf.verification.floating_neutrals import check_neutrals
 from tdopf.verification.loads import compute_port_voltages
 from tdopf.verification.power_flow import PowerFlow, solve_power_flow
 from tdopf.verification.secondary_costs import compute_control_cost, compute_operation_cost
@@ -79,6 +80,7 @@ def verify_feeder(
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
+        check_neutrals(findings, circuit, flow.neutral_admittance_pu, flow.port_mva, flow.is_between_sides)
         check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)

@@ -3,6 +3,7 @@
 import pytest
 
 from tdopf.model.errors import InputError
+from tdopf.results.pipeline import VerificationError
 from tests.support.opendss import import_in_process, write_model
 from tests.support.original_models import SolvedModel
 
@@ -84,3 +85,60 @@ def test_stable_wye_load_with_a_phase_outside_its_band_replays_in_the_engine(tmp
     lateral = "New Line.lateral bus1=d.1 bus2=e.1 phases=1 c1=300 c0=300 length=1 units=km\nCalcV"
     commands = f"{CABLE}{lateral}\nNew Load.unit bus1=d kv=4.16 {properties}"
     assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6
+
+
+def test_wye_load_on_a_floating_neutral_replays_when_a_forecast_unbalances_its_feeder(tmp_path):
+    commands = (
+        "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[750 750] xhl=5\n"
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=0 kvar=0\nNew Load.large bus1=plant kv=0.48 kw=400"
+    )
+    forecast = "feeder,element,p_mw,q_mvar\nf,load.lane,0.25,0.135"
+    assert (
+        SolvedModel(tmp_path, commands, forecast, voltage_min_pu=0.85, voltage_max_pu=1.15).compute_export_error()
+        < 1e-6
+    )
+
+
+def test_wye_load_on_a_floating_neutral_replays_when_the_result_raises_it_into_its_band(tmp_path):
+    commands = (
+        "New Transformer.step buses=[a c] conns=[wye delta] kvs=[12.47 4.16] kvas=[2750 2750] xhl=5\n"
+        "New Line.cable bus1=c bus2=d r1=0.1 x1=0.1 r0=0.3 x0=0.3 c1=300 c0=300 length=15 units=km\n"
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=20\nNew Load.large bus1=d kv=4.16 kw=600\n"
+        "Set VoltageBases=[12.47 4.16]\nCalcV"
+    )
+    assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "New Load.unit bus1=plant kv=0.48 kw=6 model=2\nNew Storage.unit bus1=plant kv=0.48 kwrated=17 kva=17",
+        "New Load.unit bus1=plant kv=0.48 kw=280 model=3\nEdit Vsource.source angle=30",
+        "New Load.unit bus1=plant kv=0.48 kw=22 model=4\nNew Load.other bus1=plant kv=0.48 kw=8",
+    ],
+)
+def test_export_converges_to_a_stable_floating_neutral(tmp_path, commands):
+    assert solve_unbalanced(tmp_path, commands).compute_export_error() < 1e-6
+
+
+def solve_unbalanced(directory, commands):
+    """Only the forecast unbalances the feeder."""
+    commands = f"{DELTA_SECONDARY}Edit Load.lane kw=0 kvar=0\n{commands}"
+    return SolvedModel(directory, commands, "feeder,element,p_mw,q_mvar\nf,load.lane,0.25,0.12")
+
+
+@pytest.mark.parametrize(
+    ("properties", "cause"),
+    [("kw=20", "is unstable"), ("bus1=a.1.2.3.4 kv=12.47 kw=95 pf=1 model=4", "rests on a jump")],
+)
+def test_result_with_an_unstable_floating_neutral_is_refused_by_name(tmp_path, properties, cause):
+    with pytest.raises(
+        VerificationError, match=rf"failed: feeder f, load\.unit: floating_neutral \(its voltage {cause}[^:]*$"
+    ):
+        solve_unbalanced(tmp_path, f"New Load.unit bus1=plant kv=0.48 {properties}")
+
+
+def test_der_is_refused_by_name_when_a_forecast_removes_the_load_that_holds_its_neutral(tmp_path):
+    commands = "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.large bus1=plant kv=0.48 kw=300 model=2"
+    with pytest.raises(VerificationError, match=r"generator\.unit, load\.large: floating_neutral"):
+        SolvedModel(tmp_path, DELTA_SECONDARY + commands, "feeder,element,scale\nf,load.large,0")

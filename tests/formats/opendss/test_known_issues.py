@@ -5,8 +5,6 @@ import pytest
 
 from tdopf.formats.opendss.process_pool import run_in_subprocess
 from tdopf.formats.opendss.script import list_source_paths, locate_model
-from tdopf.formats.result.encoding import encode_table
-from tdopf.formats.result.files import decode_table
 from tdopf.model.errors import InputError
 from tdopf.solver.interface import SolveError
 from tests.support.opendss import import_in_process, write_model
@@ -18,51 +16,15 @@ def mark_open(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, reason=reason, raises=raises)
 
 
-@mark_open("without its wye load, the DER's floating neutral has no stable voltage")
-def test_der_on_a_floating_neutral_replays_when_a_forecast_removes_its_load(tmp_path):
-    commands = (
-        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=200\n"
-        "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[500 500] xhl=5\n"
-        "New Generator.unit bus1=plant kv=0.48 kw=100\nNew Load.large bus1=plant kv=0.48 kw=300 model=2"
-    )
-    assert SolvedModel(tmp_path, commands, "feeder,element,scale\nf,load.large,0").compute_export_error() < 1e-6
-
-
-@mark_open(
-    "the import sees only the model's own balance, in which the floating neutral is stable",
-    (AssertionError, SolveError),
-)
-def test_wye_load_on_a_floating_neutral_replays_when_a_forecast_unbalances_its_feeder(tmp_path):
+@mark_open("the solver does not keep to the stable voltages of a floating neutral", SolveError)
+def test_wye_load_on_a_floating_neutral_gets_its_stable_power_flow(tmp_path):
+    """Below vminpu, all phases are impedances, and the neutral is stable within the limits."""
     commands = (
         "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[750 750] xhl=5\n"
-        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=0 kvar=0\nNew Load.large bus1=plant kv=0.48 kw=400"
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=0 kvar=0\nNew Load.unit bus1=plant kv=0.48 kw=20 vminpu=0.98"
     )
-    forecast = "feeder,element,p_mw,q_mvar\nf,load.lane,0.25,0.135"
-    assert (
-        SolvedModel(tmp_path, commands, forecast, voltage_min_pu=0.85, voltage_max_pu=1.15).compute_export_error()
-        < 1e-6
-    )
-
-
-@mark_open("below vminpu the load is an impedance, so the import sees a stable neutral", (AssertionError, SolveError))
-def test_wye_load_on_a_floating_neutral_replays_when_the_result_raises_it_into_its_band(tmp_path):
-    commands = (
-        "New Transformer.step buses=[a c] conns=[wye delta] kvs=[12.47 4.16] kvas=[2750 2750] xhl=5\n"
-        "New Line.cable bus1=c bus2=d r1=0.1 x1=0.1 r0=0.3 x0=0.3 c1=300 c0=300 length=15 units=km\n"
-        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=20\nNew Load.large bus1=d kv=4.16 kw=600\n"
-        "Set VoltageBases=[12.47 4.16]\nCalcV"
-    )
-    assert SolvedModel(tmp_path, commands).compute_export_error() < 1e-6
-
-
-@mark_open("the engine has no power flow for a load that rests on a jump of its model")
-def test_load_on_a_jump_replays_in_the_engine(tmp_path):
-    commands = (
-        "Edit Line.main r1=0.01 x1=8 r0=0.01 x0=8 c1=0 c0=0\nEdit Vsource.source pu=0.97 mvasc3=1e5 mvasc1=1e5\n"
-        "Edit Load.a kw=5000 kvar=-1200 model=4 cvrwatts=0.8 cvrvars=3 vmaxpu=1.031"
-    )
-    solved = SolvedModel(tmp_path, commands, "element,voltage_min_pu,voltage_max_pu\nbus.2,1,1")
-    assert solved.compute_export_error() < 1e-6
+    forecast = "feeder,element,p_mw,q_mvar\nf,load.lane,0.25,0.12"
+    assert SolvedModel(tmp_path, commands, forecast).compute_export_error() < 1e-6
 
 
 @mark_open("parallel tap changers are held", SolveError)
@@ -104,17 +66,3 @@ def test_data_file_outside_the_grid_directory_is_not_packed_without_consent(tmp_
     path = write_model(tmp_path / "grid", "New XYCurve.c npts=2 csvfile=../other.csv")
     with pytest.raises(InputError):
         list_source_paths(locate_model(path))
-
-
-@mark_open("a local solve has no earlier model from which to read the missing model_setting")
-def test_local_solve_takes_a_new_fixed_tap_after_a_result_without_model_settings(tmp_path):
-    commands = (
-        "New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=0.1\nNew Load.b bus1=b kv=12.47 kw=100\n"
-        "New RegControl.t transformer=t winding=2 maxtapchange=0\n"
-    )
-    first = SolvedModel(tmp_path, commands, optimize_discrete_controls=True)
-    devices = decode_table(first.files["devices.parquet"]).drop_columns("model_setting")
-    first.files = {**first.files, "devices.parquet": encode_table(devices)}
-    commands += "Edit Transformer.t wdg=2 tap=1.025"
-    second = SolvedModel(tmp_path, commands, previous=first, optimize_discrete_controls=True)
-    assert second.solution.device_setting == pytest.approx([1.025])

@@ -10,7 +10,7 @@ from tdopf.formats.opendss.branches import NodeMap, build_elements, build_lines,
 from tdopf.formats.opendss.ders import DER_KINDS, read_ders
 from tdopf.formats.opendss.devices import read_autotrans_taps, read_devices, select_controlled
 from tdopf.formats.opendss.engine import Batch, Engine
-from tdopf.formats.opendss.floating_neutrals import check_ports, solve_with_wide_bands
+from tdopf.formats.opendss.floating_neutrals import check_ports, label_floating_neutrals, solve_with_wide_bands
 from tdopf.formats.opendss.grounding import compute_floating_mode, find_floating_ports, list_ground_ports
 from tdopf.formats.opendss.import_warnings import list_warnings
 from tdopf.formats.opendss.injections import LoadData, list_grounding_ports, read_loads, split_energised
@@ -96,7 +96,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     load_data = read_loads(energised[0], node_map, engine.get_load_multiplier(), status.open_names)
     ders = read_ders(engine, list(energised[1:]), node_map, status.open_names)
     ders.rules.accepts_setpoints[np.isin(ders.name, encode_names(status.closed_generator_names))] = False
-    rotation = np.exp(-1j * np.radians(source.get_floats("angle")[0]))
+    source_angle_deg = float(source.get_floats("angle")[0])
+    rotation = np.exp(-1j * np.radians(source_angle_deg))
 
     def convert_to_pu(node_volts: ComplexArray) -> ComplexArray:
         return node_volts[..., node_map.index[:-1] != GROUND] * rotation / (1000 * node_map.nodes.base_kv)
@@ -131,7 +132,15 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     parts = (node_map.nodes, _read_source(source, node_map), lines, elements, load_data.loads, ders)
     devices = read_devices(engine, node_map, elements, status.isolated_capacitor_names)
     circuit = Circuit(
-        *parts, limits, *devices, script.ends_in_snapshot_mode, autotrans_taps, switch_states, script.spellings
+        *parts,
+        limits,
+        *devices,
+        script.ends_in_snapshot_mode,
+        label_floating_neutrals(load_data.loads, ders, node_data.floating_mode_kv),
+        autotrans_taps,
+        switch_states,
+        script.spellings,
+        source_angle_deg,
     )
     conditions = _create_conditions(circuit, load_data)
 

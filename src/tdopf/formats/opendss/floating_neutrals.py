@@ -23,6 +23,7 @@ _CONSTANT_POWER_MODELS = (1, 6)
 _WIDE_BAND_PU = (0.7, 1.3)
 _MAX_STEP_PU = 1e-3  # Of a settled iteration: above rounding error, and far below an oscillation of the neutral.
 _DRIFT_ITERATION_COUNT = 1000  # A small unbalance moves the neutral slowly.
+_SHIFT_TOLERANCE = 1e-6  # Relative; above the rounding error of a floating mode.
 _UNSUPPLIED = f"loads are on a conductor below {MIN_PHASE_VOLTAGE_PU} pu at no load, where no voltage limit applies"
 
 
@@ -68,6 +69,20 @@ def _find_unstable_ports(
         is_stable = (_WIDE_BAND_PU[0] < own_pu) & (own_pu < _WIDE_BAND_PU[1]) & (abs(next_pu - own_pu) < _MAX_STEP_PU)
         is_unstable[port[is_at_edge & ~is_stable.all(axis=1)]] = True
     return is_unstable
+
+
+def label_floating_neutrals(loads: Loads, ders: Ders, mode_kv: FloatArray) -> IndexArray | None:
+    """Return ``Circuit.floating_neutral_index``. The generic ``mode_kv`` moves the ports of one neutral equally."""
+    port = np.vstack([loads.port, ders.port])
+    shift_kv = np.abs(mode_kv[port[:, 0]] - mode_kv[port[:, 1]])
+    is_nonlinear = np.ones(len(port), np.bool_)
+    is_nonlinear[: len(loads.port)] = ((loads.model != 2) & ~loads.is_open).repeat(np.diff(loads.offset))
+    shifts_kv = np.unique(shift_kv[is_nonlinear & find_floating_ports(mode_kv, port)])
+    if not len(shifts_kv):
+        return None
+    shifts_kv = shifts_kv[np.diff(shifts_kv, prepend=0) > _SHIFT_TOLERANCE * shifts_kv]
+    is_member = np.isclose(shift_kv[:, None], shifts_kv, _SHIFT_TOLERANCE, 0)
+    return np.where(is_member.any(axis=1), is_member.argmax(axis=1), -1).astype(np.int32)
 
 
 def check_ports(
