@@ -1,0 +1,31 @@
+# The engine did not reproduce results with a floating neutral
+
+**Found by** independent tests of the [import's refusal](floating-wye-load-does-not-converge.md), and then by random feeders.
+
+**Symptom.** Of 372 published results of feeders with wye loads and DERs on a floating neutral, 61 differed from their replay by
+over 1e-5 pu. Most were 0.03 to 0.4 pu off, and some replays diverged. The import had only warned.
+
+**Cause.** The import sees one operating point, but the neutral's stability depends on the forecast and the setpoints. Displacing the
+neutral by `d` draws the current `a d + b conj(d)`.
+
+| Of the 61 | The published power flow |
+|---|---|
+| 24 | Is a saddle point, `abs(b) > abs(a)`, which loads that restore their power leave |
+| 9 | Has a load between the sides of a jump |
+| 28 | Is stable, but the engine starts nearer to another one, or its fixed-point iteration overshoots |
+
+**Fix.** The import records each floating neutral. The release check gets `a` and `b` from its Jacobian, and refuses the first two kinds
+by name. For the third, the export starts the neutral at its published voltage. It also adds a load that draws no current, whose
+admittance in the engine's matrix damps the iteration.
+
+**Measured.** None of the 311 results that had replayed is refused. Of 500 further random feeders, with switches, source angles and
+several neutrals, 247 are published and all replay within 4e-7 pu; the release check refuses 33. None of the eight public feeders has such a neutral.
+
+**Rejected.** The new export alone also reproduces 22 of the saddle points, which would hide that they are unstable. The spectral
+radius of the constant-power terms over all ports exceeded 1 for 18 balanced feeders that replay.
+
+**Cost.** One unstable neutral fails the whole case. The check factorizes the Jacobian once more for each neutral.
+
+**Open.** The solver does not search for another, stable power flow. Stability changes at the edges of each load, so that is a discrete choice for each port.
+
+**Test.** The last five tests in `tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.
