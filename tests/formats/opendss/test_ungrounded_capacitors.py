@@ -43,3 +43,10 @@ def test_bank_that_makes_the_matrix_singular_is_refused_by_name(tmp_path, comman
 )
 def test_script_reproduces_the_result_with_an_open_bank(tmp_path, commands):
     assert SolvedModel(tmp_path, commands, "feeder,element,scale\nf,load.*,0.5").compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize("reset", ["Set Mode=daily\nSolve", "Solve Mode=snap", "Reset\nSolve", "Set Mode=daily"])
+def test_bank_that_its_control_has_opened_stays_open_after_a_reset(tmp_path, reset):
+    solved = SolvedModel(tmp_path, f"{OPEN_BANK.replace(' states=[0]', '')}{CONTROL}Solve\n{reset}")
+    assert solved.solution.device_setting == [0]
+    assert solved.compute_export_error() < 1e-6

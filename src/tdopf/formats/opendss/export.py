@@ -76,6 +76,7 @@ def _format_script(
         f"batchedit vsource..* pu={source_voltage_pu!r}",
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution.device_setting),
+        *(["init"] if circuit.capacitors else []),  # A reset can leave the matrix singular, and the voltages NaN.
         "! Forecast loads.",
         *load_commands,
         *(f"edit {quote_text(name.decode())} enabled=no" for name in circuit.loads.name[circuit.loads.is_open]),

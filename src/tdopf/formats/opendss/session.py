@@ -13,13 +13,14 @@ from tdopf.formats.opendss.generator_switches import list_closed_generators, res
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.switches import read_capacitor_states, record_capacitor_trips
 from tdopf.formats.opendss.syntax import quote_text
-from tdopf.formats.opendss.validation import find_isolated_star_points
+from tdopf.formats.opendss.validation import find_isolated_star_points, list_singular_capacitors
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 
 _CONTROL_ITERATIONS_EXCEEDED = 485
 # An ExpControl with PreferQ overwrites the first when it curtails, and a StorageController the second with its default.
 _OVERWRITTEN_LIMITS = (("pvsystem", "%pmpp"), ("storage", "%reserve"))
+_RESET_COMMAND = re.compile(r"reset |(set|solve)\b.* mode=")
 _CONTROL_COMMAND = re.compile(r"solve|\w+ \W?storagecontroller\.")
 
 
@@ -58,6 +59,23 @@ def _restore_limits(engine: Engine, batch: Batch, name: str, stated: FloatArray)
         engine.run_command(f"edit {quote_text(element)} {name}={value!r}")
 
 
+def _run_model_command(engine: Engine, script: Script, command: str) -> None:
+    if _RESET_COMMAND.match(command) and engine.has_circuit():
+        # The reset of a CapControl closes its capacitor's terminal, but none of its steps.
+        previous_names = set(list_singular_capacitors(engine))
+        engine.run_command(re.sub("^solve", "set", command))
+        for name in sorted(set(list_singular_capacitors(engine)) - previous_names):
+            engine.run_command(f"open {quote_text(name)} 1")
+        if command.startswith("solve"):
+            _run_model_command(engine, script, "solve")
+        return
+    if command.startswith("solve") and engine.has_circuit():
+        if problems := list(find_isolated_star_points(engine)):
+            raise InputError(*problems)
+        reset_switch_flags(engine, list_closed_generators(engine, script))
+    run_command(engine, command)
+
+
 @contextmanager
 def compile_script(script: Script, path: str) -> Iterator[Engine]:
     """Yield an engine that has run ``script``. Every error in the block becomes an ``InputError`` naming ``path``."""
@@ -66,11 +84,9 @@ def compile_script(script: Script, path: str) -> Iterator[Engine]:
         engine.set_data_directory(scratch_directory)
         for command, (source_path, line_number) in zip(script.commands, script.origins, strict=True):
             try:
-                if command.startswith("solve") and engine.has_circuit():
-                    if problems := list(find_isolated_star_points(engine)):
-                        raise InputError(*(f"{source_path}, line {line_number}: {problem}" for problem in problems))
-                    reset_switch_flags(engine, list_closed_generators(engine, script))
-                run_command(engine, command)
+                _run_model_command(engine, script, command)
+            except InputError as error:
+                raise InputError(*(f"{source_path}, line {line_number}: {text}" for text in error.problems)) from error
             except EngineError as error:
                 raise InputError(f"{source_path}, line {line_number}: {error}") from error
         try:

@@ -133,6 +133,14 @@ def _find_zero_taps(engine: Engine) -> Iterator[str]:
 
 
 def find_isolated_star_points(engine: Engine) -> Iterator[str]:
+    for name in list_singular_capacitors(engine):
+        yield (
+            f"{name}: all of its states are 0 and nothing else connects to its bus2, so the engine's matrix is "
+            f"singular; add 'Open {name} 1' after its definition, and after the last edit of its CapControl"
+        )
+
+
+def list_singular_capacitors(engine: Engine) -> Iterator[str]:
     """Open steps have no admittance, unlike an open terminal. The engine reports no error for a singular matrix."""
     capacitors = engine.get_batch("capacitor")
     capacitors = capacitors.select_objects(capacitors.get_integers("conn") == WYE_CONNECTION)
@@ -152,11 +160,7 @@ def find_isolated_star_points(engine: Engine) -> Iterator[str]:
         used_nodes.update(others.get_nodes().tolist())
     for bank in open_banks:
         if not used_nodes.issuperset(bank.get_nodes().reshape(2, -1)[1].tolist()):
-            (name,) = bank.get_names()
-            yield (
-                f"{name}: all of its states are 0 and nothing else connects to its bus2, so the engine's matrix is "
-                f"singular; add 'Open {name} 1' after its definition, and after the last edit of its CapControl"
-            )
+            yield from bank.get_names()
 
 
 def _find_unsupported_ders(engine: Engine) -> Iterator[str]:
