@@ -19,7 +19,8 @@ by name. For the third, the export starts the neutral at its published voltage. 
 admittance in the engine's matrix damps the iteration.
 
 **Measured.** None of the 311 results that had replayed is refused. Of 500 further random feeders, with switches, source angles and
-several neutrals, 247 are published and all replay within 4e-7 pu; the release check refuses 33. None of the eight public feeders has such a neutral.
+several neutrals, 247 are published and all replay within 4e-7 pu; the release check refuses 33, none of which replays with 09ab128.
+None of the eight public feeders has such a neutral.
 
 **Rejected.** The new export alone also reproduces 22 of the saddle points, which would hide that they are unstable. The spectral
 radius of the constant-power terms over all ports exceeded 1 for 18 balanced feeders that replay.

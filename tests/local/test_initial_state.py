@@ -180,3 +180,18 @@ def test_command_needs_the_setting_of_a_fixed_tap_of_unknown_origin(tmp_path, dr
     run_tdopf(*arguments)
     devices = decode_table((tmp_path / "second" / "devices.parquet").read_bytes())
     assert devices["setting"].to_pylist() == pytest.approx([1.025])
+
+
+@pytest.mark.parametrize(
+    ("table", "expected_status", "expected"),
+    [
+        ("element,measured_p_mw\ngen.1,5", 2, "'gen.1' has no value"),
+        ("element,p_mw\ngen1,5", 2, "'gen1' is unknown"),
+        ("feeder,element,p_kw,note\nf,storage.old,5,x", 0, "not in the model are ignored: ['f storage.old']"),
+    ],
+)
+def test_command_reports_the_unused_parts_of_a_state_table(tmp_path, table, expected_status, expected):
+    read_ramped_grid(tmp_path, [BASE, PEAKER])
+    (tmp_path / "state.csv").write_text(f"{table}\n")
+    arguments = ["--initial-state", tmp_path / "state.csv", "--output", tmp_path / "result"]
+    assert expected in run_tdopf("solve", tmp_path, *arguments, expected_status=expected_status)

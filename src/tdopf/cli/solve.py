@@ -56,7 +56,7 @@ def read_grid(
 def _load_initial_state(
     path: Path, grid: "Grid", forecast: "Forecast | None", forecast_time: str | None
 ) -> bytes | None:
-    from tdopf.formats.forecast.initial_state import check_undecided_devices, read_initial_state
+    from tdopf.formats.forecast.initial_state import check_initial_state, check_undecided_devices, read_initial_state
     from tdopf.formats.result.decoding import decode_summary
     from tdopf.formats.result.files import read_result_directory
     from tdopf.model.element_index import index_grid
@@ -65,6 +65,8 @@ def _load_initial_state(
     from tdopf.results.lifecycle import derive_initial_state, scale_ramp_limits
 
     if not path.is_dir():
+        for warning in check_initial_state(path, index_grid(grid)):
+            click.echo(f"Warning: {warning}", err=True)
         return read_initial_state(path)
     files, settings = read_result_directory(path), grid.header.settings
     summary = decode_summary(files)

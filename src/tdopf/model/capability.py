@@ -48,3 +48,18 @@ def compute_active_power_range(generators: Generators) -> tuple[FloatArray, Floa
             highest = np.where(coefficient > 0, np.minimum(highest, gap / coefficient), highest)
             lowest = np.where((np.abs(coefficient) > 0) | (gap >= 0), lowest, np.nan)
     return lowest, highest
+
+
+def inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float, list[float]]:
+    """Return Qmin, Qmax and MATPOWER's curve, which lie inside the polygon of ``points`` [point, (P, Qmin, Qmax)].
+
+    Each line is the chord between the ends of the range of P, moved inward until it crosses no corner.
+    """
+    power = np.unique([p_min, *np.clip(points[:, 0], p_min, p_max), p_max])
+    lower, upper = (np.interp(power, points[:, 0], points[:, column]) for column in (1, 2))
+    lower_line, upper_line = (np.interp(power, power[[0, -1]], side[[0, -1]]) for side in (lower, upper))
+    lower_line += (lower - lower_line).max()
+    upper_line += (upper - upper_line).min()
+    if len(power) == 1 or (upper_line <= lower_line).all():
+        return lower.max(), upper.min(), [0.0] * 6
+    return lower.min(), upper.max(), [p_min, p_max, lower_line[0], upper_line[0], lower_line[-1], upper_line[-1]]

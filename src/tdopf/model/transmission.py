@@ -88,6 +88,8 @@ class Generators:
     terminal_limit_mw: FloatArray | None = None  # The largest |P| at which its terminal allows its whole range of Q.
     unit_shares: UnitShares | None = None
     unit_limits: tuple[UnitLimit, ...] | None = None
+    # By generator index, [point, (P, Qmin, Qmax)]: the polygon in which its reactive limits are inscribed.
+    curve_points: dict[int, FloatArray] | None = None
 
     @property
     def active_cost(self) -> CostCurves:
@@ -111,6 +113,7 @@ class Branches:
     # admittance. It opens with the branch and is part of its flow. None if no branch has one.
     end_shunt_pu: ComplexArray | None = None
     is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
+    max_rating_mva: FloatArray | None = None  # Its part of a shared switch's limit, which no forecast raises.
 
 
 @dataclass(frozen=True, slots=True)

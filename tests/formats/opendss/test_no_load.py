@@ -47,3 +47,13 @@ def test_limited_voltages_of_the_engine_are_near_their_nominal_values(tmp_path, 
 
 def test_open_delta_with_a_grounded_capacitor_is_solved(tmp_path):
     assert SolvedModel(tmp_path, OPEN_DELTA + SECONDARY + GROUNDED_WYE + BASES).compute_export_error() < 1e-6
+
+
+@pytest.mark.parametrize(
+    ("commands", "expected_kv"),
+    [("CalcV", 13.2), ("Set VoltageBases=[12.47]\nCalcV", 12.47), ("CalcV\nSetkVBase bus=b kVLL=12.47", 12.47)],
+)
+def test_default_bases_of_the_engine_yield_to_the_winding_rating(tmp_path, commands, expected_kv):
+    commands = f"New Transformer.t buses=[a b] kvs=[12.47 13.2]\nNew Load.b bus1=b kv=13.2\n{commands}"
+    nodes = import_in_process(write_model(tmp_path, commands)).circuit.nodes
+    assert nodes.base_kv[nodes.name == b"b.1"] * 3**0.5 == pytest.approx([expected_kv])

@@ -5,7 +5,9 @@ import io
 import numpy as np
 import pytest
 
+from tdopf.model.capability import compute_capability_lines
 from tdopf.model.errors import InputError
+from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.support.cgmes_files import CgmesModel, find_row
 
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
@@ -106,3 +108,33 @@ def test_battery_is_fixed_at_its_schedule():
         model.convert()
     model.update("PV_T1", {"ACDCTerminal.connected": False})
     assert len(model.convert().network.generators.p_min_mw) == 3
+
+
+PUMP_POINTS = [(-200, 20), (0, 150), (200, 20)]
+PUMP_STATE = {"operatingMode": ":SynchronousMachineOperatingMode.motor", "RotatingMachine.p": 50}
+
+
+@pytest.mark.parametrize(
+    ("limits_mw", "points", "state", "p_mw", "expected"),
+    [
+        ((-200, 200), PUMP_POINTS, PUMP_STATE, -200, (-200, 20)),
+        ((-200, 200), PUMP_POINTS, PUMP_STATE, 0, (0, 150)),
+        ((20, 100), [(0, 0), (20, 33), (100, 33)], {}, 2, (2, 3.3)),
+        ((0, 200), [(0, 100), (150, 60)], {}, 190, (150, 60)),
+        ((0, 100), [(0, 100), (100, 90), (150, 10)], {}, 150, (150, 10)),
+    ],
+)
+def test_forecast_outside_the_range_of_the_model_keeps_the_curve(tmp_path, limits_mw, points, state, p_mw, expected):
+    model = create_model_with_curve(limits_mw, points)
+    model.update("G3", state)
+    generators = apply_forecast(model, tmp_path, f"element,p_mw\ngen.G3,{p_mw}\n").generators
+    slope, intercept = (values[2, 1] for values in compute_capability_lines(generators))
+    q_max_mvar = min(generators.q_max_mvar[2], intercept + slope * generators.p_max_mw[2])
+    assert (generators.p_max_mw[2], q_max_mvar) == pytest.approx(expected)
+
+
+def test_schedule_beyond_the_capability_curve_is_refused(tmp_path):
+    model = create_model_with_curve((-200, 200), PUMP_POINTS)
+    model.update("G3", PUMP_STATE)
+    with pytest.raises(InputError, match="must run at -210 MW, but its capability curve covers -200 to 200 MW"):
+        apply_forecast(model, tmp_path, "element,p_mw\ngen.G3,-210\n")

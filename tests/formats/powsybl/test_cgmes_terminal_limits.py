@@ -86,6 +86,14 @@ def test_returning_element_lowers_the_limit_of_a_generator_behind_its_breaker(tm
         assert apply_forecast(model, tmp_path, table).generators.p_max_mw[2] == pytest.approx(expected_mw)
 
 
+@pytest.mark.parametrize(("scale", "expected_mva"), [(1.3, 100), (0.8, 80)])
+def test_branch_that_returns_behind_a_shared_breaker_stays_within_its_rating(tmp_path, scale, expected_mva):
+    model = create_shared_breaker_model("branch")
+    model.add_machine("G3", "B1", (0, 100))
+    table = f"element,in_service,rating_scale\nbranch.NEW,true,\nbranch.*,,{scale}\n"
+    assert apply_forecast(model, tmp_path, table).branches.rating_mva[1] == pytest.approx(expected_mva)
+
+
 def test_generators_share_the_apparent_power_of_their_breaker(tmp_path):
     model = create_shared_breaker_model("gen", "ApparentPowerLimit", 400)
     model.add_machine("G3", "B1", (0, 100))

@@ -12,7 +12,7 @@ from tdopf.formats.grid.definition import list_element_names, read_grid_definiti
 from tdopf.formats.powsybl import reader
 from tdopf.formats.powsybl.archive import Archive
 from tdopf.formats.powsybl.conversion import convert_model, convert_network
-from tdopf.formats.powsybl.generators import _inscribe_capability_curve
+from tdopf.model.capability import inscribe_capability_curve
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
 from testbed.grids import RAW_TRANSMISSION, SMALL_TRANSMISSION, write_grid_directory
@@ -132,7 +132,7 @@ def test_missing_library_names_the_extra(monkeypatch):
 
 def test_capability_curve_lies_inside_the_model_polygon():
     points = np.array([[0.0, -50, 60], [40, -30, 58], [100, -20, 20]])
-    assert _inscribe_capability_curve(points, 0, 100) == (-50, 60, [0, 100, -42, 60, -12, 20])
+    assert inscribe_capability_curve(points, 0, 100) == (-50, 60, [0, 100, -42, 60, -12, 20])
 
 
 @pytest.mark.parametrize("missing", ["EQ", "SSH", "TP"])

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from tdopf.model.arrays import FloatArray
 from tdopf.model.transmission import UnitLimit
 
 BASE_MVA = 100.0
@@ -56,6 +57,7 @@ class Generator(Element):
     p_limits_mw: Interval
     q_limits_mvar: Interval
     capability_curve: tuple[float, ...] = (0.0,) * 6
+    curve_points: FloatArray | None = None
     q_per_p: float = math.nan
     requires_cost: bool = True  # Otherwise it has no cost, unless a row of the cost table names it.
     is_scheduled: bool = False
@@ -76,6 +78,7 @@ class Branch(Element):
     end_shunts_pu: tuple[complex, complex] = (0j, 0j)
     tap_ratio: float = 1.0
     shift_deg: float = 0.0
+    max_rating_mva: float = math.inf
     can_close: bool = True  # False for an open branch that would be misrepresented in service.
 
 

@@ -236,6 +236,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_li
     q_min, q_max = _collect_field(items, "q_limits_mvar").T.copy()
     curve, q_per_p = _collect_field(items, "capability_curve"), _collect_field(items, "q_per_p")
     terminal_limit_mw = _collect_field(items, "terminal_limit_mw")
+    curve_points = {row: item.curve_points for row, item in enumerate(items) if item.curve_points is not None}
     generators = Generators(
         bus_index=np.array([bus_index[item.bus] for item in items], np.int32),
         in_service=_collect_field(items, "in_service", bool),
@@ -254,6 +255,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_li
         terminal_limit_mw=terminal_limit_mw if np.isfinite(terminal_limit_mw).any() else None,
         unit_shares=_build_unit_shares(items),
         unit_limits=tuple(unit_limits) or None,
+        curve_points=curve_points or None,
     )
     lowest, highest = compute_active_power_range(generators)
     if len(rows := np.flatnonzero(generators.in_service & ~(lowest <= highest))):
@@ -271,6 +273,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
             f"the first is {items[shorted[0]].id.strip()}"
         )
     rating, end_shunts = _collect_field(items, "rating_mva"), _collect_field(items, "end_shunts_pu", complex)
+    max_rating_mva = _collect_field(items, "max_rating_mva")
     return Branches(
         from_index=_find_end_indices(items, 0, bus_index),
         to_index=_find_end_indices(items, 1, bus_index),
@@ -284,6 +287,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
         angle_min_deg=np.full(len(items), -np.inf),
         angle_max_deg=np.full(len(items), np.inf),
         end_shunt_pu=end_shunts if end_shunts.any() else None,
+        max_rating_mva=max_rating_mva if np.isfinite(max_rating_mva).any() else None,
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
     )
 

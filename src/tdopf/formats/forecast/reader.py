@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from tdopf.formats.forecast.capability_curves import refit_capability_curves
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
     extract_limit_rows,
@@ -196,8 +197,9 @@ def _override_network(
     network = apply_shared_limits(apply_transmission_overrides(own, values))
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
+    generators, curve_warnings = refit_capability_curves(own.generators, generators, problems)
     network, unit_warnings = apply_unit_limits(replace(network, generators=generators))
-    warnings += [*limit_warnings, *unit_warnings]
+    warnings += [*limit_warnings, *curve_warnings, *unit_warnings]
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)

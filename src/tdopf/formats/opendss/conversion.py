@@ -22,7 +22,7 @@ from tdopf.formats.opendss.session import compile_script
 from tdopf.formats.opendss.star_points import eliminate_star_points, find_star_points
 from tdopf.formats.opendss.switches import read_switch_states
 from tdopf.formats.opendss.validation import find_model_problems
-from tdopf.formats.opendss.voltage_bases import find_nodes_without_base, infer_voltage_bases
+from tdopf.formats.opendss.voltage_bases import find_default_bases, find_nodes_without_base, infer_voltage_bases
 from tdopf.formats.opendss.voltage_limits import MIN_PHASE_VOLTAGE_PU, PhaseGeometry
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray, encode_names, expand_counts
 from tdopf.model.circuit import GROUND, Circuit, Ders, Loads, Nodes, Source
@@ -34,6 +34,7 @@ from tdopf.model.solution import FeederSolution
 from tdopf.verification.ders import compute_followed_voltages
 from tdopf.verification.loads import compute_port_voltages
 
+_DEFAULT_BASE_TOLERANCE = 1e-3  # Relative. It covers rounded ratings, such as 120 V for 208 V line to line.
 _MIN_LOAD_VOLTAGE_PU = 1e-12
 _MIN_DER_VOLTAGE_PU = 0.3
 # The engine cycles if a load lies on a jump of its model. Any other source voltage checks the conversion equally well.
@@ -89,7 +90,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
         engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names
     )
 
-    node_data = _read_nodes(engine, primitives, source, injections)
+    node_data = _read_nodes(engine, script, primitives, source, injections)
     node_map = node_data.node_map
     energised, dropped = zip(*(split_energised(batch, node_map) for batch in injections), strict=True)
     warnings = tuple(list_warnings(engine, status, energised, dropped))
@@ -166,7 +167,9 @@ def _get_source_kv(source: Batch) -> float:
     return base_kv if phase_count == 1 else base_kv / (2 * np.sin(np.pi / phase_count))
 
 
-def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injections: list[Batch]) -> _NodeData:
+def _read_nodes(
+    engine: Engine, script: Script, primitives: Primitives, source: Batch, injections: list[Batch]
+) -> _NodeData:
     names = engine.get_node_names()
     bus_bases = engine.get_bus_bases()
     index_by_bus = {bus: index for index, bus in enumerate(bus_bases)}
@@ -179,8 +182,10 @@ def _read_nodes(engine: Engine, primitives: Primitives, source: Batch, injection
     source_ports = list_ground_ports(source.get_nodes())
     no_load_kv = compute_no_load_volts(engine, primitives, bus_index, source_ports) / (1e3 * source.get_floats("pu")[0])
     needs_base = find_nodes_without_base(base_kv, bus_index, no_load_kv) & is_energised
-    if needs_base.any():
+    is_default = find_default_bases(engine, script, bus_index) & is_energised
+    if (needs_base | is_default).any():
         inferred_kv = infer_voltage_bases(engine, section, no_load_kv, source_node, _get_source_kv(source))
+        needs_base |= is_default & (inferred_kv > 0) & ~np.isclose(base_kv, inferred_kv, _DEFAULT_BASE_TOLERANCE)
         base_kv = np.where(needs_base & ~np.isclose(base_kv, inferred_kv), inferred_kv, base_kv)
 
     _, energised_bus_index = np.unique(bus_index[is_energised], return_inverse=True)

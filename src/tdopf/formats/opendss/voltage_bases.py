@@ -4,6 +4,8 @@ import numpy as np
 
 from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.primitives import TRANSFORMER_CLASSES
+from tdopf.formats.opendss.script import Script
+from tdopf.formats.opendss.syntax import parse_parameters
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND
 
@@ -17,6 +19,15 @@ def find_nodes_without_base(base_kv: FloatArray, bus_index: IndexArray, no_load_
     low, high = _FITTING_RANGE_PU
     is_fitting = (np.abs(no_load_kv) > low * base_kv) & (np.abs(no_load_kv) < high * base_kv)
     return ~np.isin(bus_index, bus_index[is_fitting])
+
+
+def find_default_bases(engine: Engine, script: Script, bus_index: IndexArray) -> BoolArray:
+    """Mark the nodes whose base the model does not state, so that CalcVoltageBases takes one of the engine's own."""
+    if tuple(engine.get_listed_bases()) != _ENGINE_DEFAULT_BASES_KV:
+        return np.zeros(len(bus_index), np.bool_)
+    commands = (parse_parameters(line)[1:] for line in script.commands if line.startswith("setkvbase "))
+    stated_buses = {item.value.lower() for items in commands for item in items}
+    return np.array([bus not in stated_buses for bus in engine.get_bus_bases()])[bus_index]
 
 
 def _convert_winding_rating(rated_kv: float, phase_count: int, nodes: IndexArray, no_load_kv: ComplexArray) -> float:

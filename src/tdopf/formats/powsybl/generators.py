@@ -10,6 +10,7 @@ from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.injections import convert_limits
 from tdopf.model.arrays import FloatArray
+from tdopf.model.capability import inscribe_capability_curve
 from tdopf.model.errors import InputError
 
 _SMALLEST_CURVE_FRACTION = 0.25  # Of a capability curve's area, which its two straight lines must enclose.
@@ -113,9 +114,9 @@ def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: 
 
     A curve's reactive limits extend towards zero active power, but not away from it.
     """
-    lowest, highest = generator.p_limits_mw
+    (lowest, highest), generator.curve_points = generator.p_limits_mw, points
     if generator.is_scheduled:
-        generator.q_limits_mvar = _inscribe_capability_curve(points, lowest, highest)[:2]
+        generator.q_limits_mvar = inscribe_capability_curve(points, lowest, highest)[:2]
         return ""
     p_min = points[0, 0] if np.isinf(lowest) else max(lowest, min(points[0, 0], 0.0))
     p_max = points[-1, 0] if np.isinf(highest) else min(highest, max(points[-1, 0], 0.0))
@@ -124,7 +125,7 @@ def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: 
         return f"{curve_range}, but its limits are {lowest:g} to {highest:g} MW"
     if generator.in_service and (-np.inf < lowest < p_min or p_max < highest < np.inf):
         warnings.append(generator.format_problem(f"{curve_range}, which narrows its {lowest:g} to {highest:g} MW"))
-    q_min, q_max, curve = _inscribe_capability_curve(points, p_min, p_max)
+    q_min, q_max, curve = inscribe_capability_curve(points, p_min, p_max)
     generator.p_limits_mw, generator.q_limits_mvar = (p_min, p_max), (q_min, q_max)
     generator.capability_curve = tuple(curve)
     generator.machine_limits_mw = (p_min, p_max)  # Its reactive limits hold only in this range.
@@ -137,18 +138,3 @@ def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: 
             "its capability curve; narrow its limits of active power to where the curve has a reactive range"
         )
     return ""
-
-
-def _inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float, list[float]]:
-    """Return Qmin, Qmax and MATPOWER's curve, which lie inside the polygon of ``points`` [point, (P, Qmin, Qmax)].
-
-    Each line is the chord between the ends of the range of P, moved inward until it crosses no corner.
-    """
-    power = np.unique([p_min, *np.clip(points[:, 0], p_min, p_max), p_max])
-    lower, upper = (np.interp(power, points[:, 0], points[:, column]) for column in (1, 2))
-    lower_line, upper_line = (np.interp(power, power[[0, -1]], side[[0, -1]]) for side in (lower, upper))
-    lower_line += (lower - lower_line).max()
-    upper_line += (upper - upper_line).min()
-    if len(power) == 1 or (upper_line <= lower_line).all():
-        return lower.max(), upper.min(), [0.0] * 6
-    return lower.min(), upper.max(), [p_min, p_max, lower_line[0], upper_line[0], lower_line[-1], upper_line[-1]]

@@ -192,6 +192,8 @@ class FlowLimits:
         for element_id in element_ids:
             if generator := self._generators.get(element_id):
                 _record_injection_limit(limit, generator, self._compute_largest_mva(limit, element_id))
+            else:
+                self._branches[element_id].max_rating_mva = self._compute_largest_mva(limit, element_id)
         for terminal in present:
             injection = self._injections.get(self._element_ids.get(terminal.id, ""))
             if injection and (limit_mva := self._convert_to_mva(limit, terminal)) < math.inf:

@@ -1,0 +1,14 @@
+# A forecast took a CGMES machine outside its capability curve
+
+**Found by** an independent test of the clients.
+
+**Symptom.** A pump whose forecast moved it from 50 to 200 MW was published at 81 Mvar, where its curve allows 20. That was a regression.
+A wind farm at 2 MW got 29 Mvar instead of 3.3, and a unit ran at 190 MW although its curve ends at 150 MW.
+
+**Cause.** The import inscribed the reactive limits for the model's range of active power, and discarded the curve.
+
+**Fix.** The model stores the curve's points. A forecast that leaves that range gets limits inscribed for its own range, which ends where the curve does.
+
+**Cost.** A schedule beyond the curve is refused. A model that an earlier release stored needs `grid add`.
+
+**Test.** The last two tests in `tests/formats/powsybl/test_cgmes_generators.py`.
