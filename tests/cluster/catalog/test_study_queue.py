@@ -122,6 +122,22 @@ async def test_first_start_fixes_a_batchs_initial_state_and_cancellation_withdra
 
 
 @run_with_grid
+async def test_cancellation_yields_to_the_end_of_the_last_study(grid):
+    batch, _ = await submit_batch(grid, study_count=0)
+    pending = [await grid.catalog.batches.accept_study(grid.id, batch, 0, "last", await grid.put_text(0))]
+    transact = grid.etcd.transact
+
+    async def publish_before_write(comparisons, *arguments, **options):
+        if pending and any(each.key.startswith(keys.BATCHES) for each in comparisons):
+            await grid.publish_case(pending.pop())
+        return await transact(comparisons, *arguments, **options)
+
+    with patch.object(grid.etcd, "transact", publish_before_write):
+        assert not (await grid.catalog.batches.cancel_batch(grid.id, batch.batch_id)).is_cancelled
+    assert +await grid.catalog.batches.count_statuses(grid.id, batch) == {"published": 1}
+
+
+@run_with_grid
 async def test_study_is_not_published_after_its_batchs_deadline(grid):
     batch, cases = await submit_batch(grid, deadline_seconds=1e-9)
     assert (await grid.publish_case(cases[0])).status == "missed_deadline"

@@ -125,7 +125,7 @@ class BatchStore:
         return await self._close_batch(grid, batch.batch_id, is_expired=True)
 
     async def cancel_batch(self, grid: GridId, batch_id: str) -> BatchRecord:
-        """Refuse further studies. The pending ones are withdrawn by whoever counts or claims them next."""
+        """Refuse further studies, unless all have ended. Whoever counts or claims a pending one next withdraws it."""
         return await self._close_batch(grid, batch_id, is_expired=False)
 
     async def list_studies(self, grid: GridId, batch: BatchRecord) -> list[CaseRecord]:
@@ -153,8 +153,22 @@ class BatchStore:
             batch, revision = await self._read_batch(grid, batch_id)
             if batch.is_closed:
                 return batch
-            closed = replace(batch, is_cancelled=not is_expired, is_expired=is_expired)
-            await self._etcd.transact([Compare.mod_revision(key, revision)], [create_record_put(key, closed)])
+            conditions = [] if is_expired else await self._require_unfinished_study(grid, batch)
+            if conditions is None:
+                return await self.get_batch(grid, batch_id)
+            put = create_record_put(key, replace(batch, is_cancelled=not is_expired, is_expired=is_expired))
+            await self._etcd.transact([Compare.mod_revision(key, revision), *conditions], [put])
+
+    async def _require_unfinished_study(self, grid: GridId, batch: BatchRecord) -> list[Compare] | None:
+        """Return the conditions that the last study without a final status still has none; None if each has one."""
+        format_prefix = partial(format_status_prefix, grid.name, batch.batch_id)
+        stored_keys = {item.key for item in await read_checked_prefix(self._etcd, format_prefix())}
+        final_prefixes = [format_prefix(status) for status in CaseStatus if status.is_final]
+        for index in reversed(range(batch.study_count)):
+            final_keys = [prefix + format_batch_study_id(batch.batch_id, index) for prefix in final_prefixes]
+            if stored_keys.isdisjoint(final_keys):
+                return [Compare.create_revision(key, 0) for key in final_keys]
+        return None
 
     async def _has_studies(self, grid: GridId, batch_id: str) -> bool:
         prefix = keys.format_case_key(grid.name, format_batch_study_prefix(batch_id))
