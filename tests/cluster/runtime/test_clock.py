@@ -8,10 +8,19 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog.batches import is_past_deadline
 from tdopf.cluster.catalog.case_sweep import expire_case
-from tdopf.cluster.catalog.records import CaseRecord, GridPolicy, GridRecord
+from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridPolicy, GridRecord
+from tdopf.cluster.catalog.study_queue import is_overdue
 from tdopf.cluster.catalog.transitions import Change, get_stale_reason, record_finish_bound
-from tdopf.cluster.runtime.clock import ClockSample, ClusterClock, TimeRange, compute_bounds, update_clock_state
+from tdopf.cluster.runtime.clock import (
+    CLUSTER_CLOCK,
+    ClockSample,
+    ClusterClock,
+    TimeRange,
+    compute_bounds,
+    update_clock_state,
+)
 from tdopf.cluster.runtime.clock_history import ClockHistory, count_gap_seconds
 from tdopf.model.case_status import CaseKind, CaseStatus
 
@@ -141,6 +150,19 @@ def test_jump_of_both_clocks_of_a_peer_ends_nothing_early_and_names_that_peer():
     state = advance_both_clocks_of_a_peer(DAY)
     assert get_cluster_bounds(state).earliest == 0.0
     assert "host b" in state.find_problems()[0]
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+@pytest.mark.parametrize("dating_offset", [0.0, DAY], ids=["before the peer's jump", "after a suspension"])
+def test_deadline_ends_on_time_while_a_peers_time_is_ahead(is_batch, dating_offset):
+    start_time = START + is_batch
+    case = replace(create_finished_case(start_time + dating_offset), status=CaseStatus.QUEUED)
+    batch = BatchRecord("batch", 1, None, case.received_at, case.deadline_seconds, stores_nodes=False)
+    with patch.object(CLUSTER_CLOCK, "state", advance_both_clocks_of_a_peer(DAY)):
+        for elapsed_seconds, expected in ((0, False), (89, False), (90, True)):
+            with patch("tdopf.cluster.runtime.clock.time") as clocks:
+                clocks.monotonic.return_value = start_time + elapsed_seconds
+                assert (is_past_deadline(batch) if is_batch else is_overdue(case)) == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer's jump looks like this host's own suspension")

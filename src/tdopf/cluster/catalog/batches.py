@@ -37,7 +37,7 @@ _CONCURRENT_OPERATIONS = 4  # Half of what the etcd client sends at once.
 
 
 def is_past_deadline(batch: BatchRecord) -> bool:
-    return CLUSTER_CLOCK.get_bounds().earliest >= batch.created_at + batch.deadline_seconds
+    return CLUSTER_CLOCK.get_min_age(batch.created_at) >= batch.deadline_seconds
 
 
 def count_final_statuses(counts: Counter[CaseStatus]) -> int:

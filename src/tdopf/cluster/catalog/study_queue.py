@@ -46,8 +46,8 @@ class _StudyState:
 
 
 def is_overdue(case: CaseRecord) -> bool:
-    """Return whether ``case`` is pending although a majority of clocks has passed its deadline."""
-    return not case.status.is_final and CLUSTER_CLOCK.get_bounds().earliest >= case.received_at + case.deadline_seconds
+    """Return whether ``case`` is pending although its deadline has certainly passed."""
+    return not case.status.is_final and CLUSTER_CLOCK.get_min_age(case.received_at) >= case.deadline_seconds
 
 
 def check_repetition(existing: CaseRecord, forecast: BlobRef, replay_of: str | None) -> None:

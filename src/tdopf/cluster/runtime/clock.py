@@ -7,6 +7,7 @@ advance it with the host's monotonic clock, so reading the time never blocks.
 import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -105,6 +106,7 @@ class ClusterClock:
     def __init__(self) -> None:
         self.state: ClockState | None = None
         self.confirm_state: Callable[[], Awaitable[None]] | None = None  # Set while ``state`` is kept current.
+        self._get_first_seen_time = lru_cache(maxsize=4096)(lambda _timestamp: time.monotonic())
 
     async def confirm_time(self) -> float:
         """Return the time of this call, as a majority has confirmed it since, or raise ``EtcdUnavailableError``.
@@ -128,6 +130,17 @@ class ClusterClock:
         now = time.monotonic() if self.state else time.time()
         earliest, latest = self.state.known_bounds if self.state else (0.0, 0.0)
         return TimeRange(now + earliest, now + latest)
+
+    def get_min_age(self, timestamp: float) -> float:
+        """Return a lower bound of the seconds since the past event that has ``timestamp``.
+
+        A timestamp may include a peer's lead, which the bounds omit. As much of that lead counts as has elapsed since
+        the first call with ``timestamp``.
+        """
+        age_seconds = self.get_bounds().earliest - timestamp
+        observed_seconds = time.monotonic() - self._get_first_seen_time(timestamp)
+        lead_seconds = self.state.peer_lead_seconds if self.state else 0.0
+        return max(age_seconds, min(observed_seconds, age_seconds + lead_seconds), 0.0)
 
     def find_problems(self) -> list[str]:
         return self.state.find_problems() if self.state else []

@@ -156,7 +156,7 @@ class StudyCoordinator:
             if batch and case.case_id == format_batch_study_id(batch.batch_id, 0):
                 self._services.background.start(self._prefetch_copies(grid, batch))
         runner = CaseRunner(self._services, owner, inputs, grid, case)
-        age_seconds = max(CLUSTER_CLOCK.get_bounds().earliest - case.received_at, 0.0)
+        age_seconds = CLUSTER_CLOCK.get_min_age(case.received_at)
         try:
             async with asyncio.timeout(case.deadline_seconds - age_seconds):
                 await run_until_first_completes(runner.finish_case(), self._wait_until_ended(claim))
