@@ -106,6 +106,18 @@ def test_member_with_a_damaged_version_record_rejoins(tmp_path, has_checksum):
         wait_until(lambda: read_data_version(record_path.parent) == version)
 
 
+def test_text_of_a_client_does_not_replace_a_damaged_record(tmp_path):
+    with start_cluster(tmp_path, roles=["etcd"]) as cluster:
+        data_directory = cluster.directory.get_node_directory("etcd-2") / "data"
+        cluster.run(lambda context: context.etcd.put("label", b"clusterVersion3.9.0", timeout=60))
+        version = find_etcd().version._replace(patch=0)
+        texts = (b"clusterVersion3.9.0", f"clusterVersion{version}".encode())
+        wait_until(lambda: all(text in get_database_path(data_directory).read_bytes() for text in texts))
+        cluster.stop_node("etcd-2")
+        (data_directory / "etcd-version").write_text("damaged")
+        assert read_data_version(data_directory) == version
+
+
 def test_text_of_a_client_does_not_override_a_record_without_a_checksum(tmp_path):
     database_path = get_database_path(tmp_path)
     database_path.parent.mkdir(parents=True)

@@ -1,8 +1,9 @@
-"""Reading the index of the last applied entry from a stopped etcd member's database, which is a bbolt file."""
+"""Reading the applied index and the cluster version from a stopped etcd member's database, which is a bbolt file."""
 
 import os
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,22 +17,35 @@ _BUCKET_HEADER = struct.Struct("<Q8x")  # Root page; 0 if the page follows this 
 _INDEX = struct.Struct(">Q")
 _BRANCH_FLAG = 1
 _MAX_KEY_BYTES = 256
+_READ_ERRORS = (OSError, LookupError, OverflowError, RecursionError, struct.error)
 
 
 def read_applied_index(data_directory: Path) -> int | None:
     """Return etcd's consistent index, or None if the file is unreadable. The log may not record it as committed."""
     try:
         with get_database_path(data_directory).open("rb") as file:
-            page_size, _, _ = _unpack(file, _META_PAGE, 0)
-            metas = [_unpack(file, _META_PAGE, offset) for offset in (0, page_size)]
-            _, root_page, _ = max(metas, key=lambda meta: meta[2])
-            bucket_offset = dict(_iterate_keys(file, page_size, root_page * page_size))[b"meta"]
-            (bucket_page,) = _unpack(file, _BUCKET_HEADER, bucket_offset)
-            page_offset = bucket_page * page_size or bucket_offset + _BUCKET_HEADER.size
-            value_offset = dict(_iterate_keys(file, page_size, page_offset)).get(b"consistent_index")
+            value_offset = _find_value_offset(file, b"meta", b"consistent_index")
             return _unpack(file, _INDEX, value_offset)[0] if value_offset else 0
-    except (OSError, LookupError, OverflowError, RecursionError, struct.error):
+    except _READ_ERRORS:
         return None
+
+
+def read_cluster_version(data_directory: Path) -> bytes:
+    """Return the start of etcd's cluster version, such as ``3.5.0``; it is empty if absent or unreadable."""
+    with suppress(*_READ_ERRORS), get_database_path(data_directory).open("rb") as file:
+        if value_offset := _find_value_offset(file, b"cluster", b"clusterVersion"):
+            return os.pread(file.fileno(), len(b"3.5.0"), value_offset)
+    return b""
+
+
+def _find_value_offset(file: BinaryIO, bucket: bytes, key: bytes) -> int | None:
+    page_size, _, _ = _unpack(file, _META_PAGE, 0)
+    metas = [_unpack(file, _META_PAGE, offset) for offset in (0, page_size)]
+    _, root_page, _ = max(metas, key=lambda meta: meta[2])
+    bucket_offset = dict(_iterate_keys(file, page_size, root_page * page_size))[bucket]
+    (bucket_page,) = _unpack(file, _BUCKET_HEADER, bucket_offset)
+    page_offset = bucket_page * page_size or bucket_offset + _BUCKET_HEADER.size
+    return dict(_iterate_keys(file, page_size, page_offset)).get(key)
 
 
 def _iterate_keys(file: BinaryIO, page_size: int, page_offset: int) -> Iterator[tuple[bytes, int]]:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from tdopf.cluster.etcd.database import read_cluster_version
 from tdopf.cluster.etcd.directories import get_database_path
 from tdopf.filesystem.durability import write_durably
 
@@ -15,6 +16,7 @@ _FIRST_SUPPORTED_PATCHES = {(3, 5): 28, (3, 6): 9, (3, 7): 0}
 SUPPORTED_VERSIONS = "3.5.28 or later, 3.6.9 or later, or 3.7"
 INSTALL_ADVICE = f"install etcd {SUPPORTED_VERSIONS} on PATH, or set TDOPF_ETCD to its executable"
 _VERSION_FILE_NAME = "etcd-version"
+_VERSION_PATTERN = rb"(3\.[4-9]\.0)"
 
 
 class EtcdVersion(NamedTuple):
@@ -76,9 +78,11 @@ def read_data_version(data_directory: Path) -> EtcdVersion | None:
     if not database_path.exists() or not database_path.stat().st_size:
         return None
     # Directory versions 1 to 3 have no record with a checksum.
-    # etcd stores this key next to its value; a freed page may hold an older one.
+    if re.fullmatch(_VERSION_PATTERN, stored_text := read_cluster_version(data_directory)):
+        return EtcdVersion.parse(stored_text.decode())
+    # The database's tree is damaged. etcd stores this key next to its value; a freed page may hold an older one.
     with database_path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database:
-        texts = re.findall(rb"clusterVersion(3\.[4-9]\.0)", database)
+        texts = re.findall(b"clusterVersion" + _VERSION_PATTERN, database)
     found = {EtcdVersion.parse(text.decode()) for text in texts}
     # A client's text can match too, so a version that the record confirms takes precedence.
     confirmed = {each for each in found if version and each[:2] == version[:2]}
