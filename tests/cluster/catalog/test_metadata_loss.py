@@ -1,7 +1,7 @@
 """The marks and counters of the storage nodes after a loss of etcd's data, or of their own."""
 
 from functools import partial
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -9,12 +9,15 @@ from tdopf.cluster.backup import restore
 from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.catalog import Catalog
+from tdopf.cluster.catalog.checksums import create_record_put
 from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
+from tdopf.cluster.catalog.transitions import mark_restored
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Delete, Put
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tests.cluster.backup.test_damaged_backup import back_up
 from tests.cluster.catalog.test_catalog import GridDriver
+from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.anyio
 
@@ -189,6 +192,8 @@ async def test_cached_mark_is_discarded_only_once_every_group_lacks_it(grid):
     survivor = grid.catalog
     await survivor.store.refresh_marks()
     await roll_back_etcd(grid, values)
+    record = (await survivor.store.read_grid(grid.name, check_mark=False)).record
+    await grid.etcd.transact([], [create_record_put(keys.GRIDS + grid.name, mark_restored(record, record.incarnation))])
     with patch.object(grid.blobs, "read_marks", return_value={}):
         for reply in ({"side_effect": StorageUnavailableError}, {"wraps": grid.blobs.read_marks_of_every_group}):
             with patch.object(grid.blobs, "read_marks_of_every_group", **reply), pytest.raises(MetadataBehindError):
@@ -197,3 +202,47 @@ async def test_cached_mark_is_discarded_only_once_every_group_lacks_it(grid):
         with patch.object(grid.blobs, "read_marks_of_every_group", return_value={}):
             await survivor.store.refresh_marks()
             assert (await survivor.get_latest(grid.name)).case == grid.cases[1]
+
+
+def lose_stored_marks(grid):
+    stored = {}
+    read_marks, advance_mark = AsyncMock(side_effect=stored.copy), AsyncMock(side_effect=stored.__setitem__)
+    return patch.multiple(
+        grid.blobs, read_marks=read_marks, read_marks_of_every_group=read_marks, advance_mark=advance_mark
+    )
+
+
+@pytest.mark.parametrize(
+    "has_survivor",
+    [True, pytest.param(False, marks=mark_known_failure("no copy of the mark remains", pytest.fail.Exception))],
+)
+async def test_loss_of_a_publication_and_of_its_mark_is_detected(grid, has_survivor):
+    values, survivor = await read_values(grid), grid.catalog
+    await grid.publish_case(await grid.submit_case(2))
+    await advance_marks(grid)
+    await survivor.store.refresh_marks()
+    await roll_back_etcd(grid, values)
+    with lose_stored_marks(grid):
+        for catalog in [survivor] * has_survivor + [grid.catalog]:
+            await catalog.store.refresh_marks()
+            with pytest.raises(MetadataBehindError):
+                await catalog.get_latest(grid.name)
+
+
+async def test_cached_mark_does_not_apply_to_a_result_of_the_rebuilt_cluster(grid):
+    values, survivor = await read_values(grid), grid.catalog
+    await grid.publish_case(await grid.submit_case(9))
+    await advance_marks(grid)
+    await survivor.store.refresh_marks()
+    await roll_back_etcd(grid, values)
+    with lose_stored_marks(grid):
+        case = await grid.publish_case(await grid.submit_case(2))
+        await survivor.store.refresh_marks()
+        assert (await survivor.get_latest(grid.name)).case == case
+
+
+async def test_lost_grid_is_added_after_the_start_of_a_collection(grid):
+    await roll_back_etcd(grid, {})
+    with pytest.raises(MetadataBehindError):
+        await collect_garbage(grid.context, 0.0)
+    assert (await grid.register_model()).lost_until == grid.cases[1].sequence_time

@@ -47,6 +47,7 @@ from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import (
     Change,
+    is_restored,
     mark_publications_lost,
     mark_restored,
     miss_deadlines,
@@ -137,6 +138,7 @@ class GridStore:
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
         self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
+        self._marks_confirmation_time = -math.inf  # When the storage nodes last had every cached mark.
         self._checked_connection_count = 0  # The marks were read after this many connections to etcd were opened.
         self._mark_refreshes = ReadBatcher(self._refresh_after_reconnection)
         self._collection_revision = 0  # Of ``keys.COLLECTION_START``, when it was last read.
@@ -298,13 +300,13 @@ class GridStore:
 
     async def create_grid(self, name: str, model: ModelVersion) -> None:
         """Create an empty grid, unless another one takes ``name`` first."""
-        if (await self._read_grid_item(name))[0]:
-            return
-        unused = await self.find_unused_id(name, continues_lost_grid=True)
-        record = await self.record_metadata_loss(
-            GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation)
-        )
-        await self.commit_change(0, Change(record, has_new_model=True), conditions=unused.conditions)
+        while not (await self._read_grid_item(name))[0]:
+            unused = await self.find_unused_id(name, continues_lost_grid=True)
+            record = await self.record_metadata_loss(
+                GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation)
+            )
+            if await self.commit_change(0, Change(record, has_new_model=True), conditions=unused.conditions):
+                return
 
     async def update_grid(
         self, grid: GridId, transition: Callable[[GridRecord], Change], leadership: Leadership | None = None
@@ -369,7 +371,9 @@ class GridStore:
         self._marks_expiry_time = start_time + _MARK_LIFETIME_SECONDS
         self.cached_marks = merge_stored_marks(self.cached_marks or {}, stored)
         if merge_stored_marks(earlier, stored) != merge_stored_marks({}, stored):
-            await self._discard_lost_marks(earlier)
+            await self._resolve_lost_marks(earlier)
+        else:
+            self._marks_confirmation_time = start_time
         return self.cached_marks
 
     async def record_metadata_loss(self, grid: GridRecord) -> GridRecord:
@@ -434,14 +438,28 @@ class GridStore:
         self._checked_connection_count = max(self._checked_connection_count, connection_count)
         return [None]
 
-    async def _discard_lost_marks(self, earlier: dict[str, Mark]) -> None:
+    async def _resolve_lost_marks(self, earlier: dict[str, Mark]) -> None:
         """Remove each of ``earlier`` from the cache unless a majority of some group still has it.
 
-        An acknowledged mark is missing only if the replica hosts were rebuilt, and then describes another cluster.
+        A mark is missing only if a majority's disks were lost. It still applies, and is stored again, if etcd has kept
+        the grid's ``latest`` from before that loss. Otherwise the replica hosts were rebuilt.
         """
-        with suppress(StorageUnavailableError, TimeoutError):
+        with suppress(StorageUnavailableError, EtcdUnavailableError, TimeoutError):
             async with asyncio.timeout(_EVERY_GROUP_TIMEOUT_SECONDS):
                 stored = await self._blobs.read_marks_of_every_group()
+            remaining = merge_stored_marks({}, stored)
+            lost = {name: mark for name, mark in earlier.items() if mark > remaining.get(name, Mark())}
+            for grid in await self.read_all_grids() if lost else ():
+                case = grid.latest.case if grid.latest else None
+                if case and (case.finished_at or 0.0) < self._marks_confirmation_time and not is_restored(grid, case):
+                    for name in lost.keys() & {
+                        grid.name,
+                        format_retention_counter(grid.id),
+                        format_correction_counter(grid.id),
+                    }:
+                        stored_name, value = lost[name].format_stored_name(name), lost[name].microseconds
+                        await self._blobs.advance_mark(stored_name, value)
+                        stored[stored_name] = value
             self.cached_marks = merge_stored_marks(dict((self.cached_marks or {}).items() - earlier.items()), stored)
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:

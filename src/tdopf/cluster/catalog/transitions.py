@@ -198,12 +198,16 @@ def get_current_failure(grid: GridRecord) -> CaseRecord | None:
     return None if failure and grid.latest and failure.sequence_time <= grid.latest.case.sequence_time else failure
 
 
+def is_restored(grid: GridRecord, case: CaseRecord) -> bool:
+    return grid.restored_until is not None and case.sequence_time <= grid.restored_until
+
+
 def get_stale_reason(grid: GridRecord, latest: CaseRecord, now: float) -> str | None:
     """Return why the grid's ``latest`` case is stale, or None if it is fresh."""
     if failure := get_current_failure(grid):
         outcome = "failed" if failure.status is CaseStatus.FAILED else "missed its deadline"
         return f"the newer forecast for {failure.case_id} {outcome}: {failure.reason}"
-    if grid.restored_until is not None and latest.sequence_time <= grid.restored_until:
+    if is_restored(grid, latest):
         return "the grid was restored from a backup, which may lack newer results"
     # A publication that is dated far in the future was written while no majority of clocks agreed.
     if latest.finished_at is not None and abs(now - latest.finished_at) > 2 * grid.policy.interval_seconds:
