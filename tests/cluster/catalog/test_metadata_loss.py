@@ -14,9 +14,10 @@ from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
 from tdopf.cluster.catalog.transitions import mark_restored
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Delete, Put
-from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
 from tests.cluster.backup.test_damaged_backup import back_up
 from tests.cluster.catalog.test_catalog import GridDriver
+from tests.cluster.collection.test_collector import wait_for_copies
 from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.anyio
@@ -69,6 +70,20 @@ async def test_grid_that_is_recovered_after_its_restoration_is_not_deleted(grid,
     await grid.catalog.acknowledge_metadata_loss(grid.name)
     latest = await grid.catalog.get_latest(grid.name)
     assert latest.case == newest and "restored" in latest.stale_reason
+
+
+@mark_known_failure("after a restoration, the lost grid's newer blobs look like garbage", BlobNotFoundError)
+async def test_grid_that_is_recovered_after_a_restoration_and_a_collection_has_its_files(cluster, grid, tmp_path):
+    await back_up(grid, tmp_path)
+    newest = await grid.publish_case(await grid.submit_case(2))
+    await wait_for_copies(cluster, newest.result)
+    await advance_marks(grid)
+    values = await read_values(grid)
+    await roll_back_etcd(grid, {})
+    await restore_grid(grid, tmp_path)
+    await collect_garbage(grid.context, 0.0)
+    await acknowledge_rollback(grid, values)
+    assert (await grid.get_latest()).case == newest
 
 
 async def test_result_of_a_lost_restoration_is_not_followed_by_an_older_latest(grid, tmp_path):
