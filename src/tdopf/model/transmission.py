@@ -90,6 +90,7 @@ class Generators:
     unit_limits: tuple[UnitLimit, ...] | None = None
     # By generator index, [point, (P, Qmin, Qmax)]: the polygon in which its reactive limits are inscribed.
     curve_points: dict[int, FloatArray] | None = None
+    q_voltage_exponent: FloatArray | None = None  # A compensator's range follows this power of voltage_min_pu.
 
     @property
     def active_cost(self) -> CostCurves:

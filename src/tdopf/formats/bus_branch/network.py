@@ -237,6 +237,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_li
     curve, q_per_p = _collect_field(items, "capability_curve"), _collect_field(items, "q_per_p")
     terminal_limit_mw = _collect_field(items, "terminal_limit_mw")
     curve_points = {row: item.curve_points for row, item in enumerate(items) if item.curve_points is not None}
+    exponent = _collect_field(items, "q_voltage_exponent")
     generators = Generators(
         bus_index=np.array([bus_index[item.bus] for item in items], np.int32),
         in_service=_collect_field(items, "in_service", bool),
@@ -256,6 +257,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_li
         unit_shares=_build_unit_shares(items),
         unit_limits=tuple(unit_limits) or None,
         curve_points=curve_points or None,
+        q_voltage_exponent=exponent if exponent.any() else None,
     )
     lowest, highest = compute_active_power_range(generators)
     if len(rows := np.flatnonzero(generators.in_service & ~(lowest <= highest))):

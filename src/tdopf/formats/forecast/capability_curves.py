@@ -1,4 +1,4 @@
-"""The reactive limits of the generators that a forecast moves outside the model's range of active power."""
+"""The reactive limits of the generators that a forecast moves outside the model's range of active power or voltage."""
 
 from dataclasses import replace
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from tdopf.formats.tables.problems import ProblemList
 from tdopf.model.capability import inscribe_capability_curve
-from tdopf.model.transmission import Generators
+from tdopf.model.transmission import Buses, Generators, TransmissionNetwork
 
 _LISTED_GENERATOR_COUNT = 8
 
@@ -41,3 +41,14 @@ def refit_capability_curves(
         warnings[_LISTED_GENERATOR_COUNT:] = [f"{omitted_count} more generators are limited by their capability curves"]
     generators = replace(generators, p_max_mw=p_mw[1], q_min_mvar=q_mvar[0], q_max_mvar=q_mvar[1])
     return replace(generators, capability_curve=curves if curves.any() else None), warnings
+
+
+def narrow_compensator_ranges(own: Buses, network: TransmissionNetwork) -> TransmissionNetwork:
+    """Narrow the range of each compensator whose bus has a lower ``voltage_min_pu`` than in ``own``."""
+    generators = network.generators
+    if (exponent := generators.q_voltage_exponent) is None:
+        return network
+    own_pu, lowest_pu = (buses.voltage_min_pu[generators.bus_index].clip(0) for buses in (own, network.buses))
+    factor = np.divide(lowest_pu, own_pu, out=np.ones(len(own_pu)), where=lowest_pu < own_pu) ** exponent
+    q_min_mvar, q_max_mvar = factor * generators.q_min_mvar, factor * generators.q_max_mvar
+    return replace(network, generators=replace(generators, q_min_mvar=q_min_mvar, q_max_mvar=q_max_mvar))

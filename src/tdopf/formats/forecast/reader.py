@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.forecast.capability_curves import refit_capability_curves
+from tdopf.formats.forecast.capability_curves import narrow_compensator_ranges, refit_capability_curves
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
     extract_limit_rows,
@@ -203,6 +203,7 @@ def _override_network(
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)
+        network = narrow_compensator_ranges(own.buses, network)
     if "in_service" in values:
         check_restored_elements(own, network, problems)
     problems.raise_if_any()

@@ -15,7 +15,8 @@ def read_names(fields: Variables, matrix: str, source: str, warnings: list[str])
         [single.replace("''", "'") or double for single, double in _STRING.findall(text)],
         len(fields[matrix]),
     )
-    if strings and row_count and len(strings) % row_count == 0:
+    name_row_count = sum("'" in row for row in re.split(r"[;\n]", _STRING.sub("'", text)))
+    if strings and row_count in (len(strings), name_row_count) and len(strings) % row_count == 0:
         return strings[:: len(strings) // row_count]
     warnings.append(f"{source}: mpc.{matrix}_name is ignored: it has {len(strings)} names for {row_count} rows")
     return []

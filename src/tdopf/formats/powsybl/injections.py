@@ -38,7 +38,7 @@ def list_compensators(network: Any, buses: BusTable) -> Iterator[Generator]:
         squared_kv = (bus.voltage_limits_pu[0] * bus.base_kv) ** 2
         q_limits = (b_min * squared_kv, b_max * squared_kv)
         generator = Generator(item.Index, item.name, bus, buses.is_connected(item), (0.0, 0.0), q_limits)
-        generator.requires_cost, generator.can_close = False, buses.can_close(item)
+        generator.requires_cost, generator.can_close, generator.q_voltage_exponent = False, buses.can_close(item), 2.0
         yield generator
 
 

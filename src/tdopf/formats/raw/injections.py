@@ -108,6 +108,7 @@ def convert_facts_device(record: Record, context: Context) -> Generator | None:
         in_service,
         p_limits_mw=(0.0, 0.0),
         q_limits_mvar=(-limit_mvar, limit_mvar),
+        q_voltage_exponent=1.0,
         requires_cost=False,
         line_number=record.line_number,
     )
