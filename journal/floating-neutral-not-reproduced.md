@@ -28,5 +28,7 @@ radius of the constant-power terms over all ports exceeded 1 for 18 balanced fee
 **Cost.** One unstable neutral fails the whole case. The check factorizes the Jacobian once more for each neutral.
 
 **Open.** The solver does not search for another, stable power flow. Stability changes at the edges of each load, so that is a discrete choice for each port.
+The import therefore keeps its refusal: of 128 random feeders that it refuses, 09ab128 publishes 65, of which 15 replay, 13 of them under limits
+of 0.85 to 1.15 pu. Accepting such limits would bring back [the case that does not converge](floating-wye-load-does-not-converge.md), which has them.
 
 **Test.** The last five tests in `tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.

@@ -17,7 +17,7 @@ from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
-from tdopf.model.unit_limits import apply_unit_limits
+from tdopf.model.unit_limits import apply_unit_limits, record_undivided_ranges
 
 _DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
@@ -111,7 +111,8 @@ class Forecast:
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
-    network, limit_warnings = apply_unit_limits(header.transmission)
+    generators = record_undivided_ranges(header.transmission.generators)
+    network, limit_warnings = apply_unit_limits(replace(header.transmission, generators=generators))
     network, warnings = shut_down_unloaded_islands(network, header.name, header.feeder_bus_numbers)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
     is_shut_down = header.transmission.generators.in_service & ~network.generators.in_service

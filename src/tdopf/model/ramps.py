@@ -11,6 +11,7 @@ from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unbalanced_generators
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.unit_limits import divide_within_windows
 
 _LISTED_GENERATOR_COUNT = 8
 
@@ -39,6 +40,14 @@ def apply_ramp_limits(
         raise InputError(
             f"the ramp origin of {_format_generator_names(rows)} is unknown, because the last result is of a model "
             "version in which no single generator matches: submit a forecast with the measured_p_mw of each"
+        )
+    if generators.unit_shares:
+        generators = divide_within_windows(generators, np.array([origin_mw - reach_mw, origin_mw + reach_mw]))
+        power_range = compute_active_power_range(generators)
+        own = replace(
+            own,
+            p_min_mw=np.fmin(own.p_min_mw, generators.p_min_mw),
+            p_max_mw=np.fmax(own.p_max_mw, generators.p_max_mw),
         )
     ramped = replace(
         generators,

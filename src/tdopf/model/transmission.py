@@ -91,6 +91,8 @@ class Generators:
     # By generator index, [point, (P, Qmin, Qmax)]: the polygon in which its reactive limits are inscribed.
     curve_points: dict[int, FloatArray] | None = None
     q_voltage_exponent: FloatArray | None = None  # A compensator's range follows this power of voltage_min_pu.
+    # [(minimum, maximum), generator]: its range if its unit's other machines yield theirs. Only a forecast has it.
+    undivided_range_mw: FloatArray | None = None
 
     @property
     def active_cost(self) -> CostCurves:

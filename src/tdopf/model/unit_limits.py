@@ -1,12 +1,13 @@
-"""The division of a generating unit's permanent limit among its machines in service."""
+"""The division of a generating unit's limits among its machines in service."""
 
 import math
 from dataclasses import replace
 
 import numpy as np
 
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import Generators, TransmissionNetwork
 
 _ROUNDING_TOLERANCE = 1e-9  # Relative.
 _LISTED_UNIT_COUNT = 8
@@ -46,3 +47,39 @@ def apply_unit_limits(network: TransmissionNetwork) -> tuple[TransmissionNetwork
     if (omitted_count := len(warnings) - _LISTED_UNIT_COUNT) > 0:
         warnings[_LISTED_UNIT_COUNT:] = [f"{omitted_count} more permanent limits of units limit their machines"]
     return replace(network, generators=replace(generators, p_min_mw=bounds_mw[0], p_max_mw=bounds_mw[1])), warnings
+
+
+def record_undivided_ranges(generators: Generators, is_stated: BoolArray | bool = False) -> Generators:
+    """Set ``undivided_range_mw``. A machine whose available power ``is_stated`` by the forecast keeps its range."""
+    if (units := generators.unit_shares) is None:
+        return generators
+    rows, range_mw = units.generator_index, np.array([generators.p_min_mw, generators.p_max_mw])
+    is_shared = (generators.in_service & np.logical_not(is_stated))[rows]
+    terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw[rows]
+    for sign, bound_mw, machine_mw in zip((-1, 1), range_mw, units.machine_limits_mw.T, strict=True):
+        own_mw = sign * bound_mw[rows]
+        total_mw = np.bincount(units.unit_index, np.where(is_shared, own_mw.clip(0), 0))[units.unit_index]
+        widest_mw = np.maximum(own_mw, np.minimum(total_mw, np.minimum(sign * machine_mw, terminal_mw)))
+        bound_mw[rows] = sign * np.where(is_shared, widest_mw, own_mw)
+    return replace(generators, undivided_range_mw=range_mw)
+
+
+def divide_within_windows(generators: Generators, window_mw: FloatArray) -> Generators:
+    """Divide the sum of each unit's ranges again, so that its machines stay within their ramp limits if they can.
+
+    ``window_mw`` is [(minimum, maximum), generator], and NaN for an unknown origin.
+    """
+    if (units := generators.unit_shares) is None or generators.undivided_range_mw is None:
+        return generators
+    range_mw, undivided_mw = np.array([generators.p_min_mw, generators.p_max_mw]), generators.undivided_range_mw
+    reachable_mw = np.where(np.isnan(window_mw), undivided_mw, np.clip(window_mw, *undivided_mw))
+    for unit in np.unique(units.unit_index[np.isfinite(window_mw[0, units.generator_index])]):
+        rows = units.generator_index[(units.unit_index == unit) & generators.in_service[units.generator_index]]
+        if not np.isfinite(range_mw[:, rows]).all():
+            continue
+        for side, sign in ((1, 1), (0, -1)):
+            # In ascending order: the opposite bound, then the near and the far end of the window.
+            levels_mw = sign * np.array([range_mw[1 - side], reachable_mw[1 - side], reachable_mw[side]])[:, rows]
+            levels_mw, total_mw = np.maximum.accumulate(levels_mw), sign * range_mw[side, rows].sum()
+            range_mw[side, rows] = [sign * np.interp(total_mw, levels_mw.sum(axis=1), each) for each in levels_mw.T]
+    return replace(generators, p_min_mw=range_mw[0], p_max_mw=range_mw[1], undivided_range_mw=reachable_mw)

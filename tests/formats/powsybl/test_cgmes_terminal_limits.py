@@ -1,13 +1,17 @@
 """The limits of CGMES injections and units under a forecast, and those of DC terminals."""
 
 import zipfile
+from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from tdopf.formats.bus_branch.network import ConversionTask
+from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.model_blobs import decode_header, encode_header
 from tdopf.formats.powsybl.conversion import convert_model
+from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import create_empty_forecast
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
@@ -158,6 +162,25 @@ def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path, limi
     model = create_limited_unit(limit, class_name)
     generators = apply_forecast(model, tmp_path, f"element,in_service,scale\n{rows}\n").generators
     assert generators.p_max_mw[generators.in_service][2:] == pytest.approx(expected_mw)
+
+
+@pytest.mark.parametrize(
+    ("limit_mw", "rows", "expected_mw"),
+    [
+        (150, "gen.G3,100,\ngen.G4,0,", [90, 0, 110, 10]),
+        (500, "gen.G3,150,\ngen.G4,0,", [140, 0, 160, 10]),
+        (150, "gen.G3,150,\ngen.G4,0,", [140, 0, 140 + 20 / 3, 10 / 3]),
+        (150, "gen.G3,100,\ngen.G4,100,", [75, 75, 75, 75]),
+        (500, "gen.G3,150,60\ngen.G4,0,", [60, 0, 60, 10]),
+    ],
+)
+def test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits(tmp_path, limit_mw, rows, expected_mw):
+    (tmp_path / "model.zip").write_bytes(create_limited_unit(limit_mw).build_archive())
+    grid = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
+    header = replace(grid.header, settings=replace(grid.header.settings, generator_ramp_mw=np.full(4, 10.0)))
+    table = f"element,measured_p_mw,p_mw\n{rows}\n".encode()
+    generators = parse_forecast(table, index_grid(replace(grid, header=header))).transmission.generators
+    assert [*generators.p_min_mw[2:], *generators.p_max_mw[2:]] == pytest.approx(expected_mw)
 
 
 def test_stored_limit_of_a_unit_bounds_both_directions_without_a_forecast(tmp_path):

@@ -58,7 +58,7 @@ from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_pac
 from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
-from tdopf.model.unit_limits import apply_unit_limits
+from tdopf.model.unit_limits import apply_unit_limits, record_undivided_ranges
 
 _LISTED_NAME_COUNT = 8
 _NAME_COLUMNS = (Column("feeder"), Column("element", required=True))
@@ -198,6 +198,9 @@ def _override_network(
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
     generators, curve_warnings = refit_capability_curves(own.generators, generators, problems)
+    rows = len(own.buses.number) + np.arange(len(generators.bus_index))
+    p_mw, scale = (values[name][rows] if name in values else np.nan for name in ("p_mw", "scale"))
+    generators = record_undivided_ranges(generators, np.isfinite(p_mw) | (np.abs(scale - 1) > 0))
     network, unit_warnings = apply_unit_limits(replace(network, generators=generators))
     warnings += [*limit_warnings, *curve_warnings, *unit_warnings]
     check_generator_capability(network.generators, problems)
