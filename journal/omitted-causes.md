@@ -17,6 +17,8 @@ imbalance is new, and had about that size in the first search. If a feeder is at
 two, and one case whose single solve named another cause. Of the 28 PGLib verdicts, two gain causes. `benchmarks.infeasible --buses 300 --feeders 60 --seed 8801`
 has every cause and no bystander in all ten scenarios.
 
+With one feeder's defect and one of the transmission network, 12 generated grids keep their causes, and take six to nine more iterations.
+
 **Cost.** A verdict on the transmission network takes about ten more iterations: 37 instead of 25 for a branch. Only three further searches are made.
 
 **Still open.** A deficit of 0.1 MW beside one of 100 MW is omitted; one of 0.3 MW is listed. The first search ends at a barrier that alone causes 0.3 MW there,

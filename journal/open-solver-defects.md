@@ -13,6 +13,7 @@ the iteration, which must be compared at full scale first. The reruns used 09ab1
 | Exclusive voltage windows at seed 545 | The right verdict in 32 iterations, with 300 buses and 60 feeders. Not rerun at full scale |
 | The real day at `secondary_cost_scale = 0`, seed 41, until 03:00 | No run fails to converge. 02:00 and 02:05 are `infeasible` by their ramp limits, as on [other nights](false-verdicts.md) |
 | The optimality test's missing seed 4 | It matches Ipopt, and is in the test now |
+| Feeders take the diagnosis's proximal weight as a sign of a stationary grid | Without that inference, 15 feasible cases and 15 infeasible ones have the same outcomes, and one takes one iteration less. The weight rises only while no violation remains |
 | The price that differed with emergency limits | It is null now, and the test has that limit too |
 
 ## Reproduced
@@ -22,8 +23,10 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 | Defect | What the reproduction showed |
 |---|---|
 | The edge of feasibility | [Mostly fixed](edge-of-feasibility.md). A generated grid of two feeders, seed 5, still fails at a feeder's threshold |
-| A wye load behind a delta winding | It fails at 60, 90 and 120 kW |
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |
+| IEEE's neutral-to-earth voltage feeder can get no verdict | A displaced neutral puts one leg below and the other above the limits. Of 328 runs with various networks, loads and limits, only those at 70% load and limits of 0.9 and 1.1 pu failed. Between 68% and 72%, 15 of 40 loads fail. The diagnosis takes full steps in a cycle, with a boundary mismatch of 0.03 pu. Over 500 cases on small feeders with a displaced neutral all had a result or a verdict, so the test needs the public model: `IEEETestCases/NEVTestCase` of dss-extensions/electricdss-tst, in `feeders/ieee` |
+| A rated branch of less than 1e-6 pu | On a network of 12 buses, 2 of 8 such branches fail at 1e-7 pu and 7 at 1e-9 pu. None fails at 1e-6 pu, or without its rating. With several ties, failures began at 4e-7 pu. The cause is not traced |
+| A cause far smaller than another | It is [omitted](omitted-causes.md) at a thousandth of the largest |
 | A feeder without a power flow | The reason names it, but is no verdict. Its Newton iteration diverges in the diagnosis too, since only limits are soft there, so no multipliers exist. Divergence is no evidence; a certificate needs a load scale as a variable of the feeder's kernels, which was not built |
 | An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept |
 
@@ -33,6 +36,5 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. At full scale, seed 301, both publish the cold forecast: `exact` in 21 iterations, and `single-step` in 77, after its first run fails. Warm forecasts were not rerun |
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
-| IEEE's neutral-to-earth voltage feeder can get no verdict | A displaced neutral puts one leg below and the other above the limits. Of 12 combinations of load and limits, 11 are `infeasible`, one of them only by the strict diagnosis. At 70% load and limits of 0.9 and 1.1 pu, both diagnoses use their 80 iterations. Over 500 cases on small feeders with a displaced neutral all had a result or a verdict, so that alone is not the cause |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |

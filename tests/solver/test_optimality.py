@@ -43,3 +43,9 @@ def test_curvature_does_not_hide_an_error_of_the_iterates_voltage_gradient(grid,
     reply[[Reply.CURVATURE, Reply.GRADIENT_V, Reply.GRADIENT_V_STEP]] += 1e12, error, 0.0 if is_in_iterate else error
     iterate._evaluate()
     assert (iterate.residuals.worst_dual > DEFAULT_OPTIONS.worst_dual_tolerance) == is_in_iterate
+
+
+def test_result_that_is_dearer_than_ipopts_is_a_local_minimum(tmp_path):
+    comparison = compare_with_oracle(tmp_path, 7172)
+    assert comparison.passed, comparison
+    assert comparison.cold_start_gap < 1e-5

@@ -277,6 +277,25 @@ def test_circulating_flow_of_a_phase_shifter_is_listed_with_its_size(tmp_path, s
     assert limits.value[limits.limit == b"apparent_power_max"].max() == pytest.approx(expected_mva, rel=0.01)
 
 
+@pytest.mark.parametrize("load_mw", [0, 20, 40])
+@pytest.mark.parametrize("shift_deg", [10, 20, 30, 40])
+def test_large_circulating_flow_is_listed_with_its_size_and_without_another_bus(tmp_path, shift_deg, load_mw):
+    (tmp_path / "loop.m").write_text(f"""mpc.version = '2';
+        mpc.baseMVA = 100;
+        mpc.bus = [1 3 50 0 0 0 1 1 0 230 1 1.05 1; 2 2 50 0 0 0 1 1 0 230 1 1.05 1;
+            3 1 {load_mw} 0 0 0 1 1 0 230 1 1.05 0.95];
+        mpc.gen = [1 0 0 300 -300 1 100 1 900 0; 2 0 0 300 -300 1 100 1 900 0];
+        mpc.branch = [1 2 0.001 0.1 0 50 0 0 1 {shift_deg} 1 -360 360; 1 2 0.001 0.1 0 50 0 0 0 0 1 -360 360;
+            1 3 0.0001 0.01 0 50 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 20 0];
+    """)
+    with pytest.raises(InfeasibleError, match=r"^infeasible: branch\.") as raised:
+        solve_transmission(read_matpower(tmp_path / "loop.m"))
+    limits = raised.value.violations[""]
+    assert set(limits.element) == {b"branch.1", b"branch.2"}
+    assert limits.value.max() == pytest.approx(100 * np.radians(shift_deg / 2) / 0.1, rel=0.01)
+
+
 def test_exclusive_angle_limits_are_described_once_and_without_an_imbalance(tmp_path):
     with pytest.raises(InfeasibleError, match=r"^infeasible: branch\.") as raised:
         solve_parallel_branches(tmp_path, "0 0 0 1 10 1 5 7", "0 0 0 0 0 1 -4 4")

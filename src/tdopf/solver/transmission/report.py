@@ -68,6 +68,13 @@ def list_violated_limits(point: MasterPoint, tolerance: float) -> ViolatedLimits
     flow_excess = relative_excess / (np.sqrt(1 + relative_excess) + 1) / np.sqrt(model.flow_weight)
     if (largest_amount := max(abs(balance).max(), limit_amounts.max(initial=0.0))) <= tolerance:
         tolerance = problem.options.significant_error_fraction * largest_amount
+    limit_penalty = excess[model.angle_start :] @ point.iterate.z[model.angle_start :]
+    # Beside exceeded limits, an imbalance whose penalty is below the barrier parameter is due to the barrier.
+    if (
+        limit_penalty
+        and (balance * point.iterate.y).sum() < np.median(point.iterate.s * point.iterate.z) < limit_penalty
+    ):
+        balance = np.zeros_like(balance)
     reasons, rows = [], []
     if abs(total := balance[:, 0].sum()) > 2 * abs(balance).max():
         kind, total_mw = "deficit" if total > 0 else "surplus", abs(total) * problem.network.base_mva
