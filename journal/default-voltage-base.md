@@ -7,6 +7,7 @@
 **Cause.** The engine picks the nearest of its own default bases, and the import took that for the model's.
 
 **Fix.** Such a bus gets the rating of the winding that feeds it, unless `SetkVBase` names it or the two agree within 0.1%.
+A section with a load or DER that is rated for the default base also keeps it, since a 13.2 kV winding can feed a 12.47 kV system.
 
 **Cost.** The per-unit voltages of such a feeder differ from those in the engine's own reports.
 

@@ -7,8 +7,11 @@ A wind farm at 2 MW got 29 Mvar instead of 3.3, and a unit ran at 190 MW althoug
 
 **Cause.** The import inscribed the reactive limits for the model's range of active power, and discarded the curve.
 
-**Fix.** The model stores the curve's points. A forecast that leaves that range gets limits inscribed for its own range, which ends where the curve does.
+**Fix.** The model stores the curve's points. A forecast that fixes the output outside that range gets the curve's limits there. A higher
+available power ends where the model's lines leave the curve.
 
-**Cost.** A schedule beyond the curve is refused. A model that an earlier release stored needs `grid add`.
+**Rejected.** New lines over the longer range cut a machine from 122 to 37 Mvar at 150 MW, so raising its available power made a case `infeasible`.
+
+**Cost.** Available power above the unit's own maximum can go unused, with a warning. A schedule beyond the curve is refused. A model that an earlier release stored needs `grid add`.
 
 **Test.** The last two tests in `tests/formats/powsybl/test_cgmes_generators.py`.

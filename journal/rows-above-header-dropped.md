@@ -12,6 +12,7 @@ only numbers and Booleans as values.
 
 **Rejected.** Reading those rows would apply a title that happens to fit, such as an example.
 
-**Cost.** In a table without `element`, a title such as `Version,3` is refused if it fits the required columns.
+**Cost.** In a table without `element`, a title such as `Version,3` is refused if it has as many cells as the header, and its first has
+under four words. A second test found that refusing every title that fits, such as one with a date, was a regression.
 
 **Test.** `test_data_row_above_the_header_is_refused` in `tests/formats/tables/test_table.py`.

@@ -51,7 +51,13 @@ def test_open_delta_with_a_grounded_capacitor_is_solved(tmp_path):
 
 @pytest.mark.parametrize(
     ("commands", "expected_kv"),
-    [("CalcV", 13.2), ("Set VoltageBases=[12.47]\nCalcV", 12.47), ("CalcV\nSetkVBase bus=b kVLL=12.47", 12.47)],
+    [
+        ("CalcV", 13.2),
+        ("Edit Load.b kv=12.47\nCalcV", 12.47),
+        ("Set VoltageBases=[.208 .48 12.47 24.9 34.5 115 230]\nCalcV", 12.47),
+        ("Set VoltageBases=[12.47]\nCalcV", 12.47),
+        ("CalcV\nSetkVBase bus=b kVLL=12.47", 12.47),
+    ],
 )
 def test_default_bases_of_the_engine_yield_to_the_winding_rating(tmp_path, commands, expected_kv):
     commands = f"New Transformer.t buses=[a b] kvs=[12.47 13.2]\nNew Load.b bus1=b kv=13.2\n{commands}"

@@ -121,7 +121,8 @@ PUMP_STATE = {"operatingMode": ":SynchronousMachineOperatingMode.motor", "Rotati
         ((-200, 200), PUMP_POINTS, PUMP_STATE, 0, (0, 150)),
         ((20, 100), [(0, 0), (20, 33), (100, 33)], {}, 2, (2, 3.3)),
         ((0, 200), [(0, 100), (150, 60)], {}, 190, (150, 60)),
-        ((0, 100), [(0, 100), (100, 90), (150, 10)], {}, 150, (150, 10)),
+        ((0, 100), [(0, 100), (100, 90), (150, 10)], {}, 150, (100, 90)),
+        ((0, 100), [(0, 100), (150, 85), (160, 0)], {}, 160, (150, 85)),
     ],
 )
 def test_forecast_outside_the_range_of_the_model_keeps_the_curve(tmp_path, limits_mw, points, state, p_mw, expected):

@@ -227,7 +227,7 @@ ELEMENT_COLUMNS = (
 )
 
 
-@pytest.mark.parametrize("row", ["bus.2,80,", "branch.1,,FALSE", "load.*,1e-3"])
+@pytest.mark.parametrize("row", ["bus.2,80,", "branch.1,,FALSE", "load.*,1e-3", 'bus.2,"\u22121.200,5"'])
 def test_data_row_above_the_header_is_refused(row):
     data = f"Forecast\n{row}\nelement,p_mw,in_service\ngen.2,100,\n".encode()
     with pytest.raises(InputError, match=r"line 2, .* is above the header"):
@@ -235,8 +235,22 @@ def test_data_row_above_the_header_is_refused(row):
     assert len(parse_table(data, "table", ELEMENT_COLUMNS, is_lenient=True).data) == 1
 
 
-@pytest.mark.parametrize("row", ["Version,3", "Total,1200,", "name,MW,flag", "day.csv,9.1.2027", "1,2,3", "#bus.2,80,"])
+@pytest.mark.parametrize(
+    "row", ["Version,3", "Rev.3,2027", "Total,1200,", "name,MW,flag", "day.csv,9.1.2027", "1,2,3", "#bus.2,80,"]
+)
 def test_title_with_a_number_is_ignored(row):
     assert (
         len(parse_table(f"{row}\nelement,p_mw,in_service\ngen.2,100,\n".encode(), "table", ELEMENT_COLUMNS).data) == 1
     )
+
+
+@pytest.mark.parametrize("title", ["Voltage limits,2027", "Feeders as of January 9, 2027,,"])
+def test_title_that_fits_the_required_columns_is_ignored(title):
+    assert parse_records(f"{title}\n{TEXT}") == RECORDS
+
+
+def test_data_row_above_the_header_is_refused_in_the_tables_of_a_grid():
+    with pytest.raises(InputError, match="is above the header"):
+        parse_records(f"alder,2,,\n{TEXT}")
+    with pytest.raises(InputError, match="is above the header"):
+        parse_table(b"alder,capacitor.c\nfeeder,element\n", "table", [Column("feeder"), ELEMENT_COLUMNS[0]])

@@ -182,7 +182,7 @@ def _read_nodes(
     source_ports = list_ground_ports(source.get_nodes())
     no_load_kv = compute_no_load_volts(engine, primitives, bus_index, source_ports) / (1e3 * source.get_floats("pu")[0])
     needs_base = find_nodes_without_base(base_kv, bus_index, no_load_kv) & is_energised
-    is_default = find_default_bases(engine, script, bus_index) & is_energised
+    is_default = find_default_bases(engine, script, bus_index, section, base_kv) & is_energised
     if (needs_base | is_default).any():
         inferred_kv = infer_voltage_bases(engine, section, no_load_kv, source_node, _get_source_kv(source))
         needs_base |= is_default & (inferred_kv > 0) & ~np.isclose(base_kv, inferred_kv, _DEFAULT_BASE_TOLERANCE)

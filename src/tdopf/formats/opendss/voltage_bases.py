@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from tdopf.formats.opendss.ders import DER_KINDS
 from tdopf.formats.opendss.engine import Engine
 from tdopf.formats.opendss.primitives import TRANSFORMER_CLASSES
 from tdopf.formats.opendss.script import Script
@@ -11,6 +12,7 @@ from tdopf.model.circuit import GROUND
 
 _FITTING_RANGE_PU = (0.75, 1.4)  # Of a no-load voltage, with room for regulators in series.
 _LISTED_BASE_TOLERANCE = 0.1
+_RATING_TOLERANCE = 0.01
 _ENGINE_DEFAULT_BASES_KV = (0.208, 0.48, 12.47, 24.9, 34.5, 115.0, 230.0)
 
 
@@ -21,13 +23,20 @@ def find_nodes_without_base(base_kv: FloatArray, bus_index: IndexArray, no_load_
     return ~np.isin(bus_index, bus_index[is_fitting])
 
 
-def find_default_bases(engine: Engine, script: Script, bus_index: IndexArray) -> BoolArray:
-    """Mark the nodes whose base the model does not state, so that CalcVoltageBases takes one of the engine's own."""
-    if tuple(engine.get_listed_bases()) != _ENGINE_DEFAULT_BASES_KV:
+def find_default_bases(
+    engine: Engine, script: Script, bus_index: IndexArray, section: IndexArray, base_kv: FloatArray
+) -> BoolArray:
+    """Mark the nodes whose base is only the engine's default: neither a command nor a rating in its section has it."""
+    if any(line.startswith(("set ", "solve ")) and "voltagebases=" in line for line in script.commands):
         return np.zeros(len(bus_index), np.bool_)
     commands = (parse_parameters(line)[1:] for line in script.commands if line.startswith("setkvbase "))
     stated_buses = {item.value.lower() for items in commands for item in items}
-    return np.array([bus not in stated_buses for bus in engine.get_bus_bases()])[bus_index]
+    is_default = np.array([bus not in stated_buses for bus in engine.get_bus_bases()])[bus_index]
+    for batch in map(engine.get_batch, ("load", *DER_KINDS)):
+        nodes, rated_kv = batch.get_nodes(), batch.get_floats("kv").repeat(batch.get_conductor_counts())
+        is_rated = np.isclose(rated_kv, np.outer([1, np.sqrt(3), 2], base_kv[nodes]), _RATING_TOLERANCE).any(axis=0)
+        is_default &= ~np.isin(section, section[nodes[is_rated & (nodes != GROUND)]])
+    return is_default
 
 
 def _convert_winding_rating(rated_kv: float, phase_count: int, nodes: IndexArray, no_load_kv: ComplexArray) -> float:

@@ -41,8 +41,10 @@ _MAX_COLUMN_COUNT = 16384  # A spreadsheet's width.
 _HEADER_SEARCH_BYTES = 1 << 16
 _THREE_DECIMALS = re.compile(rb"\.\d\d\d(?![\deE])")
 _DATA_CELL = re.compile(r"\.\S|\*|^\W*\d")  # An element's name or a number.
-_ELEMENT_NAME = re.compile(r"[a-z]+\.\S|\*|(feeder|limits)$", re.IGNORECASE)
-_NUMBER_OR_BOOLEAN = re.compile(r"[+-]?(\d+([.,]\d*)?|[.,]\d+|inf)(e[+-]?\d+)?|true|false|yes|no|on|off|[tfyn]", re.I)
+_ELEMENT_CLASSES = "bus|gen|branch|dcline|load|pvsystem|generator|storage|transformer|autotrans|capacitor|line|reactor"
+_ELEMENT_NAME = re.compile(rf"({_ELEMENT_CLASSES})\.\S|(\*|feeder|limits|interval)$", re.IGNORECASE)
+_NUMBER_OR_BOOLEAN = re.compile(r"[+\u2212-]?([.,]?\d[\d.,'\s]*|inf)(e[+-]?\d+)?|true|false|yes|no|on|off|[tfyn]", re.I)
+_MIN_TITLE_WORD_COUNT = 4
 # Files that people send in place of a table, by their first bytes.
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "encoded as UTF-16",
@@ -208,8 +210,11 @@ def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], s
         row = next(csv.reader([line.decode("utf-8-sig", errors="replace")], delimiter=delimiter, skipinitialspace=True))
         cells = {columns[index]: cell.strip() for index, cell in enumerate(row) if index in columns and cell.strip()}
         values = [cell for column, cell in cells.items() if column.kind is not ColumnKind.TEXT]
-        has_values = bool(values) and all(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
-        has_name = all(_ELEMENT_NAME.match(cell) for column, cell in cells.items() if column.name == "element")
+        has_values = len(cells) > 1 and all(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
+        if element := next((cell for column, cell in cells.items() if column.name == "element"), None):
+            has_name = bool(_ELEMENT_NAME.match(element))
+        else:
+            has_name = bool(values) and len(row) > max(columns) and len(row[0].split()) < _MIN_TITLE_WORD_COUNT
         if has_values and has_name and all(column in cells for column in columns.values() if column.required):
             raise InputError(
                 f"{source}: line {line_number}, {abbreviate_cells(row)}, reads like a data row, but is above the "
