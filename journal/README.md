@@ -302,18 +302,29 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 [acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
+[antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
+[batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
 [cgmes-converter-limit](cgmes-converter-limit.md),
+[cgmes-incomplete-steady-state](cgmes-incomplete-steady-state.md),
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
 [cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
 [cgmes-terminal-limit-exceeded](cgmes-terminal-limit-exceeded.md),
+[circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),
+[circulating-flow-understated](circulating-flow-understated.md),
+[collection-after-a-restoration](collection-after-a-restoration.md),
+[collection-between-renewal-and-commit](collection-between-renewal-and-commit.md),
 [comparison-after-bus-insert](comparison-after-bus-insert.md),
 [comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),
+[compensator-range-at-lowered-voltage](compensator-range-at-lowered-voltage.md),
 [competing-recoveries-never-finish](competing-recoveries-never-finish.md),
 [configuration-command-gaps](configuration-command-gaps.md),
 [continuation-after-like](continuation-after-like.md),
+[cut-link-refuses-absent-keys](cut-link-refuses-absent-keys.md),
+[cut-link-refuses-requests](cut-link-refuses-requests.md),
+[default-voltage-base](default-voltage-base.md),
 [edge-of-feasibility](edge-of-feasibility.md),
 [excess-called-infeasible](excess-called-infeasible.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
@@ -324,46 +335,78 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [flipped-revision-loses-published-result](flipped-revision-loses-published-result.md),
 [flipped-revision-serves-stale-reads](flipped-revision-serves-stale-reads.md),
 [flipped-version-record-blocks-rejoin](flipped-version-record-blocks-rejoin.md),
+[floating-neutral-not-reproduced](floating-neutral-not-reproduced.md),
 [floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
+[forecast-leaves-capability-curve](forecast-leaves-capability-curve.md),
 [full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
 [full-disks-fail-studies](full-disks-fail-studies.md),
 [full-storage-nodes-cannot-move](full-storage-nodes-cannot-move.md),
+[group-addition-left-manifests-unmirrored](group-addition-left-manifests-unmirrored.md),
+[idle-island-keeps-ramp](idle-island-keeps-ramp.md),
 [idle-island-misjudged](idle-island-misjudged.md),
 [import-island-infeasible](import-island-infeasible.md),
+[initial-state-ignored-silently](initial-state-ignored-silently.md),
 [intact-fuse-locks-capacitor](intact-fuse-locks-capacitor.md),
+[interrupted-move-skips-its-checks](interrupted-move-skips-its-checks.md),
 [interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
+[island-ramps-up-unlimited](island-ramps-up-unlimited.md),
+[label-sets-etcd-version](label-sets-etcd-version.md),
 [late-write-after-partition](late-write-after-partition.md),
+[limit-at-a-der-bound](limit-at-a-der-bound.md),
+[lost-correction-before-a-later-loss](lost-correction-before-a-later-loss.md),
+[lost-grid-cannot-be-added](lost-grid-cannot-be-added.md),
+[lost-manifest-shares-a-blob](lost-manifest-shares-a-blob.md),
+[lost-restoration-taken-for-deletion](lost-restoration-taken-for-deletion.md),
+[lost-retention-change-expires-results](lost-retention-change-expires-results.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
+[marginal-imbalance-garbles-verdict](marginal-imbalance-garbles-verdict.md),
+[matpower-surplus-names](matpower-surplus-names.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
 [note-with-commas-refused](note-with-commas-refused.md),
 [old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
 [omitted-causes](omitted-causes.md),
+[only-reachable-member-is-corrupt](only-reachable-member-is-corrupt.md),
 [open-delta-false-infeasible](open-delta-false-infeasible.md),
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
 [piped-correction-refused](piped-correction-refused.md),
+[probe-read-as-success](probe-read-as-success.md),
+[rating-scale-overloads-shared-breaker](rating-scale-overloads-shared-breaker.md),
 [raw-deflate-refused](raw-deflate-refused.md),
 [raw-padded-generator-id](raw-padded-generator-id.md),
 [rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
+[refined-direction-not-finite](refined-direction-not-finite.md),
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
+[repeated-addition-adds-second-group](repeated-addition-adds-second-group.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
+[reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
 [results-dearer-than-documented](results-dearer-than-documented.md),
+[resumed-host-ignores-deadlines](resumed-host-ignores-deadlines.md),
 [reused-feeder-warnings](reused-feeder-warnings.md),
+[rows-above-header-dropped](rows-above-header-dropped.md),
+[shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
+[sole-writer-conflict](sole-writer-conflict.md),
+[stable-wye-load-refused](stable-wye-load-refused.md),
 [steady-download-disconnected](steady-download-disconnected.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
 [surplus-called-infeasible](surplus-called-infeasible.md),
+[survivor-discards-needed-mark](survivor-discards-needed-mark.md),
+[survivors-refuse-restored-grid](survivors-refuse-restored-grid.md),
 [suspended-gateway-applies-late-write](suspended-gateway-applies-late-write.md),
 [suspended-host-keeps-cached-marks](suspended-host-keeps-cached-marks.md),
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
+[unit-limit-applies-to-each-machine](unit-limit-applies-to-each-machine.md),
+[unit-split-breaks-ramp](unit-split-breaks-ramp.md),
+[unreachable-hosts-admit-saved-token](unreachable-hosts-admit-saved-token.md),
 [upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),
 [upgrade-changes-saved-export](upgrade-changes-saved-export.md),
 [upgrade-ignores-new-fixed-tap](upgrade-ignores-new-fixed-tap.md),
