@@ -22,6 +22,9 @@ Each ran on a mock server against Debian 12's LWP, HTTP::Tiny, curl, wget, Ruby,
 No byte of an HTTP response precedes its status. Over HTTPS the probe is the content type of the next TLS record, which the
 client's TLS library keeps until the record is complete.
 
+An independent test of this fix found that socat, when it terminates TLS, blocks on the incomplete record and forwards no more of
+an upload. The probe therefore follows the end of the request's body. It still precedes validation.
+
 Plain HTTP has no such byte, but is served only on loopback. There the gateway asks the kernel for the state of the client's
 socket (`sock_diag`), in about 0.3 ms instead of a delayed acknowledgement.
 

@@ -1,17 +1,20 @@
 """The network delivers a write after a conflicting one, and the FIN of its client arrives later still."""
 
 import ctypes
+import select
 import shutil
 import socket
 import ssl
 import struct
 import subprocess
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection, HTTPSConnection
 
+import psutil
 import pytest
 
+from tdopf.cluster.config.schema import Role
 from testbed.cluster import wait_until
 from testbed.service import encode_forecast, format_interval, use_https
 
@@ -153,17 +156,32 @@ def test_curl_submits_a_large_table_after_a_conflicting_write(cluster, client, g
     assert len(client.list_cases(grid)) == 1
 
 
-def test_gateway_that_dies_during_a_write_has_sent_no_part_of_a_response(cluster, grid, gateway_index):
+def test_gateway_that_dies_during_a_write_has_sent_no_part_of_a_response(cluster, http, grid, gateway_index):
     """Perl's LWP reads any incomplete status line as an HTTP/0.9 response with status 200."""
-    name, received = f"gateway-{gateway_index}", b""
-    uploads = cluster.directory.get_node_directory(name) / "uploads"
-    wait_until(lambda: not any(uploads.iterdir()))
-    with create_connection(cluster, gateway_index) as connection:
-        headers = {"Authorization": f"Bearer {cluster.tokens.admin}", "Content-Length": "1"}
-        connection.request("PUT", f"/v1/grids/{grid}", headers=headers)
-        wait_until(lambda: any(uploads.iterdir()))  # The probe precedes the upload.
-        cluster.kill_node(name)
+    path, received = f"grids/{grid}/forecasts/{format_interval(9)}", b""
+    assert http.delete(f"/v1/{path}").status_code == 404
+    process = psutil.Process(cluster.get_pid(f"gateway-{gateway_index}"))
+    with create_connection(cluster, gateway_index) as connection, ExitStack() as resumptions:
+        for name in cluster.get_node_names(Role.STORAGE):
+            cluster.pause_node(name)
+            resumptions.callback(cluster.resume_node, name)
+        send_request(cluster, connection, "PUT", path, encode_forecast())
+        time.sleep(1)
+        process.kill()
         with suppress(ConnectionError, ssl.SSLError):
             received = connection.sock.recv(100)
-    cluster.wait_until_ready(name)
-    assert received == b""
+    cluster.wait_until_ready()
+    assert received == b"" or received.startswith(b"HTTP/1.1 503")
+
+
+def test_gateway_sends_nothing_before_the_end_of_the_body(cluster, grid, gateway_index):
+    """socat forwards no data while it waits for the rest of a TLS record."""
+    path, table = f"grids/{grid}/forecasts/{format_interval(9)}", encode_forecast()
+    with create_connection(cluster, gateway_index) as connection:
+        send_request(cluster, connection, "DELETE", path)
+        assert read_status(connection) == 404
+        headers = {"Authorization": f"Bearer {cluster.tokens.admin}", "Content-Length": len(table)}
+        connection.request("PUT", f"/v1/{path}", headers=headers)
+        assert not select.select([connection.sock], [], [], 1)[0]
+        connection.send(table)
+        assert read_status(connection) == 202

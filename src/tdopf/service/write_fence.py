@@ -30,6 +30,7 @@ from tdopf.model.forecast_time import format_time, parse_revision
 from tdopf.service.access import AccessControl, reauthorize_request
 from tdopf.service.connection_probe import ConnectionProbe
 from tdopf.service.errors import HttpError
+from tdopf.service.limits import BODY_END_CALLBACK
 
 _LAST_WRITES = keys.ROOT + "last-writes/"  # {kind}/{bucket of the resource}: the ID of the attempt that wrote last
 _BUCKET_COUNT = 1024  # Bounds the keys. A collision can only refuse a slow write, which is safe to repeat.
@@ -144,8 +145,15 @@ class WriteFence:
         _, result = await asyncio.gather(self._confirm_arrival_revision(), self._read_checked_keys())
         self._probe.check_transport()
         conflict_revisions = [item.mod_revision for items in result.reads for item in items]
-        await self._probe.confirm_open_after(max(conflict_revisions, default=0))
-        self._probed_revision = result.revision
+
+        async def probe_connection() -> None:
+            await self._probe.confirm_open_after(max(conflict_revisions, default=0))
+            self._probed_revision = result.revision
+
+        if self.request.content.is_eof():
+            await probe_connection()
+        else:  # A client that blocks on an incomplete TLS record would not send the rest of the body.
+            BODY_END_CALLBACK.set(probe_connection)
 
     async def _read_checked_keys(self) -> TransactionResult:
         traffic_class = TrafficClass.PRIORITY if get_work_class() is WorkClass.PRIORITY else TrafficClass.ORDINARY
