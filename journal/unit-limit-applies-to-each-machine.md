@@ -15,5 +15,5 @@ so a stopped or derated machine leaves its part to the others. Asynchronous mach
 **Cost.** The division precedes the solve, so machines with different offers can cost more than under a constraint on their sum.
 A limit in MVA reserves the whole reactive range, as that of a terminal does.
 
-**Test.** `test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines` and the five tests after it in
+**Test.** `test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines` and the six tests after it in
 `tests/formats/powsybl/test_cgmes_terminal_limits.py`.

@@ -8,8 +8,9 @@ was `infeasible`. The division of `maxOperatingP` had the same fault.
 **Cause.** Both divisions preceded the ramp limits, over which a generator's range takes precedence.
 
 **Fix.** Once the origins are known, the sum of the ranges is divided again. Each machine first gets the near end of its ramp window, and then
-an equal fraction of the window.
+an equal fraction of the window. A second test found that a `scale` for the whole unit, and a starting machine's share of the unit's minimum,
+must not prevent that.
 
-**Cost.** A machine with a capability curve, or whose available power the forecast changes, stays within its own share of `maxOperatingP`.
+**Cost.** A machine with a capability curve, or with a `p_mw` or `scale` of its own in the forecast, stays within its own share of `maxOperatingP`.
 
 **Test.** `test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits` in `tests/formats/powsybl/test_cgmes_terminal_limits.py`.

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import Generators, TransmissionNetwork
 
@@ -49,17 +49,23 @@ def apply_unit_limits(network: TransmissionNetwork) -> tuple[TransmissionNetwork
     return replace(network, generators=replace(generators, p_min_mw=bounds_mw[0], p_max_mw=bounds_mw[1])), warnings
 
 
-def record_undivided_ranges(generators: Generators, is_stated: BoolArray | bool = False) -> Generators:
-    """Set ``undivided_range_mw``. A machine whose available power ``is_stated`` by the forecast keeps its range."""
+def record_undivided_ranges(
+    generators: Generators, p_mw: FloatArray | float = np.nan, scale: FloatArray | float = np.nan
+) -> Generators:
+    """Set ``undivided_range_mw``. A machine with a forecast ``p_mw``, or a ``scale`` of its own, keeps its range."""
     if (units := generators.unit_shares) is None:
         return generators
     rows, range_mw = units.generator_index, np.array([generators.p_min_mw, generators.p_max_mw])
-    is_shared = (generators.in_service & np.logical_not(is_stated))[rows]
+    is_shared = (generators.in_service & np.isnan(p_mw))[rows]
+    factor = np.broadcast_to(np.nan_to_num(scale, nan=1.0), len(generators.in_service))[rows]
+    scaled_units = np.unique(np.c_[units.unit_index, factor][is_shared], axis=0)[:, 0].astype(int)
+    is_shared &= (factor == 1) | (np.bincount(scaled_units, minlength=len(rows))[units.unit_index] == 1)
     terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw[rows]
     for sign, bound_mw, machine_mw in zip((-1, 1), range_mw, units.machine_limits_mw.T, strict=True):
         own_mw = sign * bound_mw[rows]
         total_mw = np.bincount(units.unit_index, np.where(is_shared, own_mw.clip(0), 0))[units.unit_index]
-        widest_mw = np.maximum(own_mw, np.minimum(total_mw, np.minimum(sign * machine_mw, terminal_mw)))
+        rating_mw = np.nan_to_num(sign * machine_mw) * (factor.clip(max=1) if sign > 0 else 1)
+        widest_mw = np.maximum(own_mw, np.minimum(total_mw, np.minimum(rating_mw, terminal_mw)))
         bound_mw[rows] = sign * np.where(is_shared, widest_mw, own_mw)
     return replace(generators, undivided_range_mw=range_mw)
 
@@ -80,6 +86,8 @@ def divide_within_windows(generators: Generators, window_mw: FloatArray) -> Gene
         for side, sign in ((1, 1), (0, -1)):
             # In ascending order: the opposite bound, then the near and the far end of the window.
             levels_mw = sign * np.array([range_mw[1 - side], reachable_mw[1 - side], reachable_mw[side]])[:, rows]
+            if side == 1 and levels_mw[2].sum() >= levels_mw[0].sum():  # The others can supply the unit's minimum.
+                levels_mw[0] = levels_mw[:2].min(axis=0)
             levels_mw, total_mw = np.maximum.accumulate(levels_mw), sign * range_mw[side, rows].sum()
             range_mw[side, rows] = [sign * np.interp(total_mw, levels_mw.sum(axis=1), each) for each in levels_mw.T]
     return replace(generators, p_min_mw=range_mw[0], p_max_mw=range_mw[1], undivided_range_mw=reachable_mw)

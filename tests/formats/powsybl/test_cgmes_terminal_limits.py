@@ -172,15 +172,28 @@ def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path, limi
         (150, "gen.G3,150,\ngen.G4,0,", [140, 0, 140 + 20 / 3, 10 / 3]),
         (150, "gen.G3,100,\ngen.G4,100,", [75, 75, 75, 75]),
         (500, "gen.G3,150,60\ngen.G4,0,", [60, 0, 60, 10]),
+        (500, "gen.G3,160,\ngen.G4,20,\ngen.*,,,0.98", [150, 10, 168, 28]),
+        (500, "gen.G3,160,,0.5\ngen.G4,20,", [50, 10, 50, 30]),
     ],
 )
 def test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits(tmp_path, limit_mw, rows, expected_mw):
-    (tmp_path / "model.zip").write_bytes(create_limited_unit(limit_mw).build_archive())
+    assert compute_ramped_ranges(tmp_path, create_limited_unit(limit_mw), rows) == pytest.approx(expected_mw)
+
+
+@pytest.mark.parametrize(("measured_mw", "expected_mw"), [(150, [140, 0, 140 + 20 / 3, 10 / 3]), (0, [30, 30, 30, 30])])
+def test_running_machine_supplies_the_minimum_of_its_unit(tmp_path, measured_mw, expected_mw):
+    model = create_limited_unit(150, limits_mw=(60, 200))
+    assert compute_ramped_ranges(tmp_path, model, f"gen.G3,{measured_mw}\ngen.G4,0") == pytest.approx(expected_mw)
+
+
+def compute_ramped_ranges(tmp_path, model, rows):
+    """Return the minima and then the maxima of G3 and G4, with ramp limits of 10 MW."""
+    (tmp_path / "model.zip").write_bytes(model.build_archive())
     grid = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
     header = replace(grid.header, settings=replace(grid.header.settings, generator_ramp_mw=np.full(4, 10.0)))
-    table = f"element,measured_p_mw,p_mw\n{rows}\n".encode()
+    table = f"element,measured_p_mw,p_mw,scale\n{rows}\n".encode()
     generators = parse_forecast(table, index_grid(replace(grid, header=header))).transmission.generators
-    assert [*generators.p_min_mw[2:], *generators.p_max_mw[2:]] == pytest.approx(expected_mw)
+    return [*generators.p_min_mw[2:], *generators.p_max_mw[2:]]
 
 
 def test_stored_limit_of_a_unit_bounds_both_directions_without_a_forecast(tmp_path):

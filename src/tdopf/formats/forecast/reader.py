@@ -200,7 +200,7 @@ def _override_network(
     generators, curve_warnings = refit_capability_curves(own.generators, generators, problems)
     rows = len(own.buses.number) + np.arange(len(generators.bus_index))
     p_mw, scale = (values[name][rows] if name in values else np.nan for name in ("p_mw", "scale"))
-    generators = record_undivided_ranges(generators, np.isfinite(p_mw) | (np.abs(scale - 1) > 0))
+    generators = record_undivided_ranges(generators, p_mw, scale)
     network, unit_warnings = apply_unit_limits(replace(network, generators=generators))
     warnings += [*limit_warnings, *curve_warnings, *unit_warnings]
     check_generator_capability(network.generators, problems)
