@@ -14,3 +14,6 @@ must not prevent that.
 **Cost.** A machine with a capability curve, or with a `p_mw` or `scale` of its own in the forecast, stays within its own share of `maxOperatingP`.
 
 **Test.** `test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits` in `tests/formats/powsybl/test_cgmes_terminal_limits.py`.
+
+**Open.** A machine with a curve that was measured above its share therefore still exceeds its ramp limit. Its lines would have to be fitted to
+its ramp window, which has not been attempted. The case is in `test_cgmes_known_issues.py`.

@@ -8,6 +8,8 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.model_blobs import decode_header, encode_header
 from tdopf.model.element_index import index_grid
+from tests.formats.powsybl.test_cgmes_generators import create_model_with_curve
+from tests.formats.powsybl.test_cgmes_terminal_limits import compute_ramped_ranges
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
 
@@ -25,3 +27,10 @@ def test_version_3_model_keeps_the_schedule_of_an_equivalent(tmp_path):
     blob = encode_header(replace(grid.header, transmission=network))
     index = index_grid(replace(grid, header=decode_header(blob[:8] + bytes([3]) + blob[9:])))
     assert parse_forecast(b"element,scale\ngen.*,0.8\n", index).transmission.generators.p_max_mw[0] == 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a curve's lines hold only within the machine's share")
+def test_machine_with_a_curve_keeps_its_ramp_limit_above_its_share(tmp_path):
+    model = create_model_with_curve((0, 200), [(0, 100), (200, 60)])
+    model.add_machine("G4", "B", unit="UNIT_G3")
+    assert compute_ramped_ranges(tmp_path, model, "gen.G3,150\ngen.G4,0") == pytest.approx([140, 0, 160, 10])
