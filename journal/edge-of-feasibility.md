@@ -20,7 +20,7 @@
   direction, by at most half of the release check's tolerance. The release check is unchanged.
 
 **Check.** Bisections of the load to 1e-10 met no failure on `case89_pegase`, `case162_ieee_dtc`, `case179_goc` and `case300_ieee`. Seed 9504 at 01:20 is `infeasible` by its
-ramp limits, and seed 241 is published at 1.0205 pu and `infeasible` at 1.02052 pu. A branch that only a feeder of 100-300 kW can relieve gives its degraded result.
+ramp limits, [probably wrongly](marginal-verdict-of-seed-9504.md), and seed 241 is published at 1.0205 pu and `infeasible` at 1.02052 pu. A branch that only a feeder of 100-300 kW can relieve gives its degraded result.
 
 `ablation`, `discrete` and `convergence generated` lose no case [against 09ab128](results-dearer-than-documented.md).
 
