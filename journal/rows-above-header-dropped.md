@@ -12,7 +12,10 @@ only numbers and Booleans as values.
 
 **Rejected.** Reading those rows would apply a title that happens to fit, such as an example.
 
-**Cost.** In a table without `element`, a title such as `Version,3` is refused if it has as many cells as the header, and its first has
-under four words. A second test found that refusing every title that fits, such as one with a date, was a regression.
+Two further tests found that counting cells and words refused titles such as `Version,3`, and dropped short data rows. A cost row is now one that
+names a generator of the model, a feeder's row names a file, and a voltage level's row has a limit.
 
-**Test.** `test_data_row_above_the_header_is_refused` in `tests/formats/tables/test_table.py`.
+**Cost.** `bus_numbers` is read before the model's names are known. There, `Version,3` is ambiguous and is refused: it has as many cells as the header, and
+its first has under four words.
+
+**Test.** `test_data_row_above_the_header_is_refused` in `tests/formats/tables/test_table.py`, and `test_title_rows.py`.

@@ -13,13 +13,16 @@ from tdopf.model.arrays import FloatArray
 from tdopf.model.identifiers import normalize_name
 from tdopf.model.transmission import TransmissionNetwork
 
-GENERATOR_COST_COLUMNS = (
-    Column("generator", required=True),
-    Column("cost_per_mwh", ColumnKind.NUMBER, required=True),
-    Column("cost_per_mw2h", ColumnKind.NUMBER),
-)
-
 _ALL_GENERATORS = "*"
+
+
+def list_cost_columns(model: ConvertedModel) -> list[Column]:
+    keys = _index_generators(model.select_names("gen"))
+    return [
+        Column("generator", required=True, is_data_cell=lambda cell: normalize_name(cell) in keys),
+        Column("cost_per_mwh", ColumnKind.NUMBER, required=True),
+        Column("cost_per_mw2h", ColumnKind.NUMBER),
+    ]
 
 
 def apply_generator_costs(model: ConvertedModel, table: Table) -> TransmissionNetwork:
@@ -33,12 +36,17 @@ def apply_generator_costs(model: ConvertedModel, table: Table) -> TransmissionNe
     return replace(model.network, generators=replace(model.network.generators, cost_polynomial=costs))
 
 
-def _read_cost_rows(table: Table, generators: list[ElementName]) -> FloatArray:
-    """Return the polynomial of each generator and then of ``*``; it is NaN without a row."""
+def _index_generators(generators: list[ElementName]) -> dict[str, set[int]]:
     indices_by_key = defaultdict(set, {_ALL_GENERATORS: {len(generators)}})
     for index, generator in enumerate(generators):
         for key in filter(None, (generator.element, generator.id, generator.name)):
             indices_by_key[normalize_name(key)].add(index)
+    return indices_by_key
+
+
+def _read_cost_rows(table: Table, generators: list[ElementName]) -> FloatArray:
+    """Return the polynomial of each generator and then of ``*``; it is NaN without a row."""
+    indices_by_key = _index_generators(generators)
     costs, problems = np.full((len(generators) + 1, 3), np.nan), ProblemList(table.source)
     for row, record in enumerate(table.to_records()):
         indices = list(indices_by_key.get(normalize_name(record["generator"] or ""), ()))

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import structs
 
 from tdopf.formats.bus_branch.bus_numbers import BUS_NUMBER_COLUMNS
-from tdopf.formats.bus_branch.costs import GENERATOR_COST_COLUMNS, apply_generator_costs
+from tdopf.formats.bus_branch.costs import apply_generator_costs, list_cost_columns
 from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
 from tdopf.formats.file_tree import FileTree
 from tdopf.formats.grid import tables as grid_tables
@@ -194,8 +194,8 @@ class _DefinitionReader:
             return imported, {matrix: read_names(fields, matrix, path, self._warnings) for matrix in _NAMED_MATRICES}
         if configuration.generator_costs is None:
             raise InputError(f"{self._configuration_path}: a RAW or CGMES model needs the table generator_costs")
-        costs = self._read_table(configuration.generator_costs, GENERATOR_COST_COLUMNS)
         model = self.convert_model()
+        costs = self._read_table(configuration.generator_costs, list_cost_columns(model))
         network, names = resolve_islands(apply_generator_costs(model, costs), path), {}
         for matrix in _NAMED_MATRICES:
             rows = model.select_names(matrix)

@@ -4,6 +4,7 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
+from pathlib import PurePath
 from typing import Any, TypeVar
 
 import numpy as np
@@ -26,7 +27,7 @@ DEVICE_CLASSES = ("transformer", "capacitor")
 FEEDER_COLUMNS = (
     Column("feeder", required=True),
     Column("bus", ColumnKind.INTEGER, required=True),
-    Column("model", required=True),
+    Column("model", required=True, is_data_cell=lambda cell: PurePath(cell).suffix[1:].isalpha()),
     Column("source_ratio", ColumnKind.RATIO),
     Column("voltage_min_pu", ColumnKind.RATIO),
     Column("voltage_max_pu", ColumnKind.RATIO),

@@ -13,8 +13,8 @@ VOLTAGE_LEVEL_COLUMNS = (
     Column("feeder"),
     Column("min_kv", ColumnKind.NUMBER),
     Column("max_kv", ColumnKind.NUMBER),
-    Column("voltage_min_pu", ColumnKind.RATIO),
-    Column("voltage_max_pu", ColumnKind.RATIO),
+    Column("voltage_min_pu", ColumnKind.RATIO, is_data_cell=bool),
+    Column("voltage_max_pu", ColumnKind.RATIO, is_data_cell=bool),
 )
 
 

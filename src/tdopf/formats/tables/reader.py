@@ -9,7 +9,7 @@ import csv
 import difflib
 import io
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from pathlib import Path
@@ -75,6 +75,7 @@ class Column:
     name: str
     kind: ColumnKind = ColumnKind.TEXT
     required: bool = False  # The header must have it; its cells may still be empty.
+    is_data_cell: Callable[[str], bool] | None = None  # Distinguishes a data row above the header from a title.
 
 
 @dataclass(frozen=True, slots=True)
@@ -213,6 +214,8 @@ def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], s
         has_values = len(cells) > 1 and all(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
         if element := next((cell for column, cell in cells.items() if column.name == "element"), None):
             has_name = bool(_ELEMENT_NAME.match(element))
+        elif any(column.is_data_cell for column in columns.values()):
+            has_name = any(column.is_data_cell(cell) for column, cell in cells.items() if column.is_data_cell)
         else:
             has_name = bool(values) and len(row) > max(columns) and len(row[0].split()) < _MIN_TITLE_WORD_COUNT
         if has_values and has_name and all(column in cells for column in columns.values() if column.required):

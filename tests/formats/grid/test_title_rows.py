@@ -1,0 +1,37 @@
+"""The distinction between titles and data rows above the header of a grid's tables."""
+
+import pytest
+
+from tdopf.formats.bus_branch.costs import list_cost_columns
+from tdopf.formats.grid.tables import FEEDER_COLUMNS
+from tdopf.formats.grid.voltage_levels import VOLTAGE_LEVEL_COLUMNS
+from tdopf.formats.tables.reader import parse_table
+from tdopf.model.errors import InputError
+from tests.support.cgmes_files import CgmesModel
+
+TITLES = ["Version,3", "Version,3,,,", "Version,3,draft", "January 9, 2027, 08:00"]
+
+
+def check_rows_above_header(header, columns, data_rows):
+    for title in TITLES:
+        assert not len(parse_table(f"{title}\n{header}\n".encode(), "table", columns).data)
+    for row in data_rows:
+        with pytest.raises(InputError, match="is above the header"):
+            parse_table(f"{row}\n{header}\n".encode(), "table", columns)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl")
+@pytest.mark.parametrize("header", ["generator,cost_per_mwh", "generator,cost_per_mwh,cost_per_mw2h"])
+def test_cost_row_names_a_generator(header):
+    pytest.importorskip("pypowsybl")
+    check_rows_above_header(header, list_cost_columns(CgmesModel().convert()), ["*,50", "G1,10", "gen.2,10,0"])
+
+
+def test_feeder_row_names_a_file():
+    rows = ["alder,2,m.dss", "alder road north 2,2,a/Master.DSS,1"]
+    check_rows_above_header("feeder,bus,model,source_ratio", FEEDER_COLUMNS, rows)
+
+
+def test_voltage_level_row_has_a_limit():
+    header = "feeder,min_kv,max_kv,voltage_min_pu,voltage_max_pu"
+    check_rows_above_header(header, VOLTAGE_LEVEL_COLUMNS, ["*,1,20,0.9", ",,1,,1.1"])
