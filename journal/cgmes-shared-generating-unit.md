@@ -9,7 +9,7 @@ of that unit, since the others have all of its limits.
 
 A forecast that stops one machine gives its share of both limits to the others, each within its `ratedS`.
 
-**Cost.** A machine with a capability curve keeps its maximum, because its two straight lines are fitted to its own share.
+**Cost.** Without a ramp limit, a machine with a capability curve gets no more than the output at which the lines for its own share leave the curve.
 
 **Test.** `test_machines_divide_the_limits_of_their_unit` in `tests/formats/powsybl/test_cgmes_generators.py`, and
 `test_machine_gets_the_share_of_one_that_a_forecast_stops` in `test_cgmes_terminal_limits.py`.

@@ -50,6 +50,11 @@ def compute_active_power_range(generators: Generators) -> tuple[FloatArray, Floa
     return lowest, highest
 
 
+def compute_curve_range(points: FloatArray) -> tuple[float, float]:
+    """Return the range of MW of the polygon ``points``, which extends towards zero but not away from it."""
+    return min(points[0, 0], 0.0), max(points[-1, 0], 0.0)
+
+
 def inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float, list[float]]:
     """Return Qmin, Qmax and MATPOWER's curve, which lie inside the polygon of ``points`` [point, (P, Qmin, Qmax)].
 

@@ -17,7 +17,7 @@ from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
-from tdopf.model.unit_limits import apply_unit_limits, record_undivided_ranges
+from tdopf.model.unit_limits import apply_unit_limits, compute_share_multiplier, record_undivided_ranges
 
 _DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
@@ -111,7 +111,7 @@ class Forecast:
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
-    generators = record_undivided_ranges(header.transmission.generators)
+    generators = record_undivided_ranges(header.transmission.generators, header.transmission.generators)
     network, limit_warnings = apply_unit_limits(replace(header.transmission, generators=generators))
     network, warnings = shut_down_unloaded_islands(network, header.name, header.feeder_bus_numbers)
     network = add_generator_costs(network, header.settings.secondary_cost_scale)
@@ -265,12 +265,14 @@ def _redistribute_unit_shares(generators: Generators) -> Generators:
     """Give the shares of a unit's machines that are out of service to the others."""
     if (units := generators.unit_shares) is None:
         return generators
-    rows, is_running = units.generator_index, generators.in_service[units.generator_index]
-    total, running = (np.bincount(units.unit_index, units.share * flag)[units.unit_index] for flag in (1, is_running))
-    factor = np.divide(total, running, out=np.ones(len(rows)), where=is_running)
+    is_running = generators.in_service[units.generator_index]
     p_min_mw, p_max_mw = generators.p_min_mw.copy(), generators.p_max_mw.copy()
-    for limit_mw in (p_min_mw, p_max_mw):
-        limit_mw[rows] = np.clip(factor * limit_mw[rows], *units.machine_limits_mw.T)
+    for unit in np.intersect1d(units.unit_index[is_running], units.unit_index[~is_running]):
+        is_member = units.unit_index == unit
+        shares, limits_mw = units.share[is_member & is_running], units.machine_limits_mw[is_member & is_running]
+        for bound_mw in (p_min_mw, p_max_mw):
+            multiplier = compute_share_multiplier(bound_mw[units.generator_index[is_member]].sum(), shares, limits_mw)
+            bound_mw[units.generator_index[is_member & is_running]] = np.clip(multiplier * shares, *limits_mw.T)
     return replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)
 
 

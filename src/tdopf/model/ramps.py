@@ -5,12 +5,13 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.model.capability import compute_active_power_range
+from tdopf.model.capability import compute_active_power_range, compute_capability_lines
+from tdopf.model.curve_fitting import fit_capability_lines, list_moved_generators, restore_withheld_power
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unbalanced_generators
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.transmission import Generators, TransmissionNetwork
 from tdopf.model.unit_limits import divide_within_windows
 
 _LISTED_GENERATOR_COUNT = 8
@@ -41,14 +42,15 @@ def apply_ramp_limits(
             f"the ramp origin of {_format_generator_names(rows)} is unknown, because the last result is of a model "
             "version in which no single generator matches: submit a forecast with the measured_p_mw of each"
         )
-    if generators.unit_shares:
-        generators = divide_within_windows(generators, np.array([origin_mw - reach_mw, origin_mw + reach_mw]))
-        power_range = compute_active_power_range(generators)
-        own = replace(
-            own,
-            p_min_mw=np.fmin(own.p_min_mw, generators.p_min_mw),
-            p_max_mw=np.fmax(own.p_max_mw, generators.p_max_mw),
-        )
+    model, window_mw = header.transmission.generators, np.array([origin_mw - reach_mw, origin_mw + reach_mw])
+    generators = restore_withheld_power(generators, np.where(np.isfinite(reach_mw), origin_mw, np.nan))
+    generators = _fit_lines_to_window(model, divide_within_windows(generators, window_mw), window_mw)
+    power_range = compute_active_power_range(generators)
+    own = replace(
+        generators,
+        p_min_mw=np.fmin(own.p_min_mw, generators.p_min_mw),
+        p_max_mw=np.fmax(own.p_max_mw, generators.p_max_mw),
+    )
     ramped = replace(
         generators,
         p_min_mw=override_values(generators.p_min_mw, np.clip(origin_mw - reach_mw, *power_range)),
@@ -69,7 +71,21 @@ def apply_ramp_limits(
         p_min_mw=np.where(is_exempt, dropped.p_min_mw, ramped.p_min_mw),
         p_max_mw=np.where(is_exempt, dropped.p_max_mw, ramped.p_max_mw),
     )
+    if is_exempt.any():
+        ramped = _fit_lines_to_window(model, ramped, np.full_like(window_mw, np.nan))
     return replace(forecast, transmission=replace(network, generators=ramped), generators_without_ramps=own)
+
+
+def _fit_lines_to_window(model: Generators, generators: Generators, window_mw: FloatArray) -> Generators:
+    """Fit the lines to the part of each range in ``window_mw``, NaN if unknown, unless those of ``model`` apply."""
+    if not model.curve_points:
+        return generators
+    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
+    range_mw = override_values(range_mw, np.clip(window_mw, *range_mw))
+    rows = set(list_moved_generators(model, generators.in_service, range_mw))
+    is_refitted = np.not_equal(compute_capability_lines(model), compute_capability_lines(generators))
+    rows.update(row for row in model.curve_points if is_refitted[:, row].any())
+    return fit_capability_lines(generators, sorted(rows), range_mw)
 
 
 def _format_generator_names(rows: IntegerArray) -> str:

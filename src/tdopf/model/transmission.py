@@ -93,6 +93,9 @@ class Generators:
     q_voltage_exponent: FloatArray | None = None  # A compensator's range follows this power of voltage_min_pu.
     # [(minimum, maximum), generator]: its range if its unit's other machines yield theirs. Only a forecast has it.
     undivided_range_mw: FloatArray | None = None
+    unit_range_mw: FloatArray | None = None  # Likewise, the range of its whole unit; NaN unless it shares one.
+    # [(minimum, maximum), generator]: what ``limit_to_capability_lines`` subtracted. Only a forecast has it.
+    withheld_mw: FloatArray | None = None
 
     @property
     def active_cost(self) -> CostCurves:

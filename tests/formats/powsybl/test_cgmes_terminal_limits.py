@@ -186,6 +186,20 @@ def test_running_machine_supplies_the_minimum_of_its_unit(tmp_path, measured_mw,
     assert compute_ramped_ranges(tmp_path, model, f"gen.G3,{measured_mw}\ngen.G4,0") == pytest.approx(expected_mw)
 
 
+@pytest.mark.parametrize(
+    ("limit", "rows", "expected_mw"),
+    [
+        (220, "gen.G3,160\ngen.G4,20,25", [150, 10, 170, 25]),
+        (220, "gen.G3,160\ngen.G4,20,,0.5", [150, 10, 170, 30]),
+        (220, "gen.G3,150,,0.98\ngen.G4,20,,0.25", [140, 10, 160, 25]),
+        (220, "gen.G3,160\ngen.G4,20,,1.05", [150, 10, 170, 30]),
+        (165, "gen.G3,160\ngen.G4,0,0", [150, 0, 165, 0]),
+    ],
+)
+def test_derated_machine_yields_its_share_to_the_ramp_window_of_another(tmp_path, limit, rows, expected_mw):
+    assert compute_ramped_ranges(tmp_path, create_limited_unit(limit), rows) == pytest.approx(expected_mw)
+
+
 def compute_ramped_ranges(tmp_path, model, rows):
     """Return the minima and then the maxima of G3 and G4, with ramp limits of 10 MW."""
     (tmp_path / "model.zip").write_bytes(model.build_archive())

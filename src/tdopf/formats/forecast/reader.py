@@ -43,6 +43,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_fi
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
+from tdopf.model.curve_fitting import limit_to_capability_lines
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import (
     Forecast,
@@ -200,9 +201,11 @@ def _override_network(
     generators, curve_warnings = refit_capability_curves(own.generators, generators, problems)
     rows = len(own.buses.number) + np.arange(len(generators.bus_index))
     p_mw, scale = (values[name][rows] if name in values else np.nan for name in ("p_mw", "scale"))
-    generators = record_undivided_ranges(generators, p_mw, scale)
+    generators = record_undivided_ranges(own.generators, generators, p_mw, scale)
     network, unit_warnings = apply_unit_limits(replace(network, generators=generators))
-    warnings += [*limit_warnings, *curve_warnings, *unit_warnings]
+    generators, line_warnings = limit_to_capability_lines(own.generators, network.generators)
+    network = replace(network, generators=generators)
+    warnings += [*limit_warnings, *curve_warnings, *unit_warnings, *line_warnings]
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)

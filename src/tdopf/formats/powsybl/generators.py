@@ -10,8 +10,9 @@ from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.injections import convert_limits
 from tdopf.model.arrays import FloatArray
-from tdopf.model.capability import inscribe_capability_curve
+from tdopf.model.capability import compute_curve_range, inscribe_capability_curve
 from tdopf.model.errors import InputError
+from tdopf.model.unit_limits import compute_share_multiplier
 
 _SMALLEST_CURVE_FRACTION = 0.25  # Of a capability curve's area, which its two straight lines must enclose.
 _AREA_SAMPLE_COUNT = 101
@@ -19,7 +20,10 @@ _AREA_SAMPLE_COUNT = 101
 
 def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Generator]:
     """Raise ``InputError`` for a generator in service that cannot be represented; lock out one that is not."""
-    curves = dict(list(network.get_reactive_capability_curve_points().groupby(level="id")))
+    curves = {
+        identifier: points[["p", "min_q", "max_q"]].sort_values("p").to_numpy()
+        for identifier, points in network.get_reactive_capability_curve_points().groupby(level="id")
+    }
     generators, units, problems = [], defaultdict(list), []
     for row in network.get_generators(all_attributes=True).itertuples():
         item = archive.get_object(row.Index)
@@ -32,13 +36,12 @@ def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Gen
         if not generator.is_scheduled and (unit_id := item.properties.get("RotatingMachine.GeneratingUnit")):
             units[unit_id].append(generator)
     for machines in units.values():
-        _divide_unit_limits(machines, archive)
+        _divide_unit_limits(machines, curves, archive)
     for generator in generators:
         item = archive.get_object(generator.id)
         problem = _describe_reversed_range(item, archive) or _describe_mode_conflict(generator, item)
         if not problem and generator.id in curves:
-            points = curves[generator.id][["p", "min_q", "max_q"]].sort_values("p").to_numpy()
-            problem = _apply_capability_curve(generator, points, archive.warnings)
+            problem = _apply_capability_curve(generator, curves[generator.id], archive.warnings)
         if problem and generator.in_service:
             problems.append(f"{item.format_label()}: {problem}")
         elif problem:
@@ -93,33 +96,40 @@ def _describe_mode_conflict(generator: Generator, item: CimObject) -> str:
     return ""
 
 
-def _divide_unit_limits(machines: list[Generator], archive: Archive) -> None:
-    """Divide a GeneratingUnit's limits, which pypowsybl copies to each machine, by ratedS or else equally."""
+def _divide_unit_limits(machines: list[Generator], curves: dict[str, FloatArray], archive: Archive) -> None:
+    """Divide a GeneratingUnit's limits, which pypowsybl copies to each machine, by ratedS or else equally.
+
+    The part of a share that is beyond the machine's curve goes to the other machines.
+    """
     sharing = [machine for machine in machines if machine.in_service] or machines
     items = [archive.get_object(machine.id) for machine in sharing]
     rated_mva = np.array([item.parse_number("RotatingMachine.ratedS") for item in items])
     weights = rated_mva if (rated_mva > 0).all() else np.ones(len(sharing))
-    shares, ratings = (weights / weights.sum()).tolist(), np.where(rated_mva > 0, rated_mva, np.inf).tolist()
-    for machine, share, rating in zip(sharing, shares, ratings, strict=True):
-        lowest, highest = machine.p_limits_mw = (share * machine.p_limits_mw[0], share * machine.p_limits_mw[1])
+    shares, ratings = weights / weights.sum(), np.where(rated_mva > 0, rated_mva, np.inf)
+    unit_mw = sharing[0].p_limits_mw
+    limits_mw = np.column_stack([np.minimum(shares * unit_mw[0], -ratings), np.maximum(shares * unit_mw[1], ratings)])
+    for index, machine in enumerate(sharing):
+        if machine.id in curves:
+            limits_mw[index] = limits_mw[index].clip(*compute_curve_range(curves[machine.id]))
+    lowest, highest = (compute_share_multiplier(total_mw, shares, limits_mw) for total_mw in unit_mw)
+    for machine, share, machine_mw in zip(sharing, shares.tolist(), limits_mw.tolist(), strict=True):
+        machine.p_limits_mw = (share * lowest, share * highest)
         if len(sharing) > 1:
             machine.unit_id, machine.unit_share = items[0].properties["RotatingMachine.GeneratingUnit"], share
-            machine.machine_limits_mw = (min(lowest, -rating), max(highest, rating))
+            machine.machine_limits_mw = tuple(machine_mw)
     for machine in machines:
         machine.can_close &= machine in sharing  # Otherwise the others already have all of the unit's limits.
 
 
 def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: list[str]) -> str:
-    """Apply ``points`` [point, (P, Qmin, Qmax)]; return the problem if they cannot be represented.
-
-    A curve's reactive limits extend towards zero active power, but not away from it.
-    """
+    """Apply ``points`` [point, (P, Qmin, Qmax)]; return the problem if they cannot be represented."""
     (lowest, highest), generator.curve_points = generator.p_limits_mw, points
     if generator.is_scheduled:
         generator.q_limits_mvar = inscribe_capability_curve(points, lowest, highest)[:2]
         return ""
-    p_min = points[0, 0] if np.isinf(lowest) else max(lowest, min(points[0, 0], 0.0))
-    p_max = points[-1, 0] if np.isinf(highest) else min(highest, max(points[-1, 0], 0.0))
+    first_mw, last_mw = compute_curve_range(points)
+    p_min = points[0, 0] if np.isinf(lowest) else max(lowest, first_mw)
+    p_max = points[-1, 0] if np.isinf(highest) else min(highest, last_mw)
     curve_range = f"its capability curve covers {points[0, 0]:g} to {points[-1, 0]:g} MW"
     if p_min > p_max:
         return f"{curve_range}, but its limits are {lowest:g} to {highest:g} MW"
@@ -128,7 +138,6 @@ def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: 
     q_min, q_max, curve = inscribe_capability_curve(points, p_min, p_max)
     generator.p_limits_mw, generator.q_limits_mvar = (p_min, p_max), (q_min, q_max)
     generator.capability_curve = tuple(curve)
-    generator.machine_limits_mw = (p_min, p_max)  # Its reactive limits hold only in this range.
     power = np.linspace(p_min, p_max, _AREA_SAMPLE_COUNT)
     stated_mvar = np.interp(power, points[:, 0], points[:, 2] - points[:, 1]).mean()
     widths_mvar = (curve[3] - curve[2], curve[5] - curve[4]) if any(curve) else (q_max - q_min,) * 2
