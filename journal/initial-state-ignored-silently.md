@@ -7,5 +7,6 @@
 **Cause.** The command read a user's table like a result's, whose rows may name elements of another model version.
 
 **Fix.** It refuses a row that no result can have written, and warns about any other unknown element or column.
+The prices in an exported state are exempt, after a second test saw a warning about them.
 
 **Test.** `test_command_reports_the_unused_parts_of_a_state_table` in `tests/local/test_initial_state.py`.

@@ -2,6 +2,7 @@
 
 import json
 
+import pyarrow as pa
 import pytest
 
 from tdopf.formats.forecast.initial_state import read_initial_state, set_interval_length
@@ -180,6 +181,14 @@ def test_command_needs_the_setting_of_a_fixed_tap_of_unknown_origin(tmp_path, dr
     run_tdopf(*arguments)
     devices = decode_table((tmp_path / "second" / "devices.parquet").read_bytes())
     assert devices["setting"].to_pylist() == pytest.approx([1.025])
+
+
+def test_prices_in_an_exported_state_give_no_warning(tmp_path):
+    read_ramped_grid(tmp_path, [BASE, PEAKER])
+    table = pa.table({"element": ["gen.2"], "p_mw": [5.0], "price_per_mwh": [30.0], "price_per_mvarh": [float("nan")]})
+    (tmp_path / "state.parquet").write_bytes(encode_table(table))
+    arguments = ["--initial-state", tmp_path / "state.parquet", "--output", tmp_path / "result"]
+    assert "unknown columns" not in run_tdopf("solve", tmp_path, *arguments)
 
 
 @pytest.mark.parametrize(
