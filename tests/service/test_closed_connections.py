@@ -15,6 +15,8 @@ import psutil
 import pytest
 
 from tdopf.cluster.config.schema import Role
+from tdopf.formats.grid.bundle import pack_grid_bundle
+from tdopf.service import import_process
 from testbed.cluster import wait_until
 from testbed.service import encode_forecast, format_interval, use_https
 
@@ -156,22 +158,32 @@ def test_curl_submits_a_large_table_after_a_conflicting_write(cluster, client, g
     assert len(client.list_cases(grid)) == 1
 
 
-def test_gateway_that_dies_during_a_write_has_sent_no_part_of_a_response(cluster, http, grid, gateway_index):
+def find_import_process(gateway):
+    for child in gateway.children():
+        with suppress(psutil.NoSuchProcess):
+            if import_process.__name__ in child.cmdline():
+                return child
+    return None
+
+
+def test_gateway_that_dies_during_a_write_has_sent_no_part_of_a_response(cluster, grid, tmp_path, gateway_index):
     """Perl's LWP reads any incomplete status line as an HTTP/0.9 response with status 200."""
-    path, received = f"grids/{grid}/forecasts/{format_interval(9)}", b""
-    assert http.delete(f"/v1/{path}").status_code == 404
-    process = psutil.Process(cluster.get_pid(f"gateway-{gateway_index}"))
+    pack_grid_bundle(tmp_path / "grid", tmp_path / "bundle")
+    gateway, received = psutil.Process(cluster.get_pid(f"gateway-{gateway_index}")), b""
     with create_connection(cluster, gateway_index) as connection, ExitStack() as resumptions:
         for name in cluster.get_node_names(Role.STORAGE):
             cluster.pause_node(name)
             resumptions.callback(cluster.resume_node, name)
-        send_request(cluster, connection, "PUT", path, encode_forecast())
-        time.sleep(1)
-        process.kill()
+        send_request(cluster, connection, "PUT", f"grids/{grid}", (tmp_path / "bundle").read_bytes())
+        # The import starts after the probe, and cannot finish while the storage nodes are paused.
+        child = wait_until(lambda: find_import_process(gateway))
+        gateway.kill()
+        with suppress(psutil.NoSuchProcess):
+            child.kill()
         with suppress(ConnectionError, ssl.SSLError):
             received = connection.sock.recv(100)
     cluster.wait_until_ready()
-    assert received == b"" or received.startswith(b"HTTP/1.1 503")
+    assert received == b""
 
 
 def test_gateway_sends_nothing_before_the_end_of_the_body(cluster, grid, gateway_index):
