@@ -10,7 +10,7 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.checksums import create_record_put
-from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
+from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError, NotFoundError
 from tdopf.cluster.catalog.transitions import mark_restored
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Delete, Put
@@ -244,13 +244,78 @@ async def test_loss_of_a_publication_and_of_its_mark_is_detected(grid, has_survi
                 await catalog.get_latest(grid.name)
 
 
-async def test_cached_mark_does_not_apply_to_a_result_of_the_rebuilt_cluster(grid):
-    values, survivor = await read_values(grid), grid.catalog
+@pytest.fixture
+async def empty_grid(context):
+    driver = GridDriver(context)
+    await driver.register_model()
+    await driver.elect_leader()
+    yield driver
+    await driver.catalog.store.delete_grid(driver.name)
+
+
+async def lose_publication(grid, values):
+    """Publish a case, roll etcd back to ``values``, and return a catalog that has cached the case's mark."""
+    survivor = grid.catalog
     await grid.publish_case(await grid.submit_case(9))
     await advance_marks(grid)
     await survivor.store.refresh_marks()
     await roll_back_etcd(grid, values)
+    return survivor
+
+
+async def check_loss_is_detected(grid, survivor):
+    for catalog in (survivor, grid.create_catalog()):
+        await catalog.store.refresh_marks()
+        with pytest.raises(MetadataBehindError):
+            await catalog.get_latest(grid.name)
+
+
+@pytest.mark.parametrize("publishes_older_case", [False, True])
+async def test_loss_of_the_first_publication_and_of_its_mark_is_detected(empty_grid, publishes_older_case):
+    survivor = await lose_publication(empty_grid, await read_values(empty_grid))
+    with lose_stored_marks(empty_grid):
+        if publishes_older_case:
+            await empty_grid.publish_case(await empty_grid.submit_case(2))
+        await check_loss_is_detected(empty_grid, survivor)
+
+
+async def test_loss_of_one_of_two_grids_and_of_its_mark_is_detected(grid, empty_grid):
+    survivor = await lose_publication(empty_grid, {})
     with lose_stored_marks(grid):
+        await check_loss_is_detected(empty_grid, survivor)
+
+
+@mark_known_failure("an etcd without grids looks like that of rebuilt hosts", NotFoundError)
+async def test_loss_of_the_only_grid_and_of_its_mark_is_detected(empty_grid):
+    survivor = await lose_publication(empty_grid, {})
+    with lose_stored_marks(empty_grid):
+        await check_loss_is_detected(empty_grid, survivor)
+
+
+async def test_cached_mark_does_not_apply_to_a_grid_that_is_restored_without_cases(empty_grid, tmp_path):
+    await back_up(empty_grid, tmp_path)
+    survivor = await lose_publication(empty_grid, {})
+    with lose_stored_marks(empty_grid):
+        await restore_grid(empty_grid, tmp_path)
+        await survivor.store.refresh_marks()
+        assert (await survivor.get_grid(empty_grid.name)).latest is None
+
+
+async def test_cached_deletion_mark_does_not_apply_to_a_grid_that_is_added_after_the_loss(grid, empty_grid):
+    survivor = grid.catalog
+    await survivor.store.delete_grid(grid.name)
+    await survivor.store.refresh_marks()
+    await roll_back_etcd(grid, {})
+    with lose_stored_marks(grid):
+        record = await grid.register_model()
+        await survivor.store.refresh_marks()
+        assert await survivor.get_grid(grid.name) == record
+
+
+async def test_cached_mark_does_not_apply_to_a_result_of_the_rebuilt_cluster(grid):
+    survivor = await lose_publication(grid, {})
+    with lose_stored_marks(grid):
+        await grid.register_model()
         case = await grid.publish_case(await grid.submit_case(2))
         await survivor.store.refresh_marks()
         assert (await survivor.get_latest(grid.name)).case == case

@@ -30,6 +30,7 @@ from tdopf.cluster.catalog.errors import (
     MetadataBehindError,
     NotFoundError,
 )
+from tdopf.cluster.catalog.lost_marks import select_applicable_marks
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
 from tdopf.cluster.catalog.marks import (
     Mark,
@@ -47,7 +48,6 @@ from tdopf.cluster.catalog.priority import classify_etcd_writes
 from tdopf.cluster.catalog.records import CaseRecord, GridId, GridPolicy, GridRecord, ModelVersion
 from tdopf.cluster.catalog.transitions import (
     Change,
-    is_restored,
     mark_publications_lost,
     mark_restored,
     miss_deadlines,
@@ -441,25 +441,18 @@ class GridStore:
     async def _resolve_lost_marks(self, earlier: dict[str, Mark]) -> None:
         """Remove each of ``earlier`` from the cache unless a majority of some group still has it.
 
-        A mark is missing only if a majority's disks were lost. It still applies, and is stored again, if etcd has kept
-        the grid's ``latest`` from before that loss. Otherwise the replica hosts were rebuilt.
+        A mark is missing only if a majority's disks were lost. One that still applies is stored again.
         """
         with suppress(StorageUnavailableError, EtcdUnavailableError, TimeoutError):
             async with asyncio.timeout(_EVERY_GROUP_TIMEOUT_SECONDS):
                 stored = await self._blobs.read_marks_of_every_group()
             remaining = merge_stored_marks({}, stored)
             lost = {name: mark for name, mark in earlier.items() if mark > remaining.get(name, Mark())}
-            for grid in await self.read_all_grids() if lost else ():
-                case = grid.latest.case if grid.latest else None
-                if case and (case.finished_at or 0.0) < self._marks_confirmation_time and not is_restored(grid, case):
-                    for name in lost.keys() & {
-                        grid.name,
-                        format_retention_counter(grid.id),
-                        format_correction_counter(grid.id),
-                    }:
-                        stored_name, value = lost[name].format_stored_name(name), lost[name].microseconds
-                        await self._blobs.advance_mark(stored_name, value)
-                        stored[stored_name] = value
+            grids = await self.read_all_grids() if lost else []
+            for name in select_applicable_marks(lost, grids, self._marks_confirmation_time):
+                stored_name, value = lost[name].format_stored_name(name), lost[name].microseconds
+                await self._blobs.advance_mark(stored_name, value)
+                stored[stored_name] = value
             self.cached_marks = merge_stored_marks(dict((self.cached_marks or {}).items() - earlier.items()), stored)
 
     async def _store_marks(self, marks: dict[str, Mark]) -> None:

@@ -49,6 +49,13 @@ def format_correction_counter(grid: GridId) -> str:
     return f"#correction:{grid.name}:{grid.incarnation}"
 
 
+def parse_grid_name(mark_name: str) -> str | None:
+    """Return the name of the grid that a mark or counter describes; None for any other counter."""
+    if mark_name.startswith(("#retention:", "#restoration:", "#correction:")):
+        return mark_name.split(":")[1]
+    return None if mark_name.startswith("#") else mark_name
+
+
 def get_correction_time(marks: Mapping[str, Mark], grid: GridId) -> datetime:
     """Return the sequence time of the newest published correction of ``grid``; without one, the minimum time."""
     return Mark(microseconds=marks.get(format_correction_counter(grid), Mark()).incarnation).sequence_time

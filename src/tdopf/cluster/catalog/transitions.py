@@ -15,7 +15,7 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from tdopf.cluster.catalog.errors import CaseEndedError, ConflictError, NoResultError
-from tdopf.cluster.catalog.marks import compute_mark
+from tdopf.cluster.catalog.marks import Mark, compute_mark
 from tdopf.cluster.catalog.records import CaseRecord, GridRecord, ModelVersion, Publication, SequenceRange
 from tdopf.cluster.storage.digest import BlobRef
 from tdopf.model.case_status import CaseKind, CaseStatus
@@ -50,7 +50,8 @@ def mark_restored(grid: GridRecord, incarnation: int) -> GridRecord:
     times = (grid.newest_accepted_time, grid.latest.case.sequence_time if grid.latest else None)
     # A solve ID labels the warm starts that workers hold under the earlier ID.
     latest = replace(grid.latest, solve_id=COLD_START) if grid.latest else None
-    return replace(grid, incarnation=incarnation, latest=latest, restored_until=max(filter(None, times), default=None))
+    restored_until = max(filter(None, times), default=Mark().sequence_time)
+    return replace(grid, incarnation=incarnation, latest=latest, restored_until=restored_until)
 
 
 def remove_retention(grid: GridRecord) -> GridRecord:
