@@ -19,8 +19,8 @@
 - `relaxed` is a cold run with a hundredth of the costs. If a run failed at diverging multipliers, it also shifts loads and branch limits in their
   direction, by at most half of the release check's tolerance. The release check is unchanged.
 
-**Check.** Bisections of the load to 1e-10 met no failure on `case89_pegase`, `case162_ieee_dtc`, `case179_goc` and `case300_ieee`. Seed 9504 at 01:20 is `infeasible` by its
-ramp limits, [probably wrongly](marginal-verdict-of-seed-9504.md), and seed 241 is published at 1.0205 pu and `infeasible` at 1.02052 pu. A branch that only a feeder of 100-300 kW can relieve gives its degraded result.
+**Check.** Bisections of the load to 1e-10 met no failure on `case89_pegase`, `case162_ieee_dtc`, `case179_goc` and `case300_ieee`.
+Seed 241 is published at 1.0205 pu and `infeasible` at 1.02052 pu. A branch that only a feeder of 100-300 kW can relieve gives its degraded result.
 
 `ablation`, `discrete` and `convergence generated` lose no case [against 09ab128](results-dearer-than-documented.md).
 
@@ -33,6 +33,7 @@ earlier was rejected, because its local verdict could replace a later run's resu
 
 **Still open.**
 
+- Seed 9504 at 01:20 has [no outcome](marginal-verdict-of-seed-9504.md).
 - Seed 241 fails at 1.02051 pu, 1e-5 pu below its threshold. A thousandth of the costs solves it, but was not compared on other cases.
 - Two of four small feeders fail within about 1e-8 pu of their thresholds, and `case1354_pegase` failed within 1e-7 of its limit before the last run had smaller costs.
 - On a generated grid of two feeders, seed 5, neither a run nor a diagnosis converges at a `voltage_min_pu` of 1.025488. The feeders' residuals keep

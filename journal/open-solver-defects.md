@@ -38,3 +38,18 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |
+
+## Benchmarks after 7f9fbdb
+
+These runs of 995c268 cover 4655823, ca83ab2, ce6560a and 7f9fbdb, on unseen seeds. Nothing failed, so nothing was compared with 09ab128.
+
+| Benchmark | Outcome |
+|---|---|
+| `ablation` without variants, seeds 27101, 27104 and 27105 | None of 537 solves fails; at most 107 iterations |
+| `convergence generated`, seed 27102 | 162 of 162 published with 40 and 420 feeders, and 27 of 27 with 2,400 feeders and three forecasts per scenario |
+| `convergence pglib`, seed 27103, without Ipopt | None of 810 problems is missed; at most 322 iterations |
+| `pglib` | 198 of 198 within 1e-4 of the published objective |
+
+After the [change to the strict diagnosis](marginal-verdict-of-seed-9504.md), Ipopt disproves none of the 64 verdicts of `verdicts --max-buses 200`.
+`infeasible --buses 300 --feeders 60 --seed 27106` names the planted cause in 9 of 10 cases. At the threshold of `f0007` it names only the transmission
+network, as 09ab128 does. That was not traced, and has no expected failure.

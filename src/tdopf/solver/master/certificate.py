@@ -36,6 +36,7 @@ class Certificate(NamedTuple):
     redispatch_gain: float = 0.0
     # Per feeder, what a change of its draw by twice its size and of its voltage by the nominal radius could remove.
     feeder_gains: FloatArray = np.empty(0)
+    boundary_mismatch: float = 0.0  # The largest that the search has left, in per unit.
 
     @property
     def penalty(self) -> float:
@@ -44,6 +45,10 @@ class Certificate(NamedTuple):
     def is_valid(self, margin: float) -> bool:
         """``margin`` multiplies the error, which is only an estimate."""
         return self.penalty > self.gap + margin * self.error
+
+    def is_accurate(self, fraction: float) -> bool:
+        """Return whether the gap and the error are less than ``fraction`` of the penalty."""
+        return self.gap + self.error < fraction * self.penalty
 
     def is_conclusive(self, margin: float, feeder_gain: float = 0.0) -> bool:
         """Return whether it is valid over the generators' whole ranges, and after a further gain of the feeders."""
@@ -99,4 +104,5 @@ def build_certificate(iterate: CoupledIterate) -> Certificate:
         limit_penalty=point.softness.limits * float(np.square(master.z[point.problem.formulation.angle_start :]).sum()),
         redispatch_gain=_compute_redispatch_gain(point),
         feeder_gains=feeder_gains / base_mva,
+        boundary_mismatch=iterate.residuals.mismatch,
     )

@@ -29,6 +29,19 @@ def is_marginal_violation(certificate: Certificate, bus_count: int, options: Sol
     return bool(largest <= 2 * bus_count * options.feasibility_tolerance)
 
 
+def is_violation_within_mismatch(certificate: Certificate, options: SolverOptions) -> bool:
+    """Return whether an inaccurate certificate blames a feeder for less than the largest boundary mismatch.
+
+    Its search has stalled short of that violation's accuracy; see journal/marginal-verdict-of-seed-9504.md.
+    """
+    if certificate.is_accurate(options.significant_error_fraction):
+        return False
+    penalties = certificate.feeder_penalties
+    if penalties.max(initial=-np.inf) <= certificate.master_penalty:
+        return False
+    return bool(certificate.feeder_violations[penalties.argmax()] < certificate.boundary_mismatch)
+
+
 def shift_constraints(point: MasterPoint, options: SolverOptions) -> Formulation:
     """Return the full formulation with each load and branch limit relaxed in proportion to its multiplier at ``point``.
 

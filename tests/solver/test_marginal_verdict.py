@@ -1,0 +1,36 @@
+"""A stalled strict diagnosis gives no verdict for a violation that is smaller than its own boundary mismatch."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tdopf.formats.forecast.reader import parse_forecast
+from tdopf.formats.grid.directory import read_grid_directory
+from tdopf.local.solve import LocalSolver
+from tdopf.solver.interface import ConvergenceError
+from tdopf.solver.master import two_stage
+from tdopf.solver.master.recovery import Stage
+from testbed.public_data import requires_public_data
+from testbed.real_day.forecasts import RealDay, format_forecast_time
+
+
+@requires_public_data
+def test_interval_that_ipopt_solves_with_fractional_taps_is_not_called_infeasible(tmp_path, monkeypatch):
+    """See journal/marginal-verdict-of-seed-9504.md. The five failing runs between the diagnoses are omitted."""
+    command = [sys.executable, "-m", "testbed.real_day", tmp_path, "--feeders=200", "--seed=9504"]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    day = RealDay(tmp_path)
+    with LocalSolver(read_grid_directory(tmp_path, process_count=3), 3) as solver:
+
+        def solve_interval(index):
+            forecast = parse_forecast(day.encode_forecast(index), solver.index)
+            return solver.solve_forecast(forecast, forecast_time=format_forecast_time(index))
+
+        for index in range(16):
+            day.advance_storage(solve_interval(index)["ders.parquet"])
+        stages = iter([Stage.WARM, Stage.DIAGNOSIS, Stage.STRICT_DIAGNOSIS])
+        monkeypatch.setattr(two_stage, "choose_next_stage", lambda *_, **__: next(stages, None))
+        with pytest.raises(ConvergenceError):
+            solve_interval(16)
