@@ -123,7 +123,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [raw-stored-states](raw-stored-states.md),
 [reboot-beside-a-dead-host](reboot-beside-a-dead-host.md),
 [load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
-[pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md)
+[pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md),
+[collection-after-a-restoration](collection-after-a-restoration.md),
+[sole-writer-conflict](sole-writer-conflict.md),
+[antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
+[marginal-verdict-of-seed-9504](marginal-verdict-of-seed-9504.md)
 
 ### etcd
 
@@ -302,7 +306,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 [acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
-[antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
 [batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
@@ -314,7 +317,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [cgmes-terminal-limit-exceeded](cgmes-terminal-limit-exceeded.md),
 [circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),
 [circulating-flow-understated](circulating-flow-understated.md),
-[collection-after-a-restoration](collection-after-a-restoration.md),
 [collection-between-renewal-and-commit](collection-between-renewal-and-commit.md),
 [comparison-after-bus-insert](comparison-after-bus-insert.md),
 [comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),
@@ -391,13 +393,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
-[sole-writer-conflict](sole-writer-conflict.md),
 [stable-wye-load-refused](stable-wye-load-refused.md),
 [steady-download-disconnected](steady-download-disconnected.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
 [surplus-called-infeasible](surplus-called-infeasible.md),
+[survivor-discards-mark-of-first-publications](survivor-discards-mark-of-first-publications.md),
 [survivor-discards-needed-mark](survivor-discards-needed-mark.md),
 [survivors-refuse-restored-grid](survivors-refuse-restored-grid.md),
 [suspended-gateway-applies-late-write](suspended-gateway-applies-late-write.md),
