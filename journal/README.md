@@ -307,6 +307,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
+[available-power-raises-minimum](available-power-raises-minimum.md),
 [batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
@@ -389,6 +390,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [resumed-host-ignores-deadlines](resumed-host-ignores-deadlines.md),
 [reused-feeder-warnings](reused-feeder-warnings.md),
 [rows-above-header-dropped](rows-above-header-dropped.md),
+[screening-extrapolates-curve](screening-extrapolates-curve.md),
 [shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
 [slow-single-clock-expires-results](slow-single-clock-expires-results.md),
@@ -406,6 +408,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [suspended-host-keeps-cached-marks](suspended-host-keeps-cached-marks.md),
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
 [unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
+[unit-below-its-minimum](unit-below-its-minimum.md),
 [unit-limit-applies-to-each-machine](unit-limit-applies-to-each-machine.md),
 [unit-split-breaks-ramp](unit-split-breaks-ramp.md),
 [unreachable-hosts-admit-saved-token](unreachable-hosts-admit-saved-token.md),
@@ -416,4 +419,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [upgraded-gateway-accepts-revoked-token](upgraded-gateway-accepts-revoked-token.md),
 [verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
 [violations-list-met-limits](violations-list-met-limits.md),
+[voltage-level-title-refused](voltage-level-title-refused.md),
 [write-fence-keys](write-fence-keys.md)

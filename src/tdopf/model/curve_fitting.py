@@ -33,6 +33,18 @@ def fit_capability_lines(generators: Generators, rows: list[int], range_mw: Floa
     return replace(generators, capability_curve=curves if curves.any() else None)
 
 
+def extend_ranges_to_outputs(generators: Generators, output_mw: FloatArray) -> Generators:
+    """Extend each range to the published ``output_mw``, and fit its lines again.
+
+    A forecast lacks the ramp origins, with which a machine can exceed its share of a unit or the end of its lines.
+    """
+    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
+    is_exceeded = generators.in_service & ((output_mw - range_mw) * [[-1], [1]] > _ORIGIN_TOLERANCE_MW)
+    range_mw = np.where(is_exceeded, output_mw, range_mw)
+    rows = [row for row in sorted(generators.curve_points or ()) if is_exceeded[:, row].any()]
+    return fit_capability_lines(replace(generators, p_min_mw=range_mw[0], p_max_mw=range_mw[1]), rows, range_mw)
+
+
 def _compute_reserved_reactive_power(generators: Generators) -> FloatArray:
     """Return [(minimum, maximum), generator]: the Mvar that the limits of its terminal and its unit have reserved."""
     terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw

@@ -17,7 +17,12 @@ from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
-from tdopf.model.unit_limits import apply_unit_limits, compute_share_multiplier, record_undivided_ranges
+from tdopf.model.unit_limits import (
+    apply_unit_limits,
+    compute_share_multiplier,
+    record_undivided_ranges,
+    restore_unit_minima,
+)
 
 _DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
@@ -281,11 +286,7 @@ def _override_generators(generators: Generators, columns: dict[str, FloatArray])
     p_min_mw = np.minimum(generators.p_min_mw, p_max_mw)
     if generators.is_scheduled is not None:
         p_min_mw = np.where(generators.is_scheduled, p_max_mw, p_min_mw)
-    generators = replace(
-        generators,
-        p_min_mw=p_min_mw,
-        p_max_mw=p_max_mw,
-    )
+    generators = restore_unit_minima(replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw), generators.p_min_mw)
     if "cost_per_mwh" not in columns:
         return generators
     # An offer replaces the whole cost curve except the polynomial's constant term.

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import FloatArray
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.errors import InputError
 from tdopf.model.transmission import Generators, TransmissionNetwork
 
@@ -65,12 +65,32 @@ def compute_share_multiplier(total_mw: float, shares: FloatArray, limits_mw: Flo
     return math.copysign(np.interp(abs(total_mw), sums_mw, multipliers), total_mw)
 
 
+def _is_dispatched(generators: Generators) -> BoolArray:
+    return generators.in_service & (True if generators.is_scheduled is None else ~generators.is_scheduled)
+
+
+def restore_unit_minima(generators: Generators, shares_mw: FloatArray) -> Generators:
+    """Add what a machine's ``p_min_mw`` lacks of ``shares_mw`` to the other machines', within their ranges."""
+    if (units := generators.unit_shares) is None:
+        return generators
+    p_min_mw, is_dispatched = generators.p_min_mw.copy(), _is_dispatched(generators)[units.generator_index]
+    # A unit that can stop does not have to generate for a machine that consumes.
+    highest_mw = np.where(shares_mw > 0, generators.p_max_mw, generators.p_max_mw.clip(max=0))
+    for unit in np.unique(units.unit_index[is_dispatched & (p_min_mw < shares_mw)[units.generator_index]]):
+        rows = units.generator_index[is_dispatched & (units.unit_index == unit)]
+        lowered_rows = rows[p_min_mw[rows] < shares_mw[rows]]
+        deficit_mw = (shares_mw[lowered_rows] - p_min_mw[lowered_rows]).sum()
+        headroom_mw = (highest_mw[rows] - p_min_mw[rows]).clip(0, deficit_mw)
+        p_min_mw[rows] += headroom_mw * (deficit_mw / max(headroom_mw.sum(), deficit_mw))
+    return replace(generators, p_min_mw=np.minimum(p_min_mw, generators.p_max_mw))
+
+
 def record_undivided_ranges(
     model: Generators, generators: Generators, p_mw: FloatArray | float = np.nan, scale: FloatArray | float = np.nan
 ) -> Generators:
     """Set ``undivided_range_mw`` and ``unit_range_mw`` of the forecast's ``generators``.
 
-    A unit has the largest ``scale`` of its machines, up to 1. One with less, or with a ``p_mw``, keeps its range.
+    A unit has the largest ``scale`` of its machines, up to 1. One with less, or with a ``p_mw``, keeps its maximum.
     """
     if (units := generators.unit_shares) is None:
         return generators
@@ -96,7 +116,7 @@ def record_undivided_ranges(
         rating_mw = np.nan_to_num(sign * machine_mw) * (factor.clip(max=1) if sign > 0 else 1)
         available_mw = scaled_mw if sign > 0 else -unit_mw[0, rows]
         widest_mw = np.maximum(own_mw, np.minimum(available_mw.clip(0), np.minimum(rating_mw, terminal_mw)))
-        bound_mw[rows] = sign * np.where(is_shared, widest_mw, own_mw)
+        bound_mw[rows] = sign * np.where(is_shared if sign > 0 else _is_dispatched(generators)[rows], widest_mw, own_mw)
     return replace(generators, undivided_range_mw=range_mw, unit_range_mw=unit_mw)
 
 

@@ -9,12 +9,18 @@ from tdopf.formats.tables.reader import Column, ColumnKind, Table
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel, describe_empty_band
 
+
+def _is_voltage_limit(cell: str) -> bool:
+    """An integer above 2 is a title's year or version."""
+    return not cell.isdecimal() or float(cell) <= 2
+
+
 VOLTAGE_LEVEL_COLUMNS = (
     Column("feeder"),
     Column("min_kv", ColumnKind.NUMBER),
     Column("max_kv", ColumnKind.NUMBER),
-    Column("voltage_min_pu", ColumnKind.RATIO, is_data_cell=bool),
-    Column("voltage_max_pu", ColumnKind.RATIO, is_data_cell=bool),
+    Column("voltage_min_pu", ColumnKind.RATIO, is_data_cell=_is_voltage_limit),
+    Column("voltage_max_pu", ColumnKind.RATIO, is_data_cell=_is_voltage_limit),
 )
 
 
