@@ -52,4 +52,4 @@ These runs of 995c268 cover 4655823, ca83ab2, ce6560a and 7f9fbdb, on unseen see
 
 After the [change to the strict diagnosis](marginal-verdict-of-seed-9504.md), Ipopt disproves none of the 64 verdicts of `verdicts --max-buses 200`.
 `infeasible --buses 300 --feeders 60 --seed 27106` names the planted cause in 9 of 10 cases. At the threshold of `f0007` it names only the transmission
-network, as 09ab128 does. That was not traced, and has no expected failure.
+network, as 09ab128 does. It reports a reactive deficit up to 2e-4 pu beyond the threshold, and the feeder from 4e-4 pu. `tests/solver/test_known_verdicts.py` has the expected failure.

@@ -4,6 +4,7 @@ import pytest
 
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tdopf.synthetic.generate import generate_grid
 from testbed.grids import write_grid_directory
 from testbed.public_data import PUBLIC_DATA_DIRECTORY
 from tests.solver.test_excess_prices import create_grid, solve_table
@@ -41,3 +42,13 @@ def test_deficit_of_a_thousandth_of_the_largest_is_listed(tmp_path):
         with pytest.raises(InfeasibleError) as raised:
             solve_table(grid, f"element,p_mw\nbus.2,150\nbus.3,{load_mw}\n")
         assert b"bus.3" in raised.value.violations[""].element
+
+
+@mark_known_failure("the verdict lists only a reactive deficit", (AssertionError, ConvergenceError))
+def test_feeder_just_beyond_its_voltage_threshold_is_listed(tmp_path):
+    generate_grid(tmp_path, forecast_count=0, seed=27106, process_count=3, bus_count=300, feeder_count=60)
+    grid = read_grid_directory(tmp_path, process_count=3)
+    for minimum_pu in (1.01795, 1.018, 1.01805):
+        with pytest.raises(InfeasibleError) as raised:
+            solve_table(grid, f"feeder,element,voltage_min_pu\nf0007,limits,{minimum_pu}\n")
+        assert "f0007" in raised.value.violations
