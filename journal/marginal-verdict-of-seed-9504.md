@@ -37,6 +37,8 @@ It tests the search's convergence, and does not exclude another local minimum.
 
 **Cost.** Such a case takes the `relaxed` run too, here 226 iterations, and its reason names no feeder. A true verdict of this kind is withheld as well.
 
+**At full scale,** `real_day --local --as-found --feeders 2400 --seed 9977 --hours 19-19.5` publishes 6 of 6 with the fix.
+
 **Still open.** 01:20 is not published. It has no expected failure of its own: all its stages take 90 s, and its right outcome with whole positions is unknown.
 `tests/solver/test_known_convergence.py` has small cases without an outcome near a threshold.
 

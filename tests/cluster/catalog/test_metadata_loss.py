@@ -292,6 +292,18 @@ async def test_loss_of_the_only_grid_and_of_its_mark_is_detected(empty_grid):
         await check_loss_is_detected(empty_grid, survivor)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restoration counts as later than the loss")
+async def test_loss_of_the_first_publication_after_a_restoration_is_detected(grid, empty_grid, tmp_path):
+    await back_up(grid, tmp_path)
+    await grid.catalog.store.delete_grid(grid.name)
+    await restore_grid(grid, tmp_path)
+    grid.id = (await grid.catalog.get_grid(grid.name)).id
+    await grid.elect_leader()
+    survivor = await lose_publication(grid, await read_values(grid))
+    with lose_stored_marks(grid):
+        await check_loss_is_detected(grid, survivor)
+
+
 async def test_cached_mark_does_not_apply_to_a_grid_that_is_restored_without_cases(empty_grid, tmp_path):
     await back_up(empty_grid, tmp_path)
     survivor = await lose_publication(empty_grid, {})
