@@ -127,7 +127,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [collection-after-a-restoration](collection-after-a-restoration.md),
 [sole-writer-conflict](sole-writer-conflict.md),
 [antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
-[marginal-verdict-of-seed-9504](marginal-verdict-of-seed-9504.md)
+[marginal-verdict-of-seed-9504](marginal-verdict-of-seed-9504.md),
+[remaining-machine-keeps-its-share](remaining-machine-keeps-its-share.md),
+[screening-counts-reserve-twice](screening-counts-reserve-twice.md)
 
 ### etcd
 

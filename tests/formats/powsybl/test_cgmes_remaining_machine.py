@@ -1,0 +1,19 @@
+"""The maximum of a unit's remaining machine, without ramp limits."""
+
+import pytest
+
+from tests.formats.powsybl.test_cgmes_generators import create_model_with_curve
+from tests.formats.powsybl.test_cgmes_topology import apply_forecast
+
+pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remaining machine keeps its share of the maximum")
+@pytest.mark.parametrize(
+    ("points", "cells"), [([(0, 100), (100, 90), (200, 50)], "false,"), ([(0, 100), (200, 100)], ",0")]
+)
+def test_remaining_machine_gets_the_maximum_of_its_unit(tmp_path, points, cells):
+    model = create_model_with_curve((0, 200), points)
+    model.add_machine("G4", "B", unit="UNIT_G3")
+    generators = apply_forecast(model, tmp_path, f"element,in_service,p_mw\ngen.G4,{cells}\n").generators
+    assert generators.p_max_mw[2] == pytest.approx(200)
