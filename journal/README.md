@@ -129,7 +129,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
 [marginal-verdict-of-seed-9504](marginal-verdict-of-seed-9504.md),
 [remaining-machine-keeps-its-share](remaining-machine-keeps-its-share.md),
-[screening-counts-reserve-twice](screening-counts-reserve-twice.md)
+[screening-counts-reserve-twice](screening-counts-reserve-twice.md),
+[nonconvex-curve-breaks-ramp](nonconvex-curve-breaks-ramp.md)
 
 ### etcd
 

@@ -27,4 +27,5 @@ Where a feeder has controls, a fix must keep each such load out of a range of vo
 published values are unchanged, and the engine's own load still has no power flow there. On a
 [floating neutral](floating-neutral-not-reproduced.md), where the jump moves voltages by 0.03 pu, the release check refuses the result.
 
-**Test.** `test_load_on_a_jump_replays_in_the_engine` in `tests/formats/opendss/test_exported_state.py`.
+**Test.** `test_load_on_a_jump_replays_in_the_engine` in `tests/formats/opendss/test_exported_state.py`. The published power has
+a strict expected failure in `tests/solver/test_load_jumps.py`.

@@ -124,6 +124,22 @@ async def test_no_gateway_accepts_a_token_once_its_revocation_returns(cluster):
             assert await get_statuses(gateway, old, new) == [401, 200]
 
 
+async def test_gateway_that_was_paused_during_a_revocation_refuses_the_token(cluster):
+    async with (
+        run_access_control(cluster, "first") as first,
+        run_access_control(cluster, "paused", is_paused=True) as paused,
+    ):
+        await first.access.rotate_token("read", generate_tokens().read, overlap_seconds=0)
+        transact = paused.context.etcd.transact
+
+        async def delay_transaction(*arguments, **options):
+            await asyncio.sleep(1.2)  # Its etcd member was paused too.
+            return await transact(*arguments, **options)
+
+        with disconnect_nodes(paused), patch.object(paused.context.etcd, "transact", delay_transaction):
+            assert await get_statuses(paused, cluster.tokens.read) == [401]
+
+
 async def test_gateway_whose_clock_stopped_during_a_revocation_returns_nothing(cluster):
     async def read_nothing(gateway):
         pass

@@ -1,6 +1,7 @@
 """A load for which neither side of a jump has a power flow."""
 
 import json
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import solve_grid
+from tdopf.solver.interface import SolveError
 from testbed.grids import write_grid_directory
 
 FIXED_VOLTAGE_BUS = """mpc.version = '2';
@@ -35,3 +37,14 @@ def test_load_rests_on_its_edge(tmp_path, edge_pu):
     files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
     assert json.loads(files["summary.json"])["master_iterations"] <= 30
     np.testing.assert_allclose(np.sort(decode_table(files["nodes.parquet"])["vm_pu"])[-3:], edge_pu, atol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the release check accepts a power between the sides")
+def test_no_power_between_the_sides_is_published(tmp_path):
+    (tmp_path / "case.m").write_text(FIXED_VOLTAGE_BUS)
+    (tmp_path / "f.dss").write_text(FEEDER.format(edge_pu=1.031))
+    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 1}])
+    with suppress(SolveError):
+        files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
+        (p_mw,) = np.array(decode_table(files["boundaries.parquet"])["p_mw"])
+        assert min(abs(p_mw - 5), abs(p_mw - 5 * 1.031**0.8)) < 0.005  # The line's losses are below 0.002 MW.

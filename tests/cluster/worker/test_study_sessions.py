@@ -8,7 +8,7 @@ import pytest
 
 from tdopf.cluster.catalog.priority import MAX_PAUSE_SECONDS, WorkClass
 from tdopf.cluster.protocol.tags import CaseTag
-from tdopf.cluster.protocol.work import FencedError
+from tdopf.cluster.protocol.work import FencedError, MissingStateError
 from tdopf.cluster.worker.scheduler import Priority, Scheduler
 from tdopf.cluster.worker.study_replicas import RETENTION_SECONDS, StudyReplicaStore
 from tdopf.cluster.worker.study_sessions import EXPIRY_SECONDS
@@ -84,9 +84,10 @@ async def test_study_keeps_its_warm_starts_through_publications_between_routing_
     await asyncio.sleep(RETENTION_SECONDS)
     stores = [node.worker._grids[GRID_ID].study_replicas for node in cluster.workers.values()]
     solve_id = first.attempts[0].tag.solve_id
-    assert not any(
-        store._pinned.find_warm_start(key, solve_id) is not None for store in stores for key in cluster.model.blobs
-    )
+    for store in stores:
+        for key in cluster.model.blobs:
+            with pytest.raises(MissingStateError):
+                store.get_warm_start(key, solve_id)
 
 
 @simulate
