@@ -1,14 +1,14 @@
 """What a gateway answers while it may not know the newest rotation."""
 
 import asyncio
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.evidence import format_token_counter, read_current_marks
@@ -213,6 +213,28 @@ async def test_restoration_replaces_a_revoked_token_that_a_gateway_has_recorded(
         assert await apply_revocations(gateway.context, revocations) == ()
         tokens = await read_current_tokens(gateway.context)
         assert await get_statuses(gateway, tokens.read, cluster.tokens.read, cluster.tokens.submit) == [200, 401, 200]
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+async def test_paused_gateway_does_not_undo_the_revocations_in_a_new_etcd(cluster, is_interrupted):
+    async def interrupt_after_write(conditions, *arguments, **options):
+        result = await transact(conditions, *arguments, **options)
+        if conditions and is_interrupted:
+            raise InterruptedError
+        return result
+
+    revoked_token = generate_tokens().admin
+    async with run_access_control(cluster, "survivor") as gateway:
+        for token in (generate_tokens().admin, revoked_token):
+            await gateway.access.rotate_token("admin", token, overlap_seconds=0)
+    async with cluster.connect() as context:
+        transact = context.etcd.transact
+        await transact([], [Delete(keys.TOKENS, get_prefix_end(keys.TOKENS))])
+        with patch.object(context.etcd, "transact", interrupt_after_write), suppress(InterruptedError):
+            await apply_revocations(context, dict.fromkeys(map(compute_token_digest, astuple(cluster.tokens)), 0.0))
+        new_token = (await read_current_tokens(context)).admin
+    async with run_access_control(cluster, "survivor") as gateway:
+        assert await get_statuses(gateway, revoked_token, cluster.tokens.admin, new_token) == [401, 401, 200]
 
 
 async def test_storage_counters_confirm_no_token_until_every_host_is_upgraded(cluster):

@@ -5,6 +5,9 @@ from unittest.mock import patch
 import httpx
 import pytest
 
+from tdopf.cluster.backup.directory import BackupDirectory
+from tdopf.cluster.backup.restore import restore_backup
+from tdopf.cluster.catalog.errors import ConflictError
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.cluster.supervisor import operations
@@ -24,6 +27,7 @@ def test_gateway_that_missed_an_interrupted_resume_admits_no_saved_token(tmp_pat
 
     with start_deployment(tmp_path, "abcd", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster:
         assert cluster.config.get_node("gateway-0").host == "d"
+        run_tdopf("cluster", "backup", tmp_path / "backup", "--data-dir", cluster.path)
         rebuild_hosts(cluster, "abc")
         wait_until(lambda: cluster.get_status().resume_command)
         interruption = patch.object(operations, "_replace_saved_tokens", side_effect=InterruptedError)
@@ -31,6 +35,8 @@ def test_gateway_that_missed_an_interrupted_resume_admits_no_saved_token(tmp_pat
             cluster.run(lambda context: operations.resume_cluster(context, Assurance.LOSS_IS_ACCEPTED))
         cluster.start_host("d")
         assert wait_until(lambda: read_status_code(cluster.tokens.admin)) == 503
+        with pytest.raises(ConflictError, match="tdopf cluster resume"):
+            cluster.run(lambda context: restore_backup(context, BackupDirectory(tmp_path / "backup"), None, print))
 
         run_tdopf("cluster", "resume", "--data-dir", cluster.path)
         wait_until(lambda: read_status_code(cluster.get_status().token) == 200)

@@ -29,6 +29,7 @@ from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_resto
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
 from tdopf.cluster.runtime.context import ClusterContext
+from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement
 from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.digest import BlobRef
@@ -111,6 +112,9 @@ async def restore_backup(
             "nothing was restored, because some host is unreachable or runs an earlier tdopf release: "
             "start, upgrade or remove it, or restore with that release"
         )
+    # A surviving gateway recognizes an empty etcd by its missing token records, which ``apply_revocations`` writes.
+    if await is_etcd_awaiting_token_replacement(context):
+        raise ConflictError("nothing was restored, because `tdopf cluster resume` was interrupted: repeat it first")
     etcd, counter = context.etcd, itertools.count(1)
     lease = await etcd.grant_lease(_LEASE_SECONDS)
     renewal = asyncio.create_task(etcd.hold_lease(lease, _LEASE_SECONDS))

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
@@ -9,7 +10,7 @@ from msgspec import DecodeError, Raw, Struct, json
 from msgspec.structs import asdict, replace
 
 from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.checked_reads import read_checked_key, read_checked_prefix
+from tdopf.cluster.catalog.checked_reads import read_checked_prefix
 from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.errors import DamagedRecordError
 from tdopf.cluster.config.directory import Tokens, generate_tokens
@@ -150,22 +151,27 @@ async def read_revocations(etcd: EtcdClient) -> dict[str, float]:
 async def apply_revocations(context: ClusterContext, revocations: Mapping[str, float]) -> tuple[str, ...]:
     """Replace each token in effect that ``revocations`` lists with a random one; return their scopes.
 
-    A token that a rotation in this cluster has reinstated stays.
+    One transaction changes every scope. A token that a rotation in this cluster has reinstated stays.
     """
-    scopes = set()
-    for scope, new_token in asdict(generate_tokens()).items():
-        while revocations:
-            item = await read_checked_key(context.etcd, keys.TOKENS + scope)
-            current = (decode_rotations([item]) if item else resolve_rotations(context.tokens, {}))[scope]
-            rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
-            if digest in revocations and digest not in current.retired_digests:
-                expiry_times = {digest: revocations[digest]}
-                rotation = TokenRotation(
-                    current.generation + 1, current.file_token_digest, new_token, expiry_times, rotation.known_digests
-                )
-                scopes.add(scope)
-            if rotation == current or await write_rotation(
-                context.etcd, scope, rotation, item.mod_revision if item else 0
-            ):
-                break
-    return tuple(scope for scope in Tokens.__struct_fields__ if scope in scopes)
+    new_tokens = asdict(generate_tokens())
+    while True:
+        items = await read_checked_prefix(context.etcd, keys.TOKENS)
+        rotations = resolve_rotations(context.tokens, {}) | decode_rotations(items)
+        writes = [
+            create_record_put(keys.TOKENS + scope, rotation)
+            for scope, token in new_tokens.items()
+            if (rotation := _revoke_digests(rotations[scope], revocations, token)) != rotations[scope]
+        ]
+        if not writes:
+            return tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)
+        revisions = {keys.TOKENS + scope: 0 for scope in new_tokens} | {item.key: item.mod_revision for item in items}
+        await context.etcd.transact([Compare.mod_revision(*each) for each in revisions.items()], writes)
+
+
+def _revoke_digests(current: TokenRotation, revocations: Mapping[str, float], new_token: str) -> TokenRotation:
+    rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
+    if digest not in revocations or digest in current.retired_digests:
+        return rotation
+    # A surviving gateway would restore its copy of a higher generation. No count of rotations reaches the Unix time.
+    generation, expiry_times = max(current.generation + 1, int(time.time())), {digest: revocations[digest]}
+    return TokenRotation(generation, current.file_token_digest, new_token, expiry_times, rotation.known_digests)

@@ -9,10 +9,8 @@ from pathlib import Path
 
 from msgspec.structs import astuple, replace
 
-from tdopf.cluster.catalog import keys
-from tdopf.cluster.catalog.checked_reads import read_checked_prefix
 from tdopf.cluster.catalog.errors import CatalogError
-from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest, decode_rotations, write_rotation
+from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest
 from tdopf.cluster.collection.collector import mirror_manifests
 from tdopf.cluster.config import layout
 from tdopf.cluster.config.certificates import require_authority
@@ -205,11 +203,6 @@ async def _replace_saved_tokens(context: ClusterContext) -> None:
     replies = await context.rpc.gather_replies(addresses, GET_FILE_TOKENS, None, _COMMAND_TIMEOUT_SECONDS)
     tokens = {token for file_tokens in (context.tokens, *replies.values()) for token in astuple(file_tokens)}
     await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0))
-    # A surviving gateway would restore its copy of a higher generation. No count of rotations reaches the Unix time.
-    for item in await read_checked_prefix(context.etcd, keys.TOKENS):
-        for scope, rotation in decode_rotations([item]).items():
-            generation = max(rotation.generation, int(time.time()))
-            await write_rotation(context.etcd, scope, replace(rotation, generation=generation), item.mod_revision)
     logger.warning(
         "every token was replaced, because the saved ones may have been revoked; "
         "`tdopf cluster status --json` prints the new ones"
