@@ -193,6 +193,36 @@ def test_delayed_forecast_yields_to_a_withdrawal_that_spells_its_time_differentl
     assert client.list_cases(grid) == []
 
 
+@pytest.mark.parametrize(
+    ("method", "path", "case_id"),
+    [
+        ("POST", "studies?request_id=x", "study-x"),
+        ("POST", "forecasts/latest/replays?request_id=x", "study-x"),
+        ("PUT", "batches/a/studies/1", "study-a.0001"),
+    ],
+)
+class TestDelayedStudy:
+    @pytest.fixture(autouse=True)
+    def prepare_grid(self, client, http, grid):
+        publish_forecast(client, grid, 0)
+        http.put(f"/v1/grids/{grid}/batches/a", json={"study_count": 2}).raise_for_status()
+
+    def test_submission_yields_to_a_later_withdrawal(self, cluster, client, grid, method, path, case_id):
+        with (
+            delay_plain_write(cluster, method, f"grids/{grid}/{path}", encode_forecast()) as other_client,
+            pytest.raises(NotFoundError),
+        ):
+            other_client.withdraw_case(grid, case_id)
+        with pytest.raises(NotFoundError):
+            client.get_case(grid, case_id)
+
+    def test_withdrawal_yields_to_a_later_submission(self, cluster, client, http, grid, method, path, case_id):
+        with delay_plain_write(cluster, "DELETE", f"grids/{grid}/forecasts/{case_id}"):
+            url = f"{cluster.urls[1]}/v1/grids/{grid}/{path}"
+            http.request(method, url, content=encode_forecast()).raise_for_status()
+        assert client.get_case(grid, case_id).status != "withdrawn"
+
+
 def test_batch_study_does_not_conflict_with_the_upload_of_another_grid(cluster, client, http, grid, tmp_path):
     study_path = f"/v1/grids/{grid}/batches/a/studies/0"
     names = (f"other-{index}" for index in itertools.count())

@@ -146,7 +146,6 @@ class _Dispatcher:
         arguments = await route.parse_arguments(request)
         is_cancellation = route.handler is requests.cancel_request  # It is right however late it is.
         overwrites = not is_cancellation and (route.access is Access.ADMIN or route.method == "DELETE")
-        conflict_keys = ConflictKeys() if is_cancellation else list_conflict_keys(request, overwrites=overwrites)
         fence = WriteFence(
             gateway.context,
             gateway.access,
@@ -154,7 +153,7 @@ class _Dispatcher:
             request,
             request_id,
             arrival,
-            conflict_keys,
+            ConflictKeys() if is_cancellation else list_conflict_keys(request, arguments, overwrites=overwrites),
             overwrites,
         )
         if not is_cancellation:

@@ -10,15 +10,16 @@ import asyncio
 import time
 import uuid
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from aiohttp import web
 
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.priority import WorkClass, get_work_class
+from tdopf.cluster.catalog.study_keys import format_batch_study_id
 from tdopf.cluster.etcd.admission import TrafficClass
 from tdopf.cluster.etcd.client import DEFAULT_TIMEOUT, EtcdClient, Transact
 from tdopf.cluster.etcd.messages import Compare, Delete, Get, Operation, Put, TransactionResult, WriteCancelledError
@@ -86,12 +87,14 @@ class ConflictKeys:
     checked: tuple[str, ...] = ()
 
 
-def list_conflict_keys(request: web.Request, *, overwrites: bool) -> ConflictKeys:
-    """A write that ``overwrites`` conflicts with any other of its path, and a submission only with a deletion."""
+def list_conflict_keys(request: web.Request, arguments: Mapping[str, Any], *, overwrites: bool) -> ConflictKeys:
+    """A write that ``overwrites`` conflicts with any other of its resource, and a submission only with a deletion."""
     grid, scope = request.match_info.get("grid"), request.match_info.get("scope")
     # Each route has its own buckets, so that frequent submissions collide with no write of another route.
-    route = "-".join(request.rel_url.parts[2::2])
-    any_write, deletion = (_format_key(f"{kind}-{route}", _format_resource(request)) for kind in ("any", "deletion"))
+    route, resource = "-".join(request.rel_url.parts[2::2]), _format_resource(request)
+    if study_id := _find_study_id(request.method, arguments):  # Its submission and its withdrawal differ in path.
+        route, resource = "studies", f"{grid}/{study_id}"
+    any_write, deletion = (_format_key(f"{kind}-{route}", resource) for kind in ("any", "deletion"))
     written = [any_write, deletion] if request.method == "DELETE" else [any_write]
     checked = [any_write if overwrites else deletion]
     if scope:  # Gateways of directory version 3 write only this key, and the tombstone.
@@ -102,6 +105,16 @@ def list_conflict_keys(request: web.Request, *, overwrites: bool) -> ConflictKey
         if request.method == "DELETE" and len(request.match_info) == 1:
             checked.append(_format_key("grid", grid))
     return ConflictKeys(tuple(written), tuple(checked))
+
+
+def _find_study_id(method: str, arguments: Mapping[str, Any]) -> str | None:
+    """Return the ID of the study or replay that a request submits or withdraws, unless the gateway chooses it."""
+    if "request_id" in arguments:
+        return f"{keys.STUDY_ID_PREFIX}{arguments['request_id']}"
+    if "index" in arguments:
+        return format_batch_study_id(arguments["batch"], arguments["index"])
+    case_name: str = arguments.get("time", "")
+    return case_name if method == "DELETE" and case_name.startswith(keys.STUDY_ID_PREFIX) else None
 
 
 def _format_resource(request: web.Request) -> str:
