@@ -13,6 +13,9 @@ the new model.
 release's `model_digest` cannot be recomputed, so a changed model and a stated `setting` leave the same files. The command therefore
 refuses, and names the device and both settings, until the forecast states one.
 
+A later test passed that result's `devices.parquet` in place of its directory, which bypassed the check. Its column `held` identifies it, so it
+is refused too. An exported or typed initial state says where a case starts, as is needed to repeat one, so it still applies, with a warning.
+
 **Rejected.** A warning still published the outdated tap. Taking the model's setting would be wrong after a stated `setting`.
 
 **Cost.** A local series that had stated a fixed device's `setting` must state it once more after the upgrade.

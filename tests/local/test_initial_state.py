@@ -163,17 +163,29 @@ def test_stored_energy_just_outside_its_range_is_clamped(storage_grid, reading, 
         parse_reading(refused)
 
 
+FIXED_REGULATOR = (
+    "New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=0.1\nNew Load.b bus1=b kv=12.47 kw=100\n"
+    "New RegControl.t transformer=t winding=2 maxtapchange=0\n"
+)
+
+
+def test_state_table_overrides_a_fixed_tap_with_a_warning(tmp_path):
+    SolvedModel(tmp_path, FIXED_REGULATOR, optimize_discrete_controls=True)
+    (tmp_path / "state.csv").write_text("feeder,element,setting\nf,transformer.t,1.025\n")
+    output = run_tdopf("solve", tmp_path, "--initial-state", tmp_path / "state.csv", "--output", tmp_path / "result")
+    assert "transformer.t is at 1.025, but at 1 in the model" in output
+    devices = decode_table((tmp_path / "result" / "devices.parquet").read_bytes())
+    assert devices["setting"].to_pylist() == pytest.approx([1.025])
+
+
+@pytest.mark.parametrize("state_name", ["first", "first/devices.parquet"])
 @pytest.mark.parametrize("dropped_columns", [["model_setting"], []])
-def test_command_needs_the_setting_of_a_fixed_tap_of_unknown_origin(tmp_path, dropped_columns):
-    commands = (
-        "New Transformer.t buses=[a b] kvs=[12.47 12.47] kvas=[8000 8000] xhl=0.1\nNew Load.b bus1=b kv=12.47 kw=100\n"
-        "New RegControl.t transformer=t winding=2 maxtapchange=0\n"
-    )
-    first = SolvedModel(tmp_path, commands, optimize_discrete_controls=True)
+def test_command_needs_the_setting_of_a_fixed_tap_of_unknown_origin(tmp_path, dropped_columns, state_name):
+    first = SolvedModel(tmp_path, FIXED_REGULATOR, optimize_discrete_controls=True)
     devices = decode_table(first.files["devices.parquet"]).drop_columns(dropped_columns)
     write_result_directory(tmp_path / "first", first.files | {"devices.parquet": encode_table(devices)})
     first.path.write_text(first.path.read_text() + "Edit Transformer.t wdg=2 tap=1.025\n")
-    arguments = ["solve", tmp_path, "--initial-state", tmp_path / "first", "--output", tmp_path / "second"]
+    arguments = ["solve", tmp_path, "--initial-state", tmp_path / state_name, "--output", tmp_path / "second"]
     if dropped_columns:
         assert "transformer.t is at 1.0, but at 1.025 in the model" in run_tdopf(*arguments, expected_status=2)
         (tmp_path / "forecast.csv").write_text("feeder,element,setting\nf,transformer.t,1.025\n")

@@ -64,11 +64,15 @@ def _load_initial_state(
     from tdopf.model.forecast_time import parse_time
     from tdopf.results.lifecycle import derive_initial_state, scale_ramp_limits
 
+    index, settings = index_grid(grid), grid.header.settings
     if not path.is_dir():
-        for warning in check_initial_state(path, index_grid(grid)):
+        warnings, table = check_initial_state(path, index), read_initial_state(path)
+        if settings.optimize_discrete_controls:
+            warnings += check_undecided_devices(index, table, forecast, str(path), is_result=False)
+        for warning in warnings:
             click.echo(f"Warning: {warning}", err=True)
-        return read_initial_state(path)
-    files, settings = read_result_directory(path), grid.header.settings
+        return table
+    files = read_result_directory(path)
     summary = decode_summary(files)
     origin, end = (parse_time(t) if t else None for t in (summary.get("forecast_time"), forecast_time))
     if origin and end and end < origin and settings.generator_ramp_mw is not None:
@@ -79,7 +83,7 @@ def _load_initial_state(
         click.echo(f"Warning: {path} is a result of grid {summary.get('grid')!r}, not {grid.header.name!r}", err=True)
     state = derive_initial_state(settings, files)
     if state is not None and settings.optimize_discrete_controls:
-        check_undecided_devices(index_grid(grid), state, forecast, str(path))
+        check_undecided_devices(index, state, forecast, str(path), is_result=True)
     return scale_ramp_limits(settings, state, origin, end)
 
 
