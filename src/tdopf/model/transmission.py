@@ -139,6 +139,8 @@ class DcLines:
     loss_mw: FloatArray
     loss_per_mw: FloatArray  # Below 1.
     cost: CostCurves  # Of P.
+    # [line, (from, to)]: the current limit of a converter with a fixed P, in MVA at 1 pu. None if none has one.
+    max_mva_per_pu: FloatArray | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -92,6 +92,7 @@ class DcLine(Element):
     taken_mw: float = 0.0
     delivered_mw: float = 0.0
     q_limits_mvar: tuple[Interval, Interval] = ((0.0, 0.0), (0.0, 0.0))
+    max_mva_per_pu: tuple[float, float] = (math.inf, math.inf)
     converter_ids: tuple[str, ...] = ()  # By end, if the model identifies them.
     dc_mw: tuple[float, float] = (0.0, 0.0)  # By end, on the converter's DC side, if the model gives it.
     dc_amps: float = 0.0

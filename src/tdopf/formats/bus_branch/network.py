@@ -295,7 +295,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
 
 
 def _build_dc_lines(items: list[DcLine], bus_index: dict[Bus, int]) -> DcLines:
-    q_limits = _collect_field(items, "q_limits_mvar")
+    q_limits, max_mva_per_pu = _collect_field(items, "q_limits_mvar"), _collect_field(items, "max_mva_per_pu")
     return DcLines(
         from_index=_find_end_indices(items, 0, bus_index),
         to_index=_find_end_indices(items, 1, bus_index),
@@ -307,4 +307,5 @@ def _build_dc_lines(items: list[DcLine], bus_index: dict[Bus, int]) -> DcLines:
         loss_mw=_collect_field(items, "taken_mw") - _collect_field(items, "delivered_mw"),
         loss_per_mw=np.zeros(len(items)),
         cost=CostCurves(np.zeros((len(items), 3)), np.empty(0, np.int32), np.empty(0), np.empty(0)),
+        max_mva_per_pu=max_mva_per_pu if np.isfinite(max_mva_per_pu).any() else None,
     )

@@ -96,6 +96,10 @@ def convert_voltage_source_line(record: Record, context: Context) -> DcLine:
     rectifier, inverter = sorted(record.children, key=injection_mw.__getitem__)
     line.ends = (context.find_bus(rectifier, "IBUS"), context.find_bus(inverter, "IBUS"))
     line.taken_mw, line.delivered_mw = -injection_mw[rectifier], injection_mw[inverter]
+    line.max_mva_per_pu = (
+        _convert_current_limit(rectifier, line.ends[0]),
+        _convert_current_limit(inverter, line.ends[1]),
+    )
     line.q_limits_mvar = (
         _compute_reactive_range(rectifier, line.ends[0], line.taken_mw),
         _compute_reactive_range(inverter, line.ends[1], line.delivered_mw),
@@ -123,10 +127,15 @@ def _compute_injections(record: Record, voltage_end: Record, power_end: Record) 
     return {power_end: scheduled_mw, voltage_end: -voltage_kv * current - voltage_end_loss_mw}
 
 
+def _convert_current_limit(converter: Record, bus: Bus) -> float:
+    """Return IMAX in MVA at 1 pu."""
+    return math.sqrt(3) * bus.base_kv * converter.parse_positive("IMAX", allows_zero=True) / 1e3 or math.inf
+
+
 def _compute_reactive_range(converter: Record, bus: Bus, power_mw: float) -> Interval:
     """Return MINQ and MAXQ within SMAX, and within IMAX at the bus's lowest voltage. A rating of 0 is no limit."""
     rating_mva = converter.parse_positive("SMAX", allows_zero=True) or math.inf
-    mva_per_pu = math.sqrt(3) * bus.base_kv * converter.parse_positive("IMAX", allows_zero=True) / 1e3 or math.inf
+    mva_per_pu = _convert_current_limit(converter, bus)
     lowest_mva, highest_mva = (min(rating_mva, mva_per_pu * voltage) for voltage in bus.voltage_limits_pu)
     if abs(power_mw) > highest_mva:
         raise converter.create_error(f"{abs(power_mw):g} MW exceeds the {highest_mva:g} MVA that SMAX and IMAX allow")
