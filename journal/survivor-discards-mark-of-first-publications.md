@@ -11,9 +11,8 @@ addition. A surviving gateway gave 404, accepted an older forecast, and served i
 of every grid again. It omits a grid that was since restored, or added under a name whose deletion is lost, which `acknowledge-loss` would delete.
 A grid that is restored without cases now has a `restored_until` too, so that its model is no such evidence.
 
-**Limit.** An etcd without such a grid still looks rebuilt. A second independent test found that a grid restored before the loss, and
-without a newer result in etcd, counts as restored after it. Both have a strict expected failure. Keeping the marks of absent grids was rejected: after a
-rebuild, each grid that is not restored would get 503 and stop collections. Untried: a random ID for each etcd history, cached with the marks.
+**Limit.** An etcd without such a grid still looked rebuilt, so [an ID of etcd's history](survivor-guesses-rebuild.md) has replaced this rule.
+Keeping the marks of absent grids was rejected: after a rebuild, each grid that is not restored would get 503 and stop collections.
 
 **Tests.** `test_loss_of_the_first_publication_and_of_its_mark_is_detected` and the next five, in `tests/cluster/catalog/test_metadata_loss.py`.
 The last of them now adds its grid again, as a rebuilt cluster must; it used to keep the earlier record.

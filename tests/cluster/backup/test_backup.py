@@ -28,7 +28,7 @@ from tests.support.stored_directory import GRID_NAME, read_contents
 
 # These describe the running processes, and are not needed in another cluster.
 TRANSIENT_PREFIXES = (keys.LEADERS, keys.ANNOUNCEMENTS, keys.PROGRESS, keys.HEALTH, keys.LAST_COLLECTION)
-TRANSIENT_PREFIXES += (keys.COLLECTION_START,)
+TRANSIENT_PREFIXES += (keys.COLLECTION_START, keys.HISTORY_ID)
 TRANSIENT_PREFIXES += (keys.COLLECTION_REPORT, keys.COLLECTOR, keys.STUDY_ADMISSIONS, keys.STUDY_PROGRESS)
 # A snapshot has only the digests of the revoked tokens, and no request can outlive its cluster.
 TRANSIENT_PREFIXES += (keys.TOKENS, f"{keys.ROOT}last-writes/")

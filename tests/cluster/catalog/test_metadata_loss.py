@@ -10,7 +10,7 @@ from tdopf.cluster.backup.directory import BackupDirectory
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.catalog import Catalog
 from tdopf.cluster.catalog.checksums import create_record_put
-from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError, NotFoundError
+from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
 from tdopf.cluster.catalog.transitions import mark_restored
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Delete, Put
@@ -47,6 +47,11 @@ async def roll_back_etcd(grid, values):
     deletions = map(Delete, (await read_values(grid)).keys() - values.keys())
     await grid.etcd.transact([], [*deletions, *(Put(key, value) for key, value in values.items())])
     grid.catalog = grid.create_catalog()
+
+
+async def begin_new_history(grid):
+    """The shared etcd keeps other tests' keys, so it would not get a new ID as an empty one does."""
+    await grid.etcd.put(keys.HISTORY_ID, grid.name.encode())
 
 
 def restore_grid(grid, path):
@@ -209,6 +214,7 @@ async def test_cached_mark_is_discarded_only_once_every_group_lacks_it(grid):
     await roll_back_etcd(grid, values)
     record = (await survivor.store.read_grid(grid.name, check_mark=False)).record
     await grid.etcd.transact([], [create_record_put(keys.GRIDS + grid.name, mark_restored(record, record.incarnation))])
+    await begin_new_history(grid)
     with patch.object(grid.blobs, "read_marks", return_value={}):
         for reply in ({"side_effect": StorageUnavailableError}, {"wraps": grid.blobs.read_marks_of_every_group}):
             with patch.object(grid.blobs, "read_marks_of_every_group", **reply), pytest.raises(MetadataBehindError):
@@ -285,14 +291,12 @@ async def test_loss_of_one_of_two_grids_and_of_its_mark_is_detected(grid, empty_
         await check_loss_is_detected(empty_grid, survivor)
 
 
-@mark_known_failure("an etcd without grids looks like that of rebuilt hosts", NotFoundError)
 async def test_loss_of_the_only_grid_and_of_its_mark_is_detected(empty_grid):
     survivor = await lose_publication(empty_grid, {})
     with lose_stored_marks(empty_grid):
         await check_loss_is_detected(empty_grid, survivor)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restoration counts as later than the loss")
 async def test_loss_of_the_first_publication_after_a_restoration_is_detected(grid, empty_grid, tmp_path):
     await back_up(grid, tmp_path)
     await grid.catalog.store.delete_grid(grid.name)
@@ -326,11 +330,19 @@ async def test_cached_deletion_mark_does_not_apply_to_a_grid_that_is_added_after
 
 async def test_cached_mark_does_not_apply_to_a_result_of_the_rebuilt_cluster(grid):
     survivor = await lose_publication(grid, {})
+    await begin_new_history(grid)
     with lose_stored_marks(grid):
         await grid.register_model()
         case = await grid.publish_case(await grid.submit_case(2))
         await survivor.store.refresh_marks()
         assert (await survivor.get_latest(grid.name)).case == case
+
+
+async def test_cached_mark_does_not_apply_to_a_grid_that_the_rebuilt_cluster_lacks(grid):
+    survivor = await lose_publication(grid, {})
+    await begin_new_history(grid)
+    with lose_stored_marks(grid):
+        assert await survivor.store.refresh_marks() == {}
 
 
 async def test_lost_grid_is_added_after_the_start_of_a_collection(grid):

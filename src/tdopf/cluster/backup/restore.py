@@ -28,6 +28,7 @@ from tdopf.cluster.catalog.tokens import apply_revocations
 from tdopf.cluster.catalog.transitions import mark_publications_lost, mark_restored
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, Get, Operation, Put
+from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement
 from tdopf.cluster.runtime.upgrade import announce_upgrade
@@ -128,8 +129,10 @@ async def restore_backup(
         refs = await list_blobs(snapshot.grids, read_blob)
         mirrored_refs = await list_blobs(snapshot.grids, read_blob, lists_node_voltages=False)
         await map_concurrently(write_blob, refs, _CONCURRENT_COPIES)
+        now, _ = await measure_time_bounds(context)
         grids = tuple(
-            _adapt_grid(grid, unused, damaged) for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
+            _adapt_grid(grid, unused, damaged, now.earliest)
+            for grid, unused in zip(snapshot.grids, unused_ids, strict=True)
         )
         grids = tuple([await _drop_lost_archive_blobs(context.blobs, grid, damaged) for grid in grids])
         await context.blobs.wait_for_mirrors()
@@ -187,9 +190,9 @@ async def _write_grids(restoration: _Restoration, grids: Sequence[GridSnapshot])
     await restoration.commit_step([*entries[:final_count], *records])
 
 
-def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef]) -> GridSnapshot:
+def _adapt_grid(grid: GridSnapshot, unused: UnusedGridId, lost_blobs: set[BlobRef], now: float) -> GridSnapshot:
     """Return ``grid`` under its new ID, without the references to ``lost_blobs`` that would fail every new forecast."""
-    record = mark_restored(grid.record, unused.id.incarnation)
+    record = replace(mark_restored(grid.record, unused.id.incarnation), created_at=now)
     if record.latest and lost_blobs & {record.latest.case.result, record.latest.case.tables}:
         record = mark_publications_lost(record, record.latest.case.sequence_time)
     return replace(grid, record=record)

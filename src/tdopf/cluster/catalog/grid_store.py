@@ -30,7 +30,8 @@ from tdopf.cluster.catalog.errors import (
     MetadataBehindError,
     NotFoundError,
 )
-from tdopf.cluster.catalog.lost_marks import select_applicable_marks
+from tdopf.cluster.catalog.history_id import establish_history_id, read_history_id
+from tdopf.cluster.catalog.lost_marks import MarkConfirmation, select_applicable_marks
 from tdopf.cluster.catalog.manifests import ModelManifest, ResultManifest
 from tdopf.cluster.catalog.marks import (
     Mark,
@@ -138,7 +139,8 @@ class GridStore:
         self.archive = CaseArchive(etcd, blobs)
         self.cached_marks: dict[str, Mark] | None = None
         self._marks_expiry_time = 0.0  # In cluster time, because the monotonic clock stops in a suspended host.
-        self._marks_confirmation_time = -math.inf  # When the storage nodes last had every cached mark.
+        self._history_id: bytes | None = None  # As last read from etcd.
+        self._mark_confirmation = MarkConfirmation()
         self._checked_connection_count = 0  # The marks were read after this many connections to etcd were opened.
         self._mark_refreshes = ReadBatcher(self._refresh_after_reconnection)
         self._collection_revision = 0  # Of ``keys.COLLECTION_START``, when it was last read.
@@ -303,7 +305,7 @@ class GridStore:
         while not (await self._read_grid_item(name))[0]:
             unused = await self.find_unused_id(name, continues_lost_grid=True)
             record = await self.record_metadata_loss(
-                GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation)
+                GridRecord(name, model, GridPolicy(), incarnation=unused.id.incarnation, created_at=model.created_at)
             )
             if await self.commit_change(0, Change(record, has_new_model=True), conditions=unused.conditions):
                 return
@@ -350,6 +352,7 @@ class GridStore:
 
     async def find_unused_id(self, name: str, *, continues_lost_grid: bool) -> UnusedGridId:
         """If etcd has lost a grid of ``name``, ``continues_lost_grid`` selects its ID, and so its forecast order."""
+        await self.refresh_history_id()
         marks = await self.refresh_marks()
         mark = marks.get(name, Mark())
         _, tombstone = await self._read_name(name)
@@ -365,15 +368,19 @@ class GridStore:
             return self.cached_marks
         return await self.refresh_marks()
 
+    async def refresh_history_id(self) -> None:
+        self._history_id = await establish_history_id(self._etcd)
+
     async def refresh_marks(self) -> dict[str, Mark]:
         start_time, earlier = CLUSTER_CLOCK.get_time(), self.cached_marks or {}
+        history_id, confirmation = self._history_id, self._mark_confirmation
         stored = await self._blobs.read_marks()
         self._marks_expiry_time = start_time + _MARK_LIFETIME_SECONDS
         self.cached_marks = merge_stored_marks(self.cached_marks or {}, stored)
         if merge_stored_marks(earlier, stored) != merge_stored_marks({}, stored):
-            await self._resolve_lost_marks(earlier)
+            await self._resolve_lost_marks(earlier, confirmation)
         else:
-            self._marks_confirmation_time = start_time
+            self._mark_confirmation = MarkConfirmation(start_time, history_id)
         return self.cached_marks
 
     async def record_metadata_loss(self, grid: GridRecord) -> GridRecord:
@@ -438,7 +445,7 @@ class GridStore:
         self._checked_connection_count = max(self._checked_connection_count, connection_count)
         return [None]
 
-    async def _resolve_lost_marks(self, earlier: dict[str, Mark]) -> None:
+    async def _resolve_lost_marks(self, earlier: dict[str, Mark], confirmation: MarkConfirmation) -> None:
         """Remove each of ``earlier`` from the cache unless a majority of some group still has it.
 
         A mark is missing only if a majority's disks were lost. One that still applies is stored again.
@@ -448,8 +455,8 @@ class GridStore:
                 stored = await self._blobs.read_marks_of_every_group()
             remaining = merge_stored_marks({}, stored)
             lost = {name: mark for name, mark in earlier.items() if mark > remaining.get(name, Mark())}
-            grids = await self.read_all_grids() if lost else []
-            for name in select_applicable_marks(lost, grids, self._marks_confirmation_time):
+            history_id, grids = (await read_history_id(self._etcd), await self.read_all_grids()) if lost else (None, [])
+            for name in select_applicable_marks(lost, confirmation, history_id, grids):
                 stored_name, value = lost[name].format_stored_name(name), lost[name].microseconds
                 await self._blobs.advance_mark(stored_name, value)
                 stored[stored_name] = value

@@ -26,6 +26,7 @@ COLLECTION_REPORT = ROOT + "collection-report"  # CollectionReport
 COLLECTOR = ROOT + "collector"  # The name of the coordinator that is collecting garbage, under a lease
 COLLECTION_START = ROOT + "collection-start"  # Rewritten by each collection before it lists the references
 QUARANTINE = ROOT + "quarantine"  # The BlobRef of a Quarantine, while a manifest or an archive blob is lost
+HISTORY_ID = ROOT + "history-id"  # Random; written once, before the first grid
 RESTORATION = ROOT + "restoration"  # Exists, under a lease, while a backup is being restored
 
 # study_keys.py formats the keys under these prefixes.

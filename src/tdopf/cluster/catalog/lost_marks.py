@@ -1,34 +1,34 @@
 """Selects the cached marks that still apply after the storage nodes have lost them."""
 
+import math
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from tdopf.cluster.catalog.marks import Mark, parse_grid_name
 from tdopf.cluster.catalog.records import GridRecord
-from tdopf.cluster.catalog.transitions import is_restored
+
+
+class MarkConfirmation(NamedTuple):
+    """When the storage nodes last had every cached mark, and the ID of etcd's history at that time."""
+
+    cluster_time: float = -math.inf
+    history_id: bytes | None = None
 
 
 def select_applicable_marks(
-    lost: Mapping[str, Mark], grids: Sequence[GridRecord], confirmation_time: float
+    lost: Mapping[str, Mark], confirmation: MarkConfirmation, history_id: bytes | None, grids: Sequence[GridRecord]
 ) -> list[str]:
-    """Return the names in ``lost`` to store again, counters first. They were still stored at ``confirmation_time``.
+    """Return the names in ``lost`` to store again, counters first.
 
-    If none of etcd's ``grids`` precedes the loss, the replica hosts were rebuilt, and no mark applies. Otherwise all
-    do, except to a grid that was since restored, or added under a name whose deletion is lost.
+    If etcd now has another ``history_id``, the replica hosts were rebuilt, and no mark applies. Otherwise all do,
+    except to one of ``grids`` that was since restored, or added under a name whose deletion is lost.
     """
-    later_grids = [grid for grid in grids if not _was_stored_before(grid, confirmation_time)]
-    if len(later_grids) == len(grids):
+    if history_id is None or history_id != confirmation.history_id:
         return []
     excluded_names = {
         grid.name
-        for grid in later_grids
-        if grid.restored_until or grid.incarnation < lost.get(grid.name, Mark()).incarnation
+        for grid in grids
+        if grid.created_at > confirmation.cluster_time
+        and (grid.restored_until or grid.incarnation < lost.get(grid.name, Mark()).incarnation)
     }
     return sorted(name for name in lost if (grid_name := parse_grid_name(name)) and grid_name not in excluded_names)
-
-
-def _was_stored_before(grid: GridRecord, cluster_time: float) -> bool:
-    """A restored record has the timestamps of the cluster that was backed up."""
-    case = grid.latest.case if grid.latest else None
-    if case and (case.finished_at or 0.0) < cluster_time and not is_restored(grid, case):
-        return True
-    return grid.restored_until is None and grid.model.created_at < cluster_time

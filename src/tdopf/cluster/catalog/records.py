@@ -148,6 +148,7 @@ class GridRecord(Struct, frozen=True, omit_defaults=True):
     retention_version: int = 0  # Increases with each change of a retention period, once every host is upgraded.
     # A correction that etcd has lost may have replaced any case whose time is in one of these ranges.
     lost_correction_ranges: tuple[SequenceRange, ...] = ()
+    created_at: float = 0.0  # When the grid was added or restored. Recorded since directory version 4.
 
     @property
     def id(self) -> GridId:
