@@ -15,7 +15,10 @@ only numbers and Booleans as values.
 Two further tests found that counting cells and words refused titles such as `Version,3`, and dropped short data rows. A cost row is now one that
 names a generator of the model, a feeder's row names a file, and a voltage level's row has a limit.
 
-**Cost.** `bus_numbers` is read before the model's names are known. There, `Version,3` is ambiguous and is refused: it has as many cells as the header, and
-its first has under four words.
+A third found that a misspelled generator made its row a title, and that `Version,2` was still refused above `bus_numbers` and voltage levels.
+These three tables now compare the name with those of the model. One that resembles any is refused. Otherwise the line may be a title or a wrong
+row, so it is ignored, and a warning quotes it. So is a line whose element has an unknown class.
+
+**Cost.** `bus_numbers` is parsed again once the model's names are known.
 
 **Test.** `test_data_row_above_the_header_is_refused` in `tests/formats/tables/test_table.py`, and `test_title_rows.py`.

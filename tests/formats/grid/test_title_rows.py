@@ -3,10 +3,12 @@
 import pytest
 
 from tdopf.formats.bus_branch.costs import list_cost_columns
+from tdopf.formats.grid.definition import read_grid_definition
 from tdopf.formats.grid.tables import FEEDER_COLUMNS
-from tdopf.formats.grid.voltage_levels import VOLTAGE_LEVEL_COLUMNS
+from tdopf.formats.grid.voltage_levels import list_voltage_level_columns
 from tdopf.formats.tables.reader import parse_table
 from tdopf.model.errors import InputError
+from tests.formats.powsybl.test_powsybl import RAW_TRANSMISSION, write_grid
 from tests.support.cgmes_files import CgmesModel
 
 TITLES = ["Version,3", "Version,3,,,", "Version,3,draft", "January 9, 2027, 08:00"]
@@ -24,7 +26,9 @@ def check_rows_above_header(header, columns, data_rows):
 @pytest.mark.parametrize("header", ["generator,cost_per_mwh", "generator,cost_per_mwh,cost_per_mw2h"])
 def test_cost_row_names_a_generator(header):
     pytest.importorskip("pypowsybl")
-    check_rows_above_header(header, list_cost_columns(CgmesModel().convert()), ["*,50", "G1,10", "gen.2,10,0"])
+    check_rows_above_header(
+        header, list_cost_columns(CgmesModel().convert()), ["*,50", "G1,10", "gen.2,10,0", "G1x,10", "gne.2,10"]
+    )
 
 
 def test_feeder_row_names_a_file():
@@ -34,4 +38,20 @@ def test_feeder_row_names_a_file():
 
 def test_voltage_level_row_has_a_limit():
     header = "feeder,min_kv,max_kv,voltage_min_pu,voltage_max_pu"
-    check_rows_above_header(header, VOLTAGE_LEVEL_COLUMNS, ["*,1,20,0.9", ",,1,,1.1"])
+    check_rows_above_header(header, list_voltage_level_columns([]), ["*,1,20,0.9", ",,1,,1.1"])
+
+
+def test_voltage_level_row_names_a_feeder():
+    header, columns = "feeder,voltage_min_pu", list_voltage_level_columns(["alder"])
+    check_rows_above_header(header, columns, ["Alder,1", "aldre,0.9"])
+    table = parse_table(f"Version,2\n{header}\n*,0.9\n".encode(), "table", columns)
+    assert len(table.data) == 1 and "['Version', '2']" in table.warnings[0]
+
+
+def test_bus_number_row_names_a_bus(tmp_path):
+    write_grid(tmp_path, RAW_TRANSMISSION, bus_numbers="buses.csv")
+    (tmp_path / "buses.csv").write_text("Version,2\nid,bus\neast,77\n")
+    assert 77 in read_grid_definition(tmp_path).header.transmission.buses.number
+    (tmp_path / "buses.csv").write_text("east,77\nid,bus\n")
+    with pytest.raises(InputError, match="is above the header"):
+        read_grid_definition(tmp_path)

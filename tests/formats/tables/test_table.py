@@ -16,7 +16,7 @@ from tdopf.model.errors import InputError
 from tests.support.fuzzing import fuzz_settings, mutate_bytes
 
 COLUMNS = (
-    Column("feeder", required=True),
+    Column("feeder", required=True, is_data_cell=bool, known_names=frozenset({"alder"})),
     Column("bus", ColumnKind.INTEGER, required=True),
     Column("source_ratio", ColumnKind.RATIO),
     Column("hold", ColumnKind.BOOLEAN),
@@ -254,3 +254,38 @@ def test_data_row_above_the_header_is_refused_in_the_tables_of_a_grid():
         parse_records(f"alder,2,,\n{TEXT}")
     with pytest.raises(InputError, match="is above the header"):
         parse_table(b"alder,capacitor.c\nfeeder,element\n", "table", [Column("feeder"), ELEMENT_COLUMNS[0]])
+
+
+def test_row_above_the_header_with_an_unknown_class_gets_a_warning():
+    (warning,) = parse_table(b"Total,1\nbsu.2,80\nelement,p_mw\n", "table", ELEMENT_COLUMNS).warnings
+    assert "line 2, ['bsu.2', '80'], is above the header" in warning
+
+
+@pytest.mark.parametrize(
+    ("data", "column_number"),
+    [
+        (b"element,p_mw,\nbus.1,10,\nbus.2,10,false\n", 3),
+        (b"element,,p_mw\nbus.1,5,10\nbus.2\n", 2),
+        (b"element;p_mw; \nbus.1;10;5\n", 3),
+        (b"element,p_mw,\nbus.1,10.5,5\n", 3),
+        (b"element,p_mw,,\nbus.1,10,,\xe9\n", 4),
+        (b",element,p_mw\nalder,load.a,10\n", 1),
+    ],
+)
+def test_unnamed_column_with_values_gets_a_warning(data, column_number):
+    (warning,) = parse_table(data, "table", ELEMENT_COLUMNS).warnings
+    assert f"without a name are ignored: ['column {column_number}']" in warning
+
+
+@pytest.mark.parametrize("data", [b",element,p_mw\n0,bus.1,10\n", b"element,p_mw,,\nbus.1,10, ,\n", b"element,p_mw,\n"])
+def test_pandas_index_and_empty_unnamed_column_get_no_warning(data):
+    assert not parse_table(data, "table", ELEMENT_COLUMNS).warnings
+
+
+@pytest.mark.parametrize("number", ["1,5", "-1,200.5"])
+@pytest.mark.parametrize("other_row", ["bus.1,2.5,", "bus.1"])
+def test_number_that_a_comma_splits_into_an_unnamed_column_is_refused(number, other_row):
+    data = f"element,p_mw,\n{other_row}\nbus.2,{number}\n".encode()
+    with pytest.raises(InputError, match=f"data row 2: column 3 .* if p_mw is {number},"):
+        parse_table(data, "table", ELEMENT_COLUMNS)
+    assert len(parse_table(data, "table", ELEMENT_COLUMNS, is_lenient=True).data) == 2

@@ -1,6 +1,7 @@
 """The table ``bus_numbers``, and the numbering of buses."""
 
 from collections import Counter
+from collections.abc import Iterable
 from itertools import count
 
 from tdopf.formats.bus_branch.elements import Bus
@@ -8,8 +9,14 @@ from tdopf.formats.tables.reader import Column, ColumnKind, Table
 from tdopf.model.errors import InputError
 from tdopf.model.identifiers import normalize_name
 
-BUS_NUMBER_COLUMNS = (Column("id", required=True), Column("bus", ColumnKind.INTEGER, required=True))
 FIRST_ASSIGNED_NUMBER = 1_000_001  # Above every PSS/E bus number.
+
+
+def list_bus_number_columns(bus_names: Iterable[str]) -> list[Column]:
+    return [
+        Column("id", required=True, is_data_cell=bool, known_names=frozenset(map(normalize_name, bus_names))),
+        Column("bus", ColumnKind.INTEGER, required=True),
+    ]
 
 
 def read_bus_numbers(table: Table) -> dict[str, int]:

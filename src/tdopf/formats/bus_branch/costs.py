@@ -17,9 +17,9 @@ _ALL_GENERATORS = "*"
 
 
 def list_cost_columns(model: ConvertedModel) -> list[Column]:
-    keys = _index_generators(model.select_names("gen"))
+    names = frozenset(_index_generators(model.select_names("gen")))
     return [
-        Column("generator", required=True, is_data_cell=lambda cell: normalize_name(cell) in keys),
+        Column("generator", required=True, is_data_cell=bool, known_names=names),
         Column("cost_per_mwh", ColumnKind.NUMBER, required=True),
         Column("cost_per_mw2h", ColumnKind.NUMBER),
     ]

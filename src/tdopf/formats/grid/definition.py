@@ -9,7 +9,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec import structs
 
-from tdopf.formats.bus_branch.bus_numbers import BUS_NUMBER_COLUMNS
+from tdopf.formats.bus_branch.bus_numbers import list_bus_number_columns
 from tdopf.formats.bus_branch.costs import apply_generator_costs, list_cost_columns
 from tdopf.formats.bus_branch.network import ConvertedModel, ElementName
 from tdopf.formats.file_tree import FileTree
@@ -19,7 +19,7 @@ from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition,
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
 from tdopf.formats.grid.tables import Record
 from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes
-from tdopf.formats.grid.voltage_levels import VOLTAGE_LEVEL_COLUMNS, read_voltage_levels
+from tdopf.formats.grid.voltage_levels import list_voltage_level_columns, read_voltage_levels
 from tdopf.formats.matpower.names import read_names
 from tdopf.formats.matpower.reader import ImportedNetwork, convert_case
 from tdopf.formats.matpower.script import evaluate_case
@@ -208,9 +208,13 @@ class _DefinitionReader:
         configuration, numbers = self._configuration, None
         path = self._add_source(configuration.transmission)
         if configuration.bus_numbers is not None:
-            numbers = self._read_table(configuration.bus_numbers, BUS_NUMBER_COLUMNS)
+            numbers = self._read_table(configuration.bus_numbers, list_bus_number_columns(()))
         limits_pu = configuration.transmission_voltage_limits_pu
-        return convert_model_file(self._tree.read_bytes(path), path, numbers, limits_pu)
+        model = convert_model_file(self._tree.read_bytes(path), path, numbers, limits_pu)
+        if numbers is not None:  # Only the model's names distinguish a row above the header from a title.
+            names = [text for bus in model.select_names("bus") for text in (bus.id, bus.name)]
+            parse_table(self._tree.read_bytes(numbers.source), numbers.source, list_bus_number_columns(names))
+        return model
 
     def _read_feeder_rows(self) -> dict[str, Record]:
         """Return the rows by a description of their origin."""
@@ -268,7 +272,7 @@ class _DefinitionReader:
     def _read_voltage_levels(self, feeder_names: set[str]) -> dict[str, tuple[VoltageLevel, ...]]:
         with self._collect_problems():
             if self._configuration.voltage_levels is not None:
-                table = self._read_table(self._configuration.voltage_levels, VOLTAGE_LEVEL_COLUMNS)
+                table = self._read_table(self._configuration.voltage_levels, list_voltage_level_columns(feeder_names))
                 return read_voltage_levels(table, feeder_names, self._problems)
         return {}
 

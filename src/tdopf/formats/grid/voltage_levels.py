@@ -8,6 +8,7 @@ from tdopf.formats.grid.tables import ALL_FEEDERS, Record
 from tdopf.formats.tables.reader import Column, ColumnKind, Table
 from tdopf.model.errors import InputError
 from tdopf.model.feeder_limits import VoltageLevel, describe_empty_band
+from tdopf.model.identifiers import normalize_name
 
 
 def _is_voltage_limit(cell: str) -> bool:
@@ -15,13 +16,14 @@ def _is_voltage_limit(cell: str) -> bool:
     return not cell.isdecimal() or float(cell) <= 2
 
 
-VOLTAGE_LEVEL_COLUMNS = (
-    Column("feeder"),
-    Column("min_kv", ColumnKind.NUMBER),
-    Column("max_kv", ColumnKind.NUMBER),
-    Column("voltage_min_pu", ColumnKind.RATIO, is_data_cell=_is_voltage_limit),
-    Column("voltage_max_pu", ColumnKind.RATIO, is_data_cell=_is_voltage_limit),
-)
+def list_voltage_level_columns(feeder_names: Collection[str]) -> list[Column]:
+    return [
+        Column("feeder", known_names=frozenset(map(normalize_name, (ALL_FEEDERS, *feeder_names)))),
+        Column("min_kv", ColumnKind.NUMBER),
+        Column("max_kv", ColumnKind.NUMBER),
+        Column("voltage_min_pu", ColumnKind.RATIO, is_data_cell=_is_voltage_limit),
+        Column("voltage_max_pu", ColumnKind.RATIO, is_data_cell=_is_voltage_limit),
+    ]
 
 
 def read_voltage_levels(

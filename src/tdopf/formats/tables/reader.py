@@ -33,6 +33,7 @@ from tdopf.formats.tables.problems import ProblemList
 from tdopf.formats.tables.resource_errors import raise_if_resource_error
 from tdopf.formats.tables.row_checks import abbreviate_cells, check_rows
 from tdopf.model.errors import InputError
+from tdopf.model.identifiers import normalize_name
 
 _PARQUET_MAGIC = b"PAR1"
 _DELIMITERS = ",;\t|"
@@ -44,7 +45,9 @@ _DATA_CELL = re.compile(r"\.\S|\*|^\W*\d")  # An element's name or a number.
 _ELEMENT_CLASSES = "bus|gen|branch|dcline|load|pvsystem|generator|storage|transformer|autotrans|capacitor|line|reactor"
 _ELEMENT_NAME = re.compile(rf"({_ELEMENT_CLASSES})\.\S|(\*|feeder|limits|interval)$", re.IGNORECASE)
 _NUMBER_OR_BOOLEAN = re.compile(r"[+\u2212-]?([.,]?\d[\d.,'\s]*|inf)(e[+-]?\d+)?|true|false|yes|no|on|off|[tfyn]", re.I)
-_MIN_TITLE_WORD_COUNT = 4
+_QUALIFIED_NAME = re.compile(r"[a-z]+\.\S", re.IGNORECASE)
+_NAME_SIMILARITY = 0.8  # The cutoff of difflib at which a name counts as misspelled.
+_MAX_AMBIGUOUS_TITLE_COUNT = 20  # More such lines are data rows, and comparing their names would be slow.
 # Files that people send in place of a table, by their first bytes.
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "encoded as UTF-16",
@@ -67,7 +70,8 @@ class ColumnKind(Enum):
         return types.get(self, pa.float64())
 
 
-_NUMERIC_KINDS = (ColumnKind.NUMBER, ColumnKind.RATIO, ColumnKind.INTEGER)
+_FRACTIONAL_KINDS = (ColumnKind.NUMBER, ColumnKind.RATIO)
+_NUMERIC_KINDS = (*_FRACTIONAL_KINDS, ColumnKind.INTEGER)
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,6 +80,7 @@ class Column:
     kind: ColumnKind = ColumnKind.TEXT
     required: bool = False  # The header must have it; its cells may still be empty.
     is_data_cell: Callable[[str], bool] | None = None  # Distinguishes a data row above the header from a title.
+    known_names: frozenset[str] | None = None  # Normalized. Above the header, a cell that resembles none is a title's.
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,19 +113,22 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenie
 
     ``is_lenient`` omits the checks for damaged CSV rows, for a stored table that was accepted without them.
     """
-    problems = ProblemList(source)
+    problems, warnings = ProblemList(source), []
     try:
         if data[: len(_PARQUET_MAGIC)] == _PARQUET_MAGIC:
             (cells, header), delimiter = _read_parquet(data, source, columns), ","
         else:
             header, delimiter, body_offset = _find_header(data, source, columns)
+            matched = _match_header(header, source, columns)
             if not is_lenient:
-                _check_title_rows(data[:body_offset], delimiter, _match_header(header, source, columns), source)
-            cells, is_regular = _read_csv(data, header, delimiter, body_offset, source, columns)
+                warnings += _check_title_rows(data[:body_offset], delimiter, matched, source)
+            cells, is_regular = _read_csv(data, header, delimiter, body_offset, source, matched)
             if not is_lenient and not is_regular:
                 check_rows(data[body_offset:].decode(errors="replace"), delimiter, len(header), source)
             if not is_lenient and not len(cells):
                 _check_not_joined(_list_ignored_columns(header, columns), data.endswith((b"\n", b"\r")), source)
+            if not is_lenient and len(cells):
+                warnings += _check_unnamed_columns(cells, matched, _list_unnamed_positions(header), delimiter, source)
         numbers, ratios = (
             [cells[column.name] for column in columns if column.kind in kinds and column.name in cells.column_names]
             for kinds in (_NUMERIC_KINDS, (ColumnKind.RATIO,))
@@ -131,7 +139,8 @@ def parse_table(data: bytes, source: str, columns: Sequence[Column], *, is_lenie
         raise_if_resource_error(error)
         raise InputError(f"{source}: not a valid UTF-8 CSV or Parquet table: {error}") from error
     problems.raise_if_any()
-    return Table(source, _drop_blank_rows(pa.table(converted)), _describe_ignored_columns(header, source, columns))
+    warnings += _describe_ignored_columns(header, source, columns)
+    return Table(source, _drop_blank_rows(pa.table(converted)), tuple(warnings))
 
 
 def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> tuple[pa.Table, list[str]]:
@@ -143,10 +152,9 @@ def _read_parquet(data: bytes, source: str, columns: Sequence[Column]) -> tuple[
 
 
 def _read_csv(
-    data: bytes, header: list[str], delimiter: str, body_offset: int, source: str, columns: Sequence[Column]
+    data: bytes, header: list[str], delimiter: str, body_offset: int, source: str, matched: dict[int, Column]
 ) -> tuple[pa.Table, bool]:
     """Return the cells, and whether each row is known to be one line with a cell for each column."""
-    matched = _match_header(header, source, columns)
     names = [matched[position].name if position in matched else str(position) for position in range(len(header))]
     text_types = {column.name: pa.string() for column in matched.values()}
     if body_offset >= len(data):
@@ -160,6 +168,7 @@ def _read_csv(
     parse_options = arrow_csv.ParseOptions(delimiter=delimiter, newlines_in_values=b'"' in data)
 
     def read_cells(buffer: pa.Buffer, types: dict[str, pa.DataType]) -> pa.Table:
+        types = types | {str(position): pa.binary() for position in _list_unnamed_positions(header)}
         convert_options = arrow_csv.ConvertOptions(
             column_types=types,
             include_columns=list(types),
@@ -205,24 +214,70 @@ def _find_header(data: bytes, source: str, columns: Sequence[Column]) -> tuple[l
     return best_candidate  # _match_header reports its missing columns.
 
 
-def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], source: str) -> None:
-    """Refuse a data row in ``data``, which ends with the header. ``columns`` is by position."""
+def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], source: str) -> list[str]:
+    """Refuse a data row in ``data``, which ends with the header. ``columns`` is by position.
+
+    Return a warning for each line that differs from a data row only by its unknown name.
+    """
+    warnings = []
     for line_number, line in enumerate(data.splitlines()[:-1], 1):
         row = next(csv.reader([line.decode("utf-8-sig", errors="replace")], delimiter=delimiter, skipinitialspace=True))
         cells = {columns[index]: cell.strip() for index, cell in enumerate(row) if index in columns and cell.strip()}
         values = [cell for column, cell in cells.items() if column.kind is not ColumnKind.TEXT]
         has_values = len(cells) > 1 and all(map(_NUMBER_OR_BOOLEAN.fullmatch, values))
+        if not (has_values and all(column in cells for column in columns.values() if column.required)):
+            continue
         if element := next((cell for column, cell in cells.items() if column.name == "element"), None):
-            has_name = bool(_ELEMENT_NAME.match(element))
-        elif any(column.is_data_cell for column in columns.values()):
-            has_name = any(column.is_data_cell(cell) for column, cell in cells.items() if column.is_data_cell)
+            has_known_name = bool(_ELEMENT_NAME.match(element))
+            is_row = has_known_name or bool(_QUALIFIED_NAME.match(element))
         else:
-            has_name = bool(values) and len(row) > max(columns) and len(row[0].split()) < _MIN_TITLE_WORD_COUNT
-        if has_values and has_name and all(column in cells for column in columns.values() if column.required):
+            has_known_name = all(_resembles_name(cell, column.known_names) for column, cell in cells.items())
+            is_row = any(column.is_data_cell(cell) for column, cell in cells.items() if column.is_data_cell)
+        description = f"{source}: line {line_number}, {abbreviate_cells(row)},"
+        if is_row and (has_known_name or len(warnings) == _MAX_AMBIGUOUS_TITLE_COUNT):
             raise InputError(
-                f"{source}: line {line_number}, {abbreviate_cells(row)}, reads like a data row, but is above the "
-                "header; move the header to the top, or remove the line"
+                f"{description} reads like a data row, but is above the header; move the header to the top, or remove "
+                "the line"
             )
+        if is_row:
+            warnings.append(f"{description} is above the header and has an unknown name, so it is ignored as a title")
+    return warnings
+
+
+def _resembles_name(cell: str, known_names: frozenset[str] | None) -> bool:
+    if known_names is None or (name := normalize_name(cell)) in known_names:
+        return True
+    return bool(difflib.get_close_matches(name, known_names, n=1, cutoff=_NAME_SIMILARITY))
+
+
+def _check_unnamed_columns(
+    cells: pa.Table, columns: dict[int, Column], positions: list[int], delimiter: str, source: str
+) -> list[str]:
+    """Warn about the unnamed CSV columns at ``positions`` that hold values, except the index that pandas writes."""
+    used_numbers = []
+    for position in positions:
+        values = cells[str(position)]
+        if not pc.any(pc.match_substring_regex(values, r"\S" if position else r"[^\s\d]")).as_py():
+            continue
+        used_numbers.append(position + 1)
+        if delimiter == "," and (previous := columns.get(position - 1)) and previous.kind in _FRACTIONAL_KINDS:
+            integers = pc.cast(cells[previous.name], pa.string())
+            is_split = pc.and_(
+                pc.match_substring_regex(integers, r"^\s*[+-]?\d+$"),
+                pc.match_substring_regex(values, r"^(\d+|\d{3}\.\d+)\s*$"),
+            )
+            if (row := pc.index(is_split, True).as_py()) >= 0:
+                raise InputError(
+                    f"{source}: data row {row + 1}: column {position + 1} has a number, but no name; if "
+                    f"{previous.name} is {integers[row]},{values[row].as_py().decode()}, write it without a comma, or "
+                    "else name the column"
+                )
+    names = abbreviate_cells([f"column {number}" for number in used_numbers])
+    return [f"{source}: the values in columns without a name are ignored: {names}"] if used_numbers else []
+
+
+def _list_unnamed_positions(header: Sequence[str]) -> list[int]:
+    return [position for position, name in enumerate(header) if not name.strip()]
 
 
 def _check_not_joined(ignored: list[str], has_line_break: bool, source: str) -> None:
@@ -259,7 +314,7 @@ def _match_header(header: Sequence[str], source: str, columns: Sequence[Column])
 
 
 def _list_ignored_columns(header: Sequence[str], columns: Sequence[Column]) -> list[str]:
-    """A column without a name, and the index that pandas stores, need no warning."""
+    """Omit the index that pandas stores, and the columns that ``_check_unnamed_columns`` covers."""
     known = {"", "__index_level_0__", *(column.name for column in columns)}
     return [name for name in header if _normalize_name(name) not in known]
 
