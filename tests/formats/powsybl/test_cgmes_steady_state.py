@@ -37,3 +37,31 @@ def test_incomplete_entry_is_accepted_only_if_it_has_no_effect():
         model.convert()
     model.update("M_T1", {"ACDCTerminal.connected": False})
     assert model.convert().network.buses.load_mw.sum() == 300
+
+
+def convert_dc_lines(powsybl, replacements):
+    """Convert a CGMES 3 model with two DC lines, after replacing each regular expression of ``replacements``."""
+    network = powsybl.create_four_substations_node_breaker_network()
+    with zipfile.ZipFile(network.save_to_binary_buffer("CGMES", {"iidm.export.cgmes.cim-version": "100"})) as file:
+        files = {path: file.read(path).decode() for path in file.namelist()}
+    for pattern, replacement in replacements.items():
+        files = {path: re.sub(pattern, replacement, text) for path, text in files.items()}
+    return convert_model(ConversionTask(build_archive(files), {}, (0.9, 1.1))).network.dc_lines
+
+
+@pytest.mark.parametrize("name", ["targetUdc", "targetPpcc"])
+def test_converter_may_omit_its_unused_target(powsybl, name):
+    lines, expected = convert_dc_lines(powsybl, {f"<cim:ACDCConverter.{name}>0<.*": ""}), convert_dc_lines(powsybl, {})
+    for field in ("p_max_mw", "q_max_mvar", "loss_mw"):
+        assert getattr(lines, field).tolist() == getattr(expected, field).tolist()
+
+
+def test_dc_line_that_delivers_power_needs_a_target_of_power(powsybl):
+    zero_targets = {r"targetPpcc>[\d.]+<": "targetPpcc>0<"}
+    assert not convert_dc_lines(powsybl, zero_targets).p_max_mw.any()
+    for replacements in (
+        {"<cim:ACDCConverter.targetPpcc>.*": ""},
+        zero_targets | {"Kind.activePower": "Kind.dcCurrent"},
+    ):
+        with pytest.raises(InputError, match=r"'LCC2': ACDCConverter.p is -78.2"):
+            convert_dc_lines(powsybl, replacements)

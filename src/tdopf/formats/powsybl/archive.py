@@ -22,6 +22,7 @@ _BOOLEANS = {"True": "true", "TRUE": "true", "False": "false", "FALSE": "false"}
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
+_DC_CONVERTER_ENTRY = re.compile(rb"<([\w.-]+:)((?:Cs|Vs|ACDC)Converter)\s[^>]*(?<!/)>.*?(?=</\1\2\s*>)", re.DOTALL)
 
 
 @dataclass(slots=True)
@@ -161,9 +162,19 @@ def flatten_archive(data: bytes, archive: Archive) -> io.BytesIO:
     with zipfile.ZipFile(buffer, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as zip_file:
         for index, (_, file) in enumerate(_open_xml_files(data, allows_nested=True)):
             text = _CONVERTER_TAG.sub(rb"\1EquivalentInjection", file.read()) if archive.battery_ids else file.read()
+            if archive.dc_terminals:
+                text = _DC_CONVERTER_ENTRY.sub(_add_converter_targets, text)
             zip_file.writestr(f"model_{index}.xml", text)
     buffer.seek(0)
     return buffer
+
+
+def _add_converter_targets(entry: re.Match[bytes]) -> bytes:
+    """pypowsybl skips an SSH entry that lacks a target. CGMES 3 may omit an unused one, where version 2.4 has 0."""
+    text, prefix = entry[0], entry[1] + b"ACDCConverter."
+    names = re.findall(rb":ACDCConverter\.(\w+)", text)
+    missing_tags = [prefix + name for name in (b"targetPpcc", b"targetUdc") if b"p" in names and name not in names]
+    return text + b"".join(b"<%b>0</%b>" % (tag, tag) for tag in missing_tags)
 
 
 def _parse_objects(file_name: str, file: IO[bytes]) -> tuple[dict[str, CimObject], set[str], str]:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
+from tdopf.formats.bus_branch.elements import DcLine
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.model.errors import InputError
 
@@ -31,7 +32,7 @@ _REQUIRED_PROPERTIES = {
     "ExternalNetworkInjection.p": ["ExternalNetworkInjection.q"],
     "EnergySource.activePower": ["EnergySource.reactivePower"],
     "PowerElectronicsConnection.p": ["PowerElectronicsConnection.q"],
-    "ACDCConverter.targetPpcc": ["ACDCConverter.p", "ACDCConverter.q", "ACDCConverter.targetUdc"],
+    "ACDCConverter.targetPpcc": ["ACDCConverter.p", "ACDCConverter.q"],
     "ShuntCompensator.sections": [_CONTROL_FLAG],
     "TapChanger.step": ["TapChanger.controlEnabled"],
 }
@@ -40,6 +41,7 @@ _NORMAL_PROPERTIES = {
     "ShuntCompensator.sections": "ShuntCompensator.normalSections",
     "TapChanger.step": "TapChanger.normalStep",
 }
+_CONTROLS_WITHOUT_POWER_TARGET = ("dcCurrent", "dcVoltage", "udc", "phasePcc")
 _EXPONENTS = ("pVoltageExponent", "qVoltageExponent")
 _VOLTAGE_DEPENDENT_SHARES = ("pConstantCurrent", "qConstantCurrent", "pConstantImpedance", "qConstantImpedance")
 _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
@@ -147,6 +149,27 @@ def check_steady_state(archive: Archive, dispatched_ids: set[str]) -> None:
                 break
     if problems:
         raise InputError(*problems)
+
+
+def check_dc_schedules(archive: Archive, dc_lines: list[DcLine]) -> None:
+    """Raise ``InputError`` for each line that delivers power without a target of power; pypowsybl gives it 0 MW."""
+    problems = []
+    for line in dc_lines:
+        ends = list(map(archive.get_object, line.converter_ids))
+        if line.in_service and not line.taken_mw and not any(map(_has_power_target, ends)):
+            problems += [
+                f"{end.format_label()}: ACDCConverter.p is {power_mw:g}, but neither end of its line has an "
+                "ACDCConverter.targetPpcc other than 0; state the line's schedule there"
+                for end in ends
+                if (power_mw := end.parse_number("ACDCConverter.p")) < 0
+            ]
+    if problems:
+        raise InputError(*problems)
+
+
+def _has_power_target(converter: CimObject) -> bool:
+    control = converter.get_literal(f"{converter.class_name}.pPccControl")
+    return "ACDCConverter.targetPpcc" in converter.properties and control not in _CONTROLS_WITHOUT_POWER_TARGET
 
 
 def check_supported_elements(network: Any) -> None:

@@ -64,6 +64,7 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     generators += sorted(injections.list_compensators(network, buses), key=get_id)
     generators.sort(key=lambda generator: generator.id in archive.battery_ids)
     dc_lines = sorted(injections.list_dc_lines(network, buses, archive), key=get_id)
+    checks.check_dc_schedules(archive, dc_lines)
     elements = Elements(list(buses.buses.values()), generators, branches, dc_lines, archive.warnings)
     FlowLimits(archive, network, buses, elements, fixed_mva).apply_limits()
     return convert_elements(elements, task.bus_numbers)
