@@ -219,7 +219,7 @@ def _check_title_rows(data: bytes, delimiter: str, columns: dict[int, Column], s
 
     Return a warning for each line that differs from a data row only by its unknown name.
     """
-    warnings = []
+    warnings: list[str] = []
     for line_number, line in enumerate(data.splitlines()[:-1], 1):
         row = next(csv.reader([line.decode("utf-8-sig", errors="replace")], delimiter=delimiter, skipinitialspace=True))
         cells = {columns[index]: cell.strip() for index, cell in enumerate(row) if index in columns and cell.strip()}
