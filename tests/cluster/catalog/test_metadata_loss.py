@@ -14,10 +14,10 @@ from tdopf.cluster.catalog.errors import MetadataBehindError, NoResultError
 from tdopf.cluster.catalog.transitions import mark_restored
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Delete, Put
-from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tests.cluster.backup.test_damaged_backup import back_up
 from tests.cluster.catalog.test_catalog import GridDriver
-from tests.cluster.collection.test_collector import wait_for_copies
+from tests.cluster.collection.test_collector import list_copies, wait_for_copies
 from tests.support.known_failures import mark_known_failure
 
 pytestmark = pytest.mark.anyio
@@ -77,7 +77,6 @@ async def test_grid_that_is_recovered_after_its_restoration_is_not_deleted(grid,
     assert latest.case == newest and "restored" in latest.stale_reason
 
 
-@mark_known_failure("after a restoration, the lost grid's newer blobs look like garbage", BlobNotFoundError)
 async def test_grid_that_is_recovered_after_a_restoration_and_a_collection_has_its_files(cluster, grid, tmp_path):
     await back_up(grid, tmp_path)
     newest = await grid.publish_case(await grid.submit_case(2))
@@ -89,6 +88,28 @@ async def test_grid_that_is_recovered_after_a_restoration_and_a_collection_has_i
     await collect_garbage(grid.context, 0.0)
     await acknowledge_rollback(grid, values)
     assert (await grid.get_latest()).case == newest
+    assert await grid.catalog.read_result_file(newest, "nodes.parquet")
+
+
+@pytest.mark.parametrize("operation", ["set retention", "delete"])
+async def test_blobs_of_a_lost_grid_are_deleted_with_those_of_its_restoration(cluster, grid, tmp_path, operation):
+    await back_up(grid, tmp_path)
+    lost_result = (await grid.publish_case(await grid.submit_case(2))).result
+    await wait_for_copies(cluster, lost_result)
+    await roll_back_etcd(grid, {})
+    await restore_grid(grid, tmp_path)
+    await collect_garbage(grid.context, 0.0)
+    await wait_for_copies(cluster, garbage := await grid.put_text("garbage"))
+    await collect_garbage(grid.context, 0.0)
+    assert list_copies(cluster, lost_result) and not list_copies(cluster, garbage)
+
+    if operation == "delete":
+        await grid.catalog.store.delete_grid(grid.name)
+        await restore_grid(grid, tmp_path)
+    else:
+        await grid.catalog.update_policy(grid.name, result_retention_seconds=1e-6)
+    await collect_garbage(grid.context, 0.0)
+    assert not list_copies(cluster, lost_result)
 
 
 async def test_result_of_a_lost_restoration_is_not_followed_by_an_older_latest(grid, tmp_path):

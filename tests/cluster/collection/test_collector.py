@@ -9,15 +9,17 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec import json
 
-from tdopf.cluster.catalog import keys
+from tdopf.cluster.catalog import keys, transitions
 from tdopf.cluster.catalog.archive import decode_root
-from tdopf.cluster.collection import collector
+from tdopf.cluster.catalog.case_sweep import CaseSweep
+from tdopf.cluster.collection import collector, schedule
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.collection.report import CollectionReport, CollectionStatus, read_collection_status
 from tdopf.cluster.collection.schedule import collect_garbage_if_due, is_collection_due
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd import endpoints
-from tdopf.cluster.etcd.messages import EtcdUnavailableError, KeyValue, encode_bytes
+from tdopf.cluster.etcd.messages import Delete, EtcdUnavailableError, KeyValue, encode_bytes
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, UNBOUNDED_RANGE
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import (
@@ -229,6 +231,41 @@ async def test_one_of_several_nodes_collects_when_it_is_due_although_there_is_no
     assert await count_collections(3600, 0.0) == 1
     assert not list_copies(cluster, garbage)
     assert list((await read_collection_status(context.etcd)).find_problems()) == []
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+async def test_screening_that_is_committed_during_a_collection_is_kept(grid, monkeypatch, is_archived):
+    async def attach_then_commit(*arguments):
+        await grid.apply_transition(transitions.attach_contingencies, case_id=case.case_id, report=report)
+        await commit(*arguments)
+
+    case, report, commit = await grid.submit_case(0), await grid.put_text("report"), CaseSweep._commit
+    with monkeypatch.context() as patch:  # A collection rewrites a case that ended without an upper bound of the time.
+        patch.setattr(CLUSTER_CLOCK, "get_bounds", lambda: UNBOUNDED_RANGE)
+        await grid.publish_case(case)
+    for minute in range(1, 4 * is_archived):
+        await grid.submit_case(minute)
+    monkeypatch.setattr(CaseSweep, "_commit", attach_then_commit)
+    with use_small_archive_pages():
+        await collect_garbage(grid.context, 600.0)
+    await grid.apply_transition(transitions.attach_contingencies, case_id=case.case_id, report=report)
+    await grid.publish_case(await grid.submit_case(9))
+    assert (await grid.reload_case(case)).contingencies == report
+
+
+async def test_failed_collection_is_first_repeated_by_another_node(cluster, context, monkeypatch):
+    async def is_collection_started(node_name, elapsed_seconds):
+        monkeypatch.setattr(CLUSTER_CLOCK, "get_time", lambda: start_time + elapsed_seconds)
+        run_process.reset_mock()
+        async with NodeContext(cluster.directory, node_name) as node:
+            await collect_garbage_if_due(node, 21_600, 0.0)
+        return run_process.called
+
+    start_time, run_process = time.time() + 86_400, AsyncMock(return_value="no majority is reachable")
+    monkeypatch.setattr(schedule, "_run_process", run_process)
+    polls = [("storage-0", 0), ("storage-0", 601), ("storage-1", 650), ("storage-1", 1400)]
+    assert [await is_collection_started(*poll) for poll in polls] == [True, False, True, True]
+    await context.etcd.transact([], [Delete(keys.COLLECTION_REPORT)])
 
 
 def test_failed_collection_is_a_problem_and_is_repeated_before_the_interval_ends():

@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from tdopf.cluster.catalog import transitions
 from tdopf.cluster.catalog.manifests import ModelManifest
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.etcd.messages import Put
@@ -45,6 +46,23 @@ async def test_result_whose_node_voltages_were_collected_is_not_published(cluste
     with pytest.raises(StorageUnavailableError, match="grace period"):
         await (end_study() if is_study else grid.apply_transition(transition))
     assert await grid.catalog.read_result_file(await grid.publish_case(case), "nodes.parquet") == b"desno"
+
+
+@pytest.mark.usefixtures("short_grace")
+@pytest.mark.parametrize("owner", ["failed forecast", "failed study", "screening"])
+async def test_report_that_was_collected_is_not_committed(cluster, grid, owner):
+    case = await grid.submit_case(0, accept=grid.catalog.accept_study if owner == "failed study" else None)
+    await lose_blob(cluster, grid.context, ref := await grid.put_text("report"))
+    failed = transitions.mark_failed(case, "infeasible", time.time(), ref, 1)
+    if owner == "screening":
+        await grid.publish_case(case)
+        commit = grid.apply_transition(transitions.attach_contingencies, case_id=case.case_id, report=ref)
+    elif owner == "failed study":
+        commit = grid.catalog.studies.end_study(grid.id, case.case_id, lambda _: failed)
+    else:
+        commit = grid.apply_transition(transitions.write_cases, cases=[failed])
+    with pytest.raises(StorageUnavailableError, match="grace period"):
+        await commit
 
 
 @pytest.mark.parametrize("method", ["accept_forecast", "accept_study"])

@@ -3,6 +3,7 @@ from functools import partial
 from tdopf.cluster.collection.collector import collect_garbage
 from tdopf.cluster.config import layout
 from tdopf.cluster.storage.messages import StorageUnavailableError
+from tdopf.cluster.storage.writer import BlobWriter
 from tdopf.cluster.supervisor.config_changes import update_config
 from tdopf.cluster.supervisor.operations import add_storage_group
 from tdopf.cluster.supervisor.ports import is_port_free
@@ -45,6 +46,25 @@ def test_first_collection_after_a_groups_addition_continues_without_the_earlier_
         first_group = cluster.get_node_names("storage")
         cluster.run(publish_results)
         cluster.run(add_storage_group)
+        for name in first_group:
+            cluster.stop_node(name)
+        assert cluster.run(is_new_garbage_deleted)
+
+
+def test_addition_of_a_group_repeats_a_failed_mirror(tmp_path, monkeypatch):
+    async def fail_first_attempt(writer, data, *arguments):
+        if bytes(data) not in attempted_blobs:
+            attempted_blobs.add(bytes(data))
+            raise StorageUnavailableError("no majority answered")
+        await write_mirror(writer, data, *arguments)
+
+    attempted_blobs, write_mirror = set(), BlobWriter.write_mirror
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        first_group = cluster.get_node_names("storage")
+        cluster.run(publish_results)
+        with monkeypatch.context() as patch:
+            patch.setattr(BlobWriter, "write_mirror", fail_first_attempt)
+            cluster.run(add_storage_group)
         for name in first_group:
             cluster.stop_node(name)
         assert cluster.run(is_new_garbage_deleted)

@@ -82,6 +82,19 @@ def test_repetition_of_an_interrupted_addition_adds_no_second_storage_group(clus
         assert [len(config.storage_groups) for config in read_host_configs(cluster)] == [expected_count] * 3
 
 
+def test_addition_of_a_storage_group_waits_for_its_own_nodes_after_a_concurrent_one(cluster):
+    async def update_after_other_addition(context, change):
+        await update_config(context, layout.add_storage_group)
+        return await update_config(context, change)
+
+    with (
+        patch.object(operations, "update_config", update_after_other_addition),
+        patch.object(operations, "wait_until_ready") as wait_until_ready,
+    ):
+        cluster.run(operations.add_storage_group)
+    assert wait_until_ready.call_args.args[1] == cluster.config.storage_groups[2]
+
+
 def test_refused_addition_of_a_storage_group_is_not_taken_for_an_interrupted_one(cluster):
     with pytest.raises(InputError, match="3 different hosts"):
         cluster.run(lambda context: operations.add_storage_group(context, ["a"]))

@@ -31,6 +31,7 @@ from tdopf.cluster.runtime.clock import TimeRange
 from tdopf.cluster.runtime.clock_history import count_gap_seconds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.storage.messages import BlobNotFoundError, StorageUnavailableError
+from tdopf.model.case_status import CaseKind, CaseStatus
 
 # The count of a grid's newest forecasts, and of its newest studies, that stay in etcd.
 RECENT_CASE_COUNT = 300
@@ -128,15 +129,24 @@ class CaseSweep:
         while items := await read_checked_range(self._etcd, Get(start, get_prefix_end(prefix), limit)):
             cases = [json.decode(item.value, type=CaseRecord) for item in items]
             updated = self._expire_cases(cases)
-            changed = [new for old, new in zip(cases, updated, strict=True) if new != old]
+            changed = [new for old, new in zip(cases, updated, strict=True) if new != old and self._is_settled(new)]
             if self._has_index and not is_recent:
                 with self._tolerate_storage_error():
-                    await self._archive_cases([case for case in updated if case.status.is_final])
+                    await self._archive_cases(list(filter(self._is_settled, updated)))
                     changed = []
             await self._rewrite_cases(changed)
             for case in updated:
                 yield case
             start, limit, is_recent = items[-1].key + "\0", _BATCH_SIZE, False
+
+    def _is_settled(self, case: CaseRecord) -> bool:
+        """Return whether only a sweep can still write ``case``. A screening rewrites it while it is the latest."""
+        if case.kind is CaseKind.FORECAST and case.status is CaseStatus.PUBLISHED:
+            latest, lost_until = self._grid.latest, self._grid.lost_until
+            if latest:
+                return case.sequence_time < latest.case.sequence_time
+            return lost_until is not None and case.sequence_time <= lost_until
+        return case.status.is_final
 
     def _expire_cases(self, cases: list[CaseRecord]) -> list[CaseRecord]:
         now = self._get_bounds()

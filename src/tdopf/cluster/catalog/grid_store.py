@@ -275,14 +275,16 @@ class GridStore:
             self._collection_revision, self._collection_read_time = revision, CLUSTER_CLOCK.get_time()
 
     async def retain_case_blobs(self, case: CaseRecord, warm_state: BlobRef | None = None) -> list[Compare]:
-        """Call this before committing the acceptance or the publication of ``case``, with the returned conditions.
+        """Call this before committing the acceptance, end or screening of ``case``, with the returned conditions.
 
         Its new blobs were written after ``received_at``, and only the grace period protects them until the commit. Once
         half of that has passed, this restarts it. A blob that is already deleted raises ``StorageUnavailableError``, so
         that the upload or the solve is repeated. The conditions fail if a collection starts after this check.
         """
         is_queued = case.status is CaseStatus.QUEUED
-        if not (is_queued or (case.result and case.finished_before is None)):
+        is_ending = case.finished_before is None
+        report = case.violations if is_ending else case.contingencies
+        if not (is_queued or report or (case.result and is_ending)):
             return []
         conditions = [Compare.mod_revision(keys.COLLECTION_START, self._collection_revision)]
         is_recent = abs(CLUSTER_CLOCK.get_time() - case.received_at) < self._blobs.get_grace_seconds() / 2
@@ -292,6 +294,8 @@ class GridStore:
         with _report_collected_blob(f"case {case.case_id}"):
             if is_queued:
                 await self._blobs.require_stored([case.forecast, case.model.manifest])
+            elif report:
+                await self._blobs.require_stored([report])
             elif case.result:
                 files = json.decode(await self._blobs.get(case.result), type=ResultManifest).files
                 refs = {

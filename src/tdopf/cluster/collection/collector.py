@@ -15,6 +15,7 @@ from tdopf.cluster.catalog.case_sweep import CaseSweep
 from tdopf.cluster.catalog.errors import ConflictError, NotFoundError
 from tdopf.cluster.catalog.grid_snapshot import GridSnapshot, read_grid_snapshots
 from tdopf.cluster.catalog.grid_store import GridStore
+from tdopf.cluster.catalog.marks import format_restoration_counter
 from tdopf.cluster.catalog.references import ReferenceWalker
 from tdopf.cluster.collection.quarantine import Losses, read_quarantined_digests
 from tdopf.cluster.collection.report import CollectionReport, read_collection_status
@@ -23,10 +24,13 @@ from tdopf.cluster.runtime.clock import CLUSTER_CLOCK, TimeRange
 from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
-from tdopf.cluster.storage.digest import BlobRef
+from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
+from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.storage.sweep import DigestSet
 
 _MANIFESTS_PER_LOOKUP = 1000
+# Each pass verifies the previous one. A group that has failed a write is probed within 5 s.
+_MIRROR_PASS_DELAYS_SECONDS = (0.0, 0.0, 5.0, 5.0, 5.0)
 
 
 async def collect_garbage(context: ClusterContext, grace_seconds: float) -> CollectionReport:
@@ -46,6 +50,7 @@ class _Collector:
         self._context = context
         self._store = GridStore(context.etcd, context.blobs)
         self._manifests: set[BlobRef] = set()  # With the archive blobs: all that a collection must read.
+        self._placeholders: set[BlobRef] = set()  # Each stands in ``Losses`` for the records that etcd lost of a grid.
 
     async def collect_garbage(self, grace_seconds: float) -> CollectionReport:
         context = self._context
@@ -59,7 +64,7 @@ class _Collector:
         live_digests.add_encoded_digests(await read_quarantined_digests(context, sweep, grids, losses))
         deleted_count = await sweep.delete_unreferenced(live_digests)
         await self._mirror_manifests()
-        lost_digests = {ref.digest for ref in losses} | (missing_digests or set())
+        lost_digests = {ref.digest for ref in losses.keys() - self._placeholders} | (missing_digests or set())
         lost_counts = await self._count_by_grid(grids, lost_digests) if lost_digests else {}
         if missing_digests is None:  # What the last complete search found still holds.
             previous = (await read_collection_status(context.etcd)).report.lost_blob_counts
@@ -75,7 +80,11 @@ class _Collector:
         for grid in await read_grid_snapshots(self._context.etcd):
             async for _ in ReferenceWalker(self._read_manifest).iterate_batches(grid):
                 pass
-        await self._mirror_manifests()
+        for delay_seconds in _MIRROR_PASS_DELAYS_SECONDS:
+            await asyncio.sleep(delay_seconds)
+            if await self._mirror_manifests():
+                return
+        raise StorageUnavailableError("some manifests have no copy in a second storage group")
 
     async def _sweep_cases(self) -> str | None:
         """Return why an archive could not be updated, if so."""
@@ -100,13 +109,18 @@ class _Collector:
         previous_losses: Losses = {}
         while True:
             grids, losses, digests = await self._read_grids(), Losses(), DigestSet()
+            marks = await self._store.refresh_marks()
             for grid in grids:
                 walker = ReferenceWalker(self._read_manifest)
                 async for batch in walker.iterate_batches(grid):
                     digests.add_blobs(batch)
                 losses |= dict.fromkeys(walker.lost_manifests)
                 period = grid.record.policy.result_retention_seconds
-                losses |= dict.fromkeys(walker.lost_archive_blobs, math.inf if period is None else period)
+                lost_records = walker.lost_archive_blobs
+                if (counter := format_restoration_counter(grid.record.id)) in marks:
+                    lost_records.add(placeholder := compute_blob_ref(counter.encode()))
+                    self._placeholders.add(placeholder)
+                losses |= dict.fromkeys(lost_records, math.inf if period is None else period)
             if losses.keys() <= previous_losses.keys():
                 return grids, losses, digests
             previous_losses = losses
@@ -116,12 +130,13 @@ class _Collector:
         self._manifests.add(ref)
         return data
 
-    async def _mirror_manifests(self) -> None:
-        """Give each a copy in a second group, so that no unreachable group stops a later collection."""
-        refs = list(self._manifests) if len(self._context.config.storage_groups) > 1 else []
+    async def _mirror_manifests(self) -> bool:
+        """Copy each to a second group, so that no unreachable group stops a collection; return whether all had one."""
+        refs, is_complete = list(self._manifests) if len(self._context.config.storage_groups) > 1 else [], True
         for offset in range(0, len(refs), _MANIFESTS_PER_LOOKUP):
             part = refs[offset : offset + _MANIFESTS_PER_LOOKUP]
-            await self._context.blobs.repair_mirrors(part, partial(asyncio.sleep, 0))
+            is_complete &= await self._context.blobs.repair_mirrors(part, partial(asyncio.sleep, 0))
+        return is_complete
 
     async def _read_grids(self) -> tuple[GridSnapshot, ...]:
         if await self._context.etcd.get(keys.RESTORATION):

@@ -3,6 +3,8 @@
 Nothing tells these from garbage. The first collection that finds a loss therefore lists every stored blob that no
 record names, expired or not, and each one that the lost blob may share with a record. That list is kept for as long as
 the loss matters, and all later garbage is deleted.
+
+The records that etcd lost before a grid's restoration count as a lost archive: a kept etcd directory may have them.
 """
 
 from collections.abc import Sequence

@@ -19,6 +19,7 @@ class CollectionReport(Struct, frozen=True):
     lost_blob_counts: dict[str, int] = {}  # By grid: the referenced blobs that no storage node holds.
     divergent_members: tuple[str, ...] = ()  # The etcd members whose values differed from the majority's.
     policy_digest: str = ""  # Of the grids and their retention periods, when the attempt began.
+    node_name: str = ""  # Of the coordinator that made the attempt.
 
 
 class CollectionStatus(NamedTuple):

@@ -21,6 +21,7 @@ from tdopf.cluster.transport.tasks import run_until_first_completes
 
 logger = logging.getLogger(__name__)
 
+COLLECTION_POLL_SECONDS = 60.0
 _LEASE_SECONDS = 10
 _RETRY_SECONDS = 600.0
 _PROCESS_TIMEOUT_SECONDS = 6 * 3600.0
@@ -31,6 +32,13 @@ def is_collection_due(status: CollectionStatus, interval_seconds: float, now: fl
     if status.report.error or status.report.divergent_members:
         return abs(now - status.report.attempted_at) >= min(interval_seconds, _RETRY_SECONDS)
     return abs(now - status.last_success_time) >= interval_seconds
+
+
+def _yields_to_other_nodes(report: CollectionReport, node_name: str, interval_seconds: float) -> bool:
+    """After its own failure, which a cut link may have caused, a node waits two polls longer than the others."""
+    delay_seconds = min(interval_seconds, _RETRY_SECONDS) + 2 * min(interval_seconds, COLLECTION_POLL_SECONDS)
+    is_recent = abs(CLUSTER_CLOCK.get_time() - report.attempted_at) < delay_seconds
+    return bool(report.error) and report.node_name == node_name and is_recent
 
 
 async def _compute_policy_digest(context: NodeContext) -> str:
@@ -48,8 +56,11 @@ async def _needs_space(context: NodeContext, report: CollectionReport, policy_di
 async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, grace_seconds: float) -> None:
     etcd = context.etcd
     status, policy_digest = await read_collection_status(etcd), await _compute_policy_digest(context)
+    report = status.report
+    if report.policy_digest == policy_digest and _yields_to_other_nodes(report, context.node.name, interval_seconds):
+        return
     is_due = is_collection_due(status, interval_seconds, CLUSTER_CLOCK.get_time())
-    if not (is_due or await _needs_space(context, status.report, policy_digest)) or await etcd.get(keys.RESTORATION):
+    if not (is_due or await _needs_space(context, report, policy_digest)) or await etcd.get(keys.RESTORATION):
         return
     # A storage node deletes nothing during the first grace period after its start.
     if await context.blobs.measure_uptime() < grace_seconds:
@@ -61,7 +72,7 @@ async def collect_garbage_if_due(context: NodeContext, interval_seconds: float, 
         if holder.lease == lease and await read_collection_status(etcd) == status:
             fence = Compare.create_revision(keys.COLLECTOR, holder.create_revision)
             await run_until_first_completes(
-                _collect_and_report(context, grace_seconds, status.report, policy_digest, fence),
+                _collect_and_report(context, grace_seconds, report, policy_digest, fence),
                 etcd.hold_lease(lease, _LEASE_SECONDS),
             )
     finally:
@@ -75,7 +86,8 @@ async def _collect_and_report(
     report = await _run_process(context, grace_seconds)
     if isinstance(report, str):
         report = replace(previous, attempted_at=CLUSTER_CLOCK.get_time(), error=report)
-    writes = [Put(keys.COLLECTION_REPORT, json.encode(replace(report, policy_digest=policy_digest)))]
+    report = replace(report, policy_digest=policy_digest, node_name=context.node.name)
+    writes = [Put(keys.COLLECTION_REPORT, json.encode(report))]
     if report.error:
         logger.warning("garbage collection failed", extra={"error": report.error})
     else:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from tdopf.cluster.catalog.priority import enter_work_class
-from tdopf.cluster.collection.schedule import collect_garbage_if_due
+from tdopf.cluster.collection.schedule import COLLECTION_POLL_SECONDS, collect_garbage_if_due
 from tdopf.cluster.coordinator.campaign import Campaign
 from tdopf.cluster.coordinator.readiness import InputPreloader, follow_priority_cases, suspend_cycle_collection
 from tdopf.cluster.coordinator.services import Services
@@ -25,7 +25,6 @@ from tdopf.solver.warmup import load_kernels
 
 logger = logging.getLogger(__name__)
 
-_COLLECTION_POLL_SECONDS = 60.0
 # Each grid that is being solved blocks one thread.
 _THREAD_COUNT = 64
 # The event loop and the solver threads hand the GIL to each other in every round; the default wait is 5 ms.
@@ -67,7 +66,7 @@ class _Coordinator:
         while True:
             settings = self._services.get_settings()
             interval_seconds = settings.garbage_collection_interval_seconds
-            await asyncio.sleep(min(interval_seconds, _COLLECTION_POLL_SECONDS))
+            await asyncio.sleep(min(interval_seconds, COLLECTION_POLL_SECONDS))
             try:
                 await collect_garbage_if_due(context, interval_seconds, settings.garbage_grace_seconds)
                 has_failed, self._collection_error = False, None

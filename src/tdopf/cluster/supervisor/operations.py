@@ -122,19 +122,22 @@ async def add_storage_group(
     An addition counts as interrupted until ``report_completion``, which runs in a thread, has returned.
     """
     path, groups = context.directory.pending_group_path, (await pull_config(context)).storage_groups
+
+    def add_group(config: ClusterConfig) -> ClusterConfig:
+        updated = layout.add_storage_group(config, host_names, _select_port_filter(config.hosts))
+        write_durably(path, str(max(updated.storage_groups)).encode())
+        return updated
+
     number = next((each for each in groups if path.exists() and path.read_bytes() == str(each).encode()), None)
     if number is not None and set(host_names) <= {node.host for node in groups[number]}:
         logger.warning("completing the interrupted addition of storage group %d; no further group is added", number)
     else:
-        number = max(groups) + 1
-        write_durably(path, str(number).encode())
         try:
-            await update_config(
-                context, lambda config: layout.add_storage_group(config, host_names, _select_port_filter(config.hosts))
-            )
+            await update_config(context, add_group)
         except InputError:
             remove_durably(path)
             raise
+        number = int(path.read_bytes())
     await wait_until_ready(context, context.config.storage_groups[number])
     if context.config.get_nodes(Role.ETCD):
         try:
