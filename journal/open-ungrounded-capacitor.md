@@ -10,10 +10,12 @@ singular, unless a terminal is open too. The engine reports convergence, with st
 - The script disabled the `CapControl` objects with `BatchEdit`, and any edit of one closes its capacitor's terminal. Nothing opened a de-energised bank again.
 - The model itself had `states=[0]` on such a bank. Whether it imported was chance, and one import had a regulator at its top tap for that reason.
 
-**Fix.** The script uses `Disable`. The import refuses such a model, at its end or at a `Solve`, and names the `Open` command that repairs it.
-Opening the terminal in the importer was rejected, because the exported script runs after the unchanged model.
+**Fix.** The script uses `Disable`. The import opens such a bank's terminal for each `Solve`. The exported script runs after the unchanged
+model, so it opens the terminal too, restarts the iteration, and restores every switch, since arbitrary voltages also blow the fuses of loads.
 
-**Cost.** Some of these models imported before.
+**Rejected.** A first fix refused all such models, although 09ab128 had imported many correctly.
+
+**Cost.** A model that disables a control after a singular `Solve` is still refused. The engine's setting of that device is arbitrary.
 
 **Not fixed.** The engine corrupts its heap on a `Fuse` with `action`, also on the model alone.
 

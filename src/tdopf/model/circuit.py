@@ -200,9 +200,10 @@ class Circuit:
     # The remaining fields serve only the export of a result.
     # (element, winding, imported tap) of each AutoTrans under a RegControl. None in a model before version 4.
     autotrans_taps: tuple[tuple[str, int, float], ...] | None = None
-    switch_states: tuple[SwitchState, ...] = ()  # Only if the model does not end in snapshot mode.
+    switch_states: tuple[SwitchState, ...] = ()  # Only if solving the model's files may not reproduce them.
     spellings: dict[str, bytes] = field(default_factory=dict)  # Of the names that the model does not spell in UTF-8.
     source_angle_deg: float = 0.0
+    singular_capacitor_names: tuple[str, ...] = ()  # Ungrounded banks that the model solves without a closed step.
 
 
 def compute_base_ratios(circuit: Circuit) -> FloatArray:

@@ -66,9 +66,3 @@ def test_data_file_outside_the_grid_directory_is_not_packed_without_consent(tmp_
     path = write_model(tmp_path / "grid", "New XYCurve.c npts=2 csvfile=../other.csv")
     with pytest.raises(InputError):
         list_source_paths(locate_model(path))
-
-
-@mark_open("the engine's matrix is singular", InputError)
-def test_ungrounded_capacitor_without_a_closed_step_is_imported(tmp_path):
-    solved = SolvedModel(tmp_path, "New Capacitor.c bus1=a bus2=a.4.4.4 kv=12.47 kvar=300 states=[0]")
-    assert solved.compute_export_error() < 1e-6

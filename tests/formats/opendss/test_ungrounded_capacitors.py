@@ -17,15 +17,28 @@ New CapControl.c capacitor=c element=line.spur type=voltage ptratio=60 on=90 off
     "commands",
     [
         OPEN_BANK,
+        OPEN_BANK + "Solve",
+        OPEN_BANK + "New Load.fused bus1=a kv=12.47 kw=9\nNew Fuse.f monitoredobj=load.fused ratedcurrent=100\nSolve",
+        OPEN_BANK.replace("[0]", "[1]") + CONTROL + "Solve\nBatchEdit CapControl..* enabled=no\nSolve",
         OPEN_BANK.replace("a.4.4.4", "star.1.1.1"),
         OPEN_BANK + OPEN_BANK.replace("Capacitor.c", "Capacitor.d"),
         OPEN_BANK + CONTROL.replace("on=90 off=100", "on=130 off=140") + "Solve\n",
         OPEN_BANK + "Open Capacitor.c 1\n" + CONTROL,
     ],
 )
-def test_bank_that_makes_the_matrix_singular_is_refused_by_name(tmp_path, commands):
-    with pytest.raises(InputError, match=r"capacitor\.c: all of its states are 0.*'Open capacitor\.c 1'"):
-        import_in_process(write_model(tmp_path, commands))
+def test_script_reproduces_the_result_with_a_bank_that_makes_the_matrix_singular(tmp_path, commands):
+    assert SolvedModel(tmp_path, commands, "feeder,element,scale\nf,load.*,0.5").compute_export_error() < 1e-6
+
+
+def test_control_that_is_disabled_after_a_singular_solve_is_refused_by_name(tmp_path):
+    with pytest.raises(InputError, match=r"capcontrol\.c is disabled after a Solve.*'Open capacitor\.c 1'"):
+        import_in_process(write_model(tmp_path, f"{OPEN_BANK}{CONTROL}Solve\nDisable CapControl.c"))
+
+
+def test_step_that_the_model_closes_after_a_solve_is_in_service(tmp_path):
+    imported = import_in_process(write_model(tmp_path, f"{OPEN_BANK}Solve\nEdit Capacitor.c states=[1]"))
+    expected = import_in_process(write_model(tmp_path, OPEN_BANK.replace("[0]", "[1]")))
+    assert imported.voltage_pu == pytest.approx(expected.voltage_pu, abs=1e-8)
 
 
 @pytest.mark.parametrize(

@@ -84,7 +84,8 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
     volts = engine.get_node_voltages()
     der_kva = {name: kva for batch in injections[1:] for name, kva in _read_delivered_kva(batch, volts).items()}
     autotrans_taps = read_autotrans_taps(engine)
-    switch_states = () if script.ends_in_snapshot_mode else read_switch_states(engine)
+    needs_switch_states = engine.singular_capacitor_names or not script.ends_in_snapshot_mode
+    switch_states = read_switch_states(engine) if needs_switch_states else ()
     switched_names = frozenset(select_controlled(engine, "capacitor").get_names())
     primitives = read_primitives(
         engine, [engine.get_batch(class_name) for class_name in NETWORK_CLASSES], switched_names
@@ -142,6 +143,7 @@ def _convert_circuit(engine: Engine, script: Script, source_scale: float) -> Imp
         switch_states,
         script.spellings,
         source_angle_deg,
+        tuple(sorted(engine.singular_capacitor_names)),
     )
     conditions = _create_conditions(circuit, load_data)
 

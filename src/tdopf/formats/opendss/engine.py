@@ -164,6 +164,8 @@ class Engine:
         lib.ctx_DSS_Set_COMErrorResults(self.context, False)  # Otherwise an empty array reads as [0].
         self._error_number = lib.ctx_Error_Get_NumberPtr(self.context)
         self.tripped_capacitors: set[Handle] = set()  # See record_capacitor_trips in switches.py.
+        self.singular_capacitor_names: set[str] = set()  # All that session.open_singular_capacitors has opened.
+        self.singular_control_names: set[str] = set()  # Enabled during a Solve for which a capacitor was opened.
 
     def __enter__(self) -> Self:
         return self

@@ -76,7 +76,8 @@ def _format_script(
         f"batchedit vsource..* pu={source_voltage_pu!r}",
         "! Taps and capacitor steps.",
         *_format_devices(circuit, solution.device_setting),
-        *(["init"] if circuit.capacitors else []),  # A reset can leave the matrix singular, and the voltages NaN.
+        # A capacitor without a closed step can leave the matrix singular, and the voltages NaN.
+        *(["init"] if circuit.capacitors or circuit.singular_capacitor_names else []),
         "! Forecast loads.",
         *load_commands,
         *(f"edit {quote_text(name.decode())} enabled=no" for name in circuit.loads.name[circuit.loads.is_open]),
@@ -103,6 +104,7 @@ def _format_imported_state(circuit: Circuit) -> Iterator[str]:
         yield SOLVE_AS_WRITTEN  # Only the controls reproduce a tap that the stored model lacks.
     yield "disable capcontrol.*"  # An edit would close the terminal of each open capacitor.
     yield from (f"batchedit {class_name}..* enabled=no" for class_name in _REPLACED_CONTROLS)
+    yield from (f"open {quote_text(name)} 1" for name in circuit.singular_capacitor_names)
     yield SOLVE_AS_WRITTEN
     for regulator in circuit.regulators:
         name = circuit.elements.name[regulator.element_index].decode()

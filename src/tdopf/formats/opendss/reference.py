@@ -11,7 +11,7 @@ from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_termi
 from tdopf.formats.opendss.generator_switches import list_closed_generators, reset_switch_flags
 from tdopf.formats.opendss.primitives import OPEN_CONDUCTOR_SIEMENS
 from tdopf.formats.opendss.script import Script
-from tdopf.formats.opendss.session import run_command
+from tdopf.formats.opendss.session import open_singular_capacitors, run_command
 from tdopf.formats.opendss.setpoints import (
     CONSTANT_IMPEDANCE_LOADS,
     SOLVE_AS_WRITTEN,
@@ -55,6 +55,7 @@ def solve_reference(engine: Engine, script: Script, source_scale: float = 1.0) -
 
     ``source_scale`` multiplies the source voltage after the controls have acted.
     """
+    open_singular_capacitors(engine)
     closed_names = list_closed_generators(engine, script)
     reset_switch_flags(engine, closed_names)
     has_settled = run_command(engine, SOLVE_AS_WRITTEN)

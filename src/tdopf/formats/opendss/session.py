@@ -13,14 +13,13 @@ from tdopf.formats.opendss.generator_switches import list_closed_generators, res
 from tdopf.formats.opendss.script import Script
 from tdopf.formats.opendss.switches import read_capacitor_states, record_capacitor_trips
 from tdopf.formats.opendss.syntax import quote_text
-from tdopf.formats.opendss.validation import find_isolated_star_points, list_singular_capacitors
+from tdopf.formats.opendss.validation import list_control_names, list_singular_capacitors
 from tdopf.model.arrays import FloatArray
 from tdopf.model.errors import InputError
 
 _CONTROL_ITERATIONS_EXCEEDED = 485
 # An ExpControl with PreferQ overwrites the first when it curtails, and a StorageController the second with its default.
 _OVERWRITTEN_LIMITS = (("pvsystem", "%pmpp"), ("storage", "%reserve"))
-_RESET_COMMAND = re.compile(r"reset |(set|solve)\b.* mode=")
 _CONTROL_COMMAND = re.compile(r"solve|\w+ \W?storagecontroller\.")
 
 
@@ -59,21 +58,27 @@ def _restore_limits(engine: Engine, batch: Batch, name: str, stated: FloatArray)
         engine.run_command(f"edit {quote_text(element)} {name}={value!r}")
 
 
+def open_singular_capacitors(engine: Engine) -> list[str]:
+    """Open the terminal of each bank of ``list_singular_capacitors``, which carries no current. Return their names."""
+    names = list(list_singular_capacitors(engine))
+    for name in names:
+        engine.run_command(f"open {quote_text(name)} 1")
+    engine.singular_capacitor_names.update(names)
+    return names
+
+
 def _run_model_command(engine: Engine, script: Script, command: str) -> None:
-    if _RESET_COMMAND.match(command) and engine.has_circuit():
-        # The reset of a CapControl closes its capacitor's terminal, but none of its steps.
-        previous_names = set(list_singular_capacitors(engine))
-        engine.run_command(re.sub("^solve", "set", command))
-        for name in sorted(set(list_singular_capacitors(engine)) - previous_names):
-            engine.run_command(f"open {quote_text(name)} 1")
-        if command.startswith("solve"):
-            _run_model_command(engine, script, "solve")
-        return
+    opened_names = []
     if command.startswith("solve") and engine.has_circuit():
-        if problems := list(find_isolated_star_points(engine)):
-            raise InputError(*problems)
+        if " mode=" in command:  # It resets each CapControl, which closes the terminal but none of the steps.
+            engine.run_command(command.replace("solve", "set", 1))
+            command = "solve"
+        opened_names = open_singular_capacitors(engine)
+        engine.singular_control_names.update(list_control_names(engine) if opened_names else ())
         reset_switch_flags(engine, list_closed_generators(engine, script))
     run_command(engine, command)
+    for name in opened_names:  # The model may close a step later.
+        engine.run_command(f"close {quote_text(name)} 1")
 
 
 @contextmanager

@@ -18,10 +18,20 @@ def _list_switches(engine: Engine) -> Iterator[tuple[Batch, Handle, int]]:
 
 
 def read_switch_states(engine: Engine) -> tuple[SwitchState, ...]:
-    """Return the state of each switched terminal of a network element."""
-    class_names = {handle: name for name in NETWORK_CLASSES for handle in engine.get_batch(name).handles}
-    states = []
-    for _, handle, terminal in _list_switches(engine):
+    """Return the state of each switched terminal of a network element, and of each singular capacitor.
+
+    A singular matrix can trip any protection, so then those of loads and inverters count too.
+    """
+    injection_classes = ("load", "pvsystem", "storage") if engine.singular_capacitor_names else ()
+    class_names = {
+        handle: name for name in (*NETWORK_CLASSES, *injection_classes) for handle in engine.get_batch(name).handles
+    }
+    terminals = [(handle, terminal) for _, handle, terminal in _list_switches(engine)]
+    capacitors, states = engine.get_batch("capacitor"), []
+    for name, handle in zip(capacitors.get_names(), capacitors.handles, strict=True):
+        if name in engine.singular_capacitor_names:
+            terminals.append((handle, 1))
+    for handle, terminal in terminals:
         if handle in class_names:
             element = Batch(class_names[handle], [handle])
             phases = range(1, element.get_integers("phases")[0] + 1)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from tdopf.formats.opendss.allow_list import SWITCH_CLASSES
 from tdopf.formats.opendss.ders import DER_KINDS, read_curve, read_generator_q_limits, read_generator_ratings
 from tdopf.formats.opendss.engine import WYE_CONNECTION, Batch, Engine, is_terminal_open
 from tdopf.formats.opendss.primitives import NETWORK_CLASSES
@@ -45,7 +46,7 @@ def find_model_problems(engine: Engine, script: Script) -> list[str]:
         *_find_unsupported_features(engine, script),
         *_find_invalid_values(engine),
         *_find_zero_taps(engine),
-        *find_isolated_star_points(engine),
+        *_find_arbitrary_settings(engine),
         *_find_unsupported_ders(engine),
         *_find_invalid_curves(engine),
     ]
@@ -132,11 +133,20 @@ def _find_zero_taps(engine: Engine) -> Iterator[str]:
     yield from _describe_invalid(batch, is_valid, problem)
 
 
-def find_isolated_star_points(engine: Engine) -> Iterator[str]:
-    for name in list_singular_capacitors(engine):
+def list_control_names(engine: Engine) -> list[str]:
+    """Return the enabled controls that move taps, capacitor steps or switches."""
+    return [
+        name for kind in ("regcontrol", "capcontrol", *SWITCH_CLASSES) for name in engine.get_batch(kind).get_names()
+    ]
+
+
+def _find_arbitrary_settings(engine: Engine) -> Iterator[str]:
+    """An export restores only the devices whose controls are still enabled."""
+    for name in sorted(engine.singular_control_names.difference(list_control_names(engine))):
+        bank = min(engine.singular_capacitor_names)
         yield (
-            f"{name}: all of its states are 0 and nothing else connects to its bus2, so the engine's matrix is "
-            f"singular; add 'Open {name} 1' after its definition, and after the last edit of its CapControl"
+            f"{name} is disabled after a Solve with arbitrary voltages: {bank} has no closed step and nothing else at "
+            f"its bus2, so the engine's matrix is singular; add 'Open {bank} 1' before that Solve"
         )
 
 
