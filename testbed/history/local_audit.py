@@ -5,7 +5,6 @@ import time
 import uuid
 from contextlib import suppress
 
-from tdopf.api.errors import UnavailableError
 from tdopf.client import Client
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.synthetic.generate import generate_grid
@@ -33,11 +32,11 @@ class LocalAudit(Recorder):
         self.add_grid()
         self.record_reference()
 
-    def add_grid(self):
+    def add_grid(self, retried_errors=()):
         """Add the grid with the Python client, and record all of its attempts as one event."""
 
         def try_addition():
-            with suppress(UnavailableError):
+            with suppress(*retried_errors):
                 return client.add_grid(self.grid_directory)
 
         started = time.time()

@@ -3,6 +3,7 @@
 import random
 import secrets
 
+from tdopf.api.errors import UnavailableError
 from testbed.cluster import wait_until
 from testbed.history.events import RESULT_FILES, Event, Operation, Phase
 from testbed.history.local_audit import LocalAudit
@@ -97,7 +98,7 @@ class DeletionWorkload(Workload):
         self._case_ids.append(self.submit_forecast().case_id)
         audit.retry_request(Operation.DELETE_GRID)
         audit.retry_request(Operation.READ_FILE, self._case_ids[0], file_name=self.generator.choice(RESULT_FILES))
-        audit.add_grid()
+        audit.add_grid(retried_errors=[UnavailableError])
         audit.phase = Phase.LOAD
         for case_id in self._case_ids:
             audit.retry_request(Operation.READ_STATUS, case_id)

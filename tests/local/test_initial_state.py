@@ -115,6 +115,16 @@ def test_uncertain_ramp_origins_need_a_measurement(tmp_path, generators, has_nam
     assert verify_result(grid, stored, solve_grid(grid, stored, process_count=1, initial_state=state)).passed
 
 
+def test_reordered_unnamed_generators_need_a_measurement(tmp_path):
+    """Their files cannot be told from those of generators that stay in order and exchange their offers."""
+    state = derive_next_state(read_ramped_grid(tmp_path, [BASE, PEAKER], has_names=False))
+    grid = read_ramped_grid(tmp_path, [PEAKER, BASE], has_names=False)
+    with pytest.raises(InputError, match=r"the ramp origin of gen\.1, gen\.2 is unknown"):
+        solve_from_state(grid, state)
+    files = solve_from_state(grid, state, b"element,measured_p_mw\ngen.1,0\ngen.2,300\n")
+    assert get_outputs_mw(files) == pytest.approx([0, 300], abs=1e-3)
+
+
 def test_uncertain_ramp_origins_leave_the_outputs_that_each_of_them_reaches(tmp_path):
     state = derive_next_state(read_ramped_grid(tmp_path, [("a", 154, 20), ("b", 400, 25)], has_names=False))
     grid = read_ramped_grid(tmp_path, [("a", 400, 20), ("b", 154, 25)], has_names=False)

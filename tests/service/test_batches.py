@@ -40,6 +40,15 @@ def list_tables(count):
     return [encode_forecast(0.7 + index / 100) for index in range(count)]
 
 
+def test_batch_and_single_studies_that_start_cold_give_identical_results(client, grid):
+    tables = [encode_forecast(0.7), encode_forecast(0.9)]
+    batch = client.wait_for_batch(client.submit_batch(grid, tables))
+    for row, table in zip(client.get_batch_summary(grid, batch.batch_id), tables, strict=True):
+        single = wait_for_result(client, client.submit_study(grid, table))
+        assert row.objective == single.summary.objective
+        assert client.get_result(grid, row.case_id).read_file("ders.parquet") == single.read_file("ders.parquet")
+
+
 def test_batch_gives_the_results_of_single_studies_and_one_row_for_each_table(client, grid):
     latest = publish_forecast(client, grid, 0)
     tables = {

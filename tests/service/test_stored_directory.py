@@ -64,6 +64,7 @@ def test_stored_directory_serves_its_results_and_solves_new_cases(archive_path, 
         (etcd_version,) = {node.details["version"] for node in client.get_health().nodes if node.role == "etcd"}
         assert count_warnings(client, f"etcd {etcd_version} ") != EtcdVersion.parse(etcd_version).is_supported
         client.add_grid(write_grid(tmp_path / "grid", GRID_NAME))
+        wait_until(lambda: not count_warnings(client, f"grid {GRID_NAME} was imported"))
         publish_forecast(client, GRID_NAME, 4, client.read_forecast(GRID_NAME, first_case.case_id))
         wait_until(lambda: not count_warnings(client, "grid "))
         replay = wait_for_result(client, client.replay_case(GRID_NAME, latest_case.case_id))

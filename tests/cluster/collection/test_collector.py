@@ -141,7 +141,9 @@ async def test_lost_blob_is_reported_and_does_not_stop_the_collection(cluster, g
     named = await wait_for_copies(cluster, nodes)
     named += await wait_for_copies(cluster, (await grid.catalog.read_model_manifest(old.model)).header)
     await lose_blob(cluster, grid.context, old.model.manifest if field == "model" else getattr(old, field))
-    await collect_garbage(grid.context, 0.0)
+    first_report = await collect_garbage(grid.context, 0.0)
+    assert (first_report.lost_blob_counts, first_report.error) == ({grid.name: 1}, None)
+    # A lost manifest may have named any blob that is older than the loss.
     unreferenced = await wait_for_copies(cluster, await grid.put_text("unreferenced"))
     report = await collect_garbage(grid.context, 0.0)
     assert report.lost_blob_counts == {grid.name: 1}

@@ -67,10 +67,11 @@ async def test_study_survives_a_publication_and_the_loss_of_a_worker(pause_secon
 
 
 @pytest.mark.parametrize("publication_count", [1, 3])
+@pytest.mark.parametrize("case_id", ["study-1", "study-b.0"])
 @simulate
-async def test_study_keeps_its_warm_starts_through_publications_between_routing_and_setup(publication_count):
+async def test_study_keeps_its_warm_starts_through_publications_between_routing_and_setup(case_id, publication_count):
     cluster, leader, first = await start_warm_cluster(worker_count=64, domain_count=4, feeder_count=64)
-    study = SimulatedStudy(leader, "study-1", 10)
+    study = SimulatedStudy(leader, case_id, 10)
     route = await study._route_attempt()
     for _ in range(publication_count):
         await leader.solve_case(1)
@@ -78,7 +79,8 @@ async def test_study_keeps_its_warm_starts_through_publications_between_routing_
         await study._route_attempt()
     with patch.object(study, "_route_attempt", return_value=route):
         outcome = await study.solve_case(1)
-    assert len(outcome.attempts) == 1 and (outcome.origins == first.states).all()
+    expected_origins = first.states if case_id == "study-1" else 0  # A batch's study starts cold.
+    assert len(outcome.attempts) == 1 and (outcome.origins == expected_origins).all()
     assert not any(audit.hedged_request_count for audit in outcome.audits)
 
     await asyncio.sleep(RETENTION_SECONDS)
