@@ -20,9 +20,10 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault is injected")
+    parser.add_argument("--hosts", type=int, choices=(3, 5), default=3, help="each has a replica")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)
-    report = run_campaign(options.output_directory.resolve(), options.seed, options.rounds)
+    report = run_campaign(options.output_directory.resolve(), options.seed, options.rounds, options.hosts)
     gaps = list(find_coverage_gaps(report))
     summary = {
         "status_codes": Counter(str(event.status_code) for events in report.events.values() for event in events),

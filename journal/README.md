@@ -423,4 +423,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
 [violations-list-met-limits](violations-list-met-limits.md),
 [voltage-level-title-refused](voltage-level-title-refused.md),
+[weakened-tests](weakened-tests.md),
 [write-fence-keys](write-fence-keys.md)

@@ -3,7 +3,7 @@
 **Found by** a review of the tests. The recorders and checkers of the [earlier audits](fault-audit.md) were not in the
 repository, and the campaign in CI only killed and paused processes. One audit missed a changed file that was read only once.
 
-**Fix.** `testbed/history/campaign.py` runs three hosts in network namespaces, with frequent garbage collections. Each workload has a
+**Fix.** `testbed/history/campaign.py` runs three or five hosts in network namespaces, with frequent garbage collections. Each workload has a
 grid, with a reader on every gateway. Every earlier rule applies to each grid, and to each incarnation of the deleted one.
 
 | Workload | Further rules |
@@ -12,16 +12,18 @@ grid, with a reader on every gateway. Every earlier rule applies to each grid, a
 | Retention periods are set and removed | 410 only past a period, and never for the latest result; nothing is served past its period |
 | A grid is deleted with a pending case, added again, and given the same forecast times | No case of the deleted grid is served or blocks a time; no late write reaches the new one |
 | The read and submit tokens are rotated, with and without an overlap | A revoked token reads and changes nothing on any gateway; no valid one is refused |
+| A study and a batch run across a publication; another of each is withdrawn or cancelled | A batch ends once, with its studies' statuses, and then accepts no more; its equal tables give identical results |
 | Backups run throughout, and the last one from within a fault is restored | It has the same records and bytes, nothing later, and a stale `latest` |
 
-The faults are the isolation, pause and loss with its disks of a leader's host, one cut link, the isolation of all hosts, and the kill of all.
+The faults are the isolation, pause and loss with its disks of a leader's host, its clock a day ahead or behind, one cut link, the isolation of all
+hosts, and the kill of all. With five hosts, a second one is paused during each minority's fault.
 A minority's fault lasts until every workload has run a whole cycle within it, so a slow machine covers as much as a fast one.
 `coverage.py` checks that it did.
 
-**Tests.** In `tests/cluster/history/`, `test_partition_campaign.py` runs one seed. `test_rules.py` and `test_checker.py` plant a
+**Tests.** In `tests/cluster/history/`, `test_partition_campaign.py` and `test_five_host_campaign.py` run one seed each. `test_rules.py` and `test_checker.py` plant a
 violation of each rule, including a changed file that is read once. `python -m benchmarks.history_campaign` runs other seeds and lengths.
 The campaign found [one bug](unconfirmed-leader-keeps-its-lease.md).
 
-**Not covered.** Studies, batches, model versions, ramp limits, the admin token's rotation, wrong clocks, old disks, five replicas and
+**Not covered.** Model versions, ramp limits, the admin token's rotation, old disks and
 several storage groups. A restored grid is not compared if it was deleted or added during the backup. The rule about tags still
 relies on the coordinators' audit logs, and requires the rounds of every result there.

@@ -1,10 +1,12 @@
-"""Runs every workload, and backups, on three hosts during each fault; then reads back, restores and checks.
+"""Runs every workload, and backups, on several hosts during each fault; then reads back, restores and checks.
 
 Faults end on progress, not after a time: a minority's lasts until every workload has run one whole cycle within it,
 and a majority's until every gateway has failed to serve. A slow machine therefore runs longer, and covers the same.
+With five hosts, a second one is paused during each minority's fault.
 """
 
 import random
+import string
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,26 +17,30 @@ from functools import partial
 from pathlib import Path
 from typing import cast
 
+import pytest
+
+from testbed.clocks import enable_clock_faults
 from testbed.cluster import RunningCluster, start_cluster, wait_until
 from testbed.deployment import RunningDeployment, start_deployment
 from testbed.history import workloads
 from testbed.history.backups import Backup, check_restoration, try_backup
 from testbed.history.checker import collect_messages
 from testbed.history.events import Event, History, Operation
-from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault
+from testbed.history.faults import MAJORITY_FAULTS, MINORITY_FAULTS, Fault, pause_host
 from testbed.history.local_audit import LocalAudit
-from testbed.history.recorder import Recorder
+from testbed.history.recorder import Recorder, StudyRecorder
+from testbed.history.study_checks import find_study_violations
 from testbed.network import create_network
 from testbed.service import run_tdopf
 from testbed.solving_cluster import get_leader
 
-_HOST_NAMES = "abc"
 _WORKLOAD_CLASSES = {
     "forecasts": workloads.Workload,
     "corrections": workloads.CorrectionWorkload,
     "retention": workloads.RetentionWorkload,
     "deletion": workloads.DeletionWorkload,
     "tokens": workloads.TokenWorkload,
+    "study_grid": workloads.StudyWorkload,
 }
 # Garbage collection runs during the faults and the backups.
 _SETTINGS = {"coordinator": {"garbage_collection_interval_seconds": 10.0, "garbage_grace_seconds": 30.0}}
@@ -86,6 +92,7 @@ class _Campaign:
         self.backups: list[Backup] = []
         # Generating a grid runs the OpenDSS engine, which can crash outside the main thread.
         self.workloads = {name: self._create_workload(name) for name in _WORKLOAD_CLASSES}
+        self.studies = cast(workloads.StudyWorkload, self.workloads["study_grid"])
         cycles = {name: workload.run_cycle for name, workload in self.workloads.items()} | {"backup": self._take_backup}
         self._writers = [_Client(cycle, self._derive_generator(f"{name}-delay")) for name, cycle in cycles.items()]
 
@@ -109,6 +116,9 @@ class _Campaign:
             _Client(partial(tokens.probe_gateway, url, generator), generator)
             for url, generator in zip(urls, generators, strict=True)
         ]
+        for index, url in enumerate(urls):
+            generator = self._derive_generator(f"study-probe-{index}")
+            clients.append(_Client(partial(self.studies.probe_gateway, url, generator), generator))
         with ExitStack() as stack:
             for workload in self.workloads.values():
                 counts = {"submitter_count": workload.submitter_count, "reader_count": len(urls)}
@@ -130,7 +140,10 @@ class _Campaign:
             host_name = self._deployment.config.get_node(get_leader(self._deployment, audit.grid_name)).host
             url = next(url for url in audit.urls if f"//{self._deployment.network.addresses[host_name]}:" in url)
             time.sleep(self._generator.uniform(0.0, 1.0))
-            with inject_fault(self._deployment, host_name):
+            with inject_fault(self._deployment, host_name), ExitStack() as stack:
+                peer_names = sorted(self._deployment.network.addresses.keys() - {host_name})
+                if name in MINORITY_FAULTS and len(peer_names) >= 4:
+                    stack.enter_context(pause_host(self._deployment, self._generator.choice(peer_names)))
                 started = time.time()
                 if name in MINORITY_FAULTS:
                     self._wait_for_cycles(started)
@@ -168,25 +181,35 @@ class _Campaign:
         )
 
 
-def _read_restored_grid(cluster: RunningCluster, audit: LocalAudit) -> list[Event]:
-    history = History(audit.history.directory.with_name("restored"))
-    recorder = Recorder(history, cluster.urls, cluster.tokens.admin, audit.grid_name, audit.tables)
-    recorder.record_read_back(sorted({event.case_id for event in audit.history.read_events()} - {""}))
+def _read_restored_grid(cluster: RunningCluster, audit: Recorder) -> list[Event]:
+    history = History(audit.history.directory.with_suffix(".restored"))
+    recorder_class, latest_urls = (StudyRecorder, []) if isinstance(audit, StudyRecorder) else (Recorder, cluster.urls)
+    recorder = recorder_class(history, cluster.urls, cluster.tokens.admin, audit.grid_name, audit.tables)
+    recorder.record_read_back(sorted({event.case_id for event in audit.history.read_events()} - {""}), latest_urls)
     return history.read_events()
 
 
-def _read_restoration(directory: Path, backup: Backup, audits: dict[str, LocalAudit]) -> dict[str, list[Event]]:
+def _read_restoration(directory: Path, backup: Backup, audits: dict[str, Recorder]) -> dict[str, list[Event]]:
     """Restore ``backup`` into a new one-machine cluster, and read every case of ``audits`` from it."""
     with start_cluster(directory) as cluster, ThreadPoolExecutor(len(audits)) as executor:
         run_tdopf("cluster", "restore", directory / "backup", "--snapshot", backup.snapshot, "--data-dir", cluster.path)
         return dict(zip(audits, executor.map(partial(_read_restored_grid, cluster), audits.values()), strict=True))
 
 
-def run_campaign(directory: Path, seed: int, round_count: int = 1) -> CampaignReport:
+@contextmanager
+def _enable_clock_faults() -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        enable_clock_faults(monkeypatch)
+        yield
+
+
+def run_campaign(directory: Path, seed: int, round_count: int = 1, host_count: int = 3) -> CampaignReport:
     """Inject every kind of fault ``round_count`` times. The histories and the logs remain in ``directory``."""
+    host_names = string.ascii_lowercase[:host_count]
     with (
-        create_network(_HOST_NAMES) as network,
-        start_deployment(directory, _HOST_NAMES, settings=_SETTINGS, network=network) as deployment,
+        _enable_clock_faults(),
+        create_network(host_names) as network,
+        start_deployment(directory, host_names, settings=_SETTINGS, network=network) as deployment,
         ThreadPoolExecutor(len(_WORKLOAD_CLASSES) + 1) as executor,
     ):
         campaign = _Campaign(deployment, directory, seed)
@@ -195,8 +218,9 @@ def run_campaign(directory: Path, seed: int, round_count: int = 1) -> CampaignRe
                 campaign.inject_faults()
 
         audits = {name: workload.audit for name, workload in campaign.workloads.items()}
+        recorders = {**audits, "studies": campaign.studies.recorder}
         backup = campaign.choose_backup()
-        restoration = executor.submit(_read_restoration, directory, backup, audits)
+        restoration = executor.submit(_read_restoration, directory, backup, recorders)
         list(executor.map(lambda workload: workload.record_read_back(), campaign.workloads.values()))
         violations = {
             f"{name}/{guarantee}": messages
@@ -204,9 +228,11 @@ def run_campaign(directory: Path, seed: int, round_count: int = 1) -> CampaignRe
             for guarantee, messages in audit.find_violations(campaign.outages).items()
         }
 
-    events = {name: audit.history.read_events() for name, audit in audits.items()}
+    study_violations = find_study_violations(campaign.studies.recorder.history, campaign.studies.audit.grid)
+    violations |= {f"studies/{guarantee}": messages for guarantee, messages in study_violations.items()}
+    events = {name: recorder.history.read_events() for name, recorder in recorders.items()}
     restored_events = restoration.result()
     violations |= collect_messages(
-        (f"{name}/restoration", check_restoration(events[name], restored_events[name], backup)) for name in audits
+        (f"{name}/restoration", check_restoration(events[name], restored_events[name], backup)) for name in recorders
     )
     return CampaignReport(violations, events, restored_events, campaign.faults, campaign.backups, deployment.urls)

@@ -13,8 +13,9 @@ _OUTCOMES_IN_EACH_MINORITY_FAULT = {
     "retention": {"set_policy 200", "read_file 410", "read_file 200"},
     "deletion": {"delete_grid 204", "read_file 404", "add_grid 200", "status published"},
     "tokens": {"rotate_token 204", "read_latest 401", "read_latest 200", "submit 202"},
+    "studies": {"create_batch 202", "cancel_batch 200", "submit 409", "withdraw 200", "status published"},
 }
-_OUTCOMES_IN_CAMPAIGN = {"corrections": {"withdraw 200", "status withdrawn"}}
+_OUTCOMES_IN_CAMPAIGN = {"corrections": {"withdraw 200", "status withdrawn"}, "studies": {"status withdrawn"}}
 _REVOKED_OPERATIONS = (Operation.READ_FILE, Operation.SUBMIT, Operation.WITHDRAW)
 
 
@@ -42,8 +43,9 @@ def _find_fault_gaps(report: CampaignReport, fault: Fault) -> Iterator[str]:
     if not any(fault.started < backup.started and backup.ended < fault.ended for backup in report.backups):
         yield "no backup succeeded"
     failures = [event for history in events.values() for event in history if event.status_code in (None, 503)]
-    # A cut link leaves every host with a majority, so it need not fail any request.
-    if fault.name != "cut_link" and fault.url not in {event.url for event in failures}:
+    # These leave every host with a majority, so they need not fail any request.
+    is_harmless = fault.name in ("cut_link", "fast_clock", "slow_clock")
+    if not is_harmless and fault.url not in {event.url for event in failures}:
         yield f"no request to {fault.url} failed"
 
 

@@ -35,6 +35,9 @@ class Operation(StrEnum):
     DELETE_GRID = "delete_grid"
     SET_POLICY = "set_policy"
     ROTATE_TOKEN = "rotate_token"
+    CREATE_BATCH = "create_batch"
+    READ_BATCH = "read_batch"
+    CANCEL_BATCH = "cancel_batch"
 
 
 class Phase(StrEnum):
@@ -60,6 +63,7 @@ class Event(msgspec.Struct, omit_defaults=True):
     token: str = ""  # Empty for the recorder's own token, which is never rotated.
     request: dict[str, Any] = {}  # The JSON body that was sent.
     scope: str = ""  # Of ``token``; for ROTATE_TOKEN, of the new token.
+    batch_id: str = ""  # Only for the operations on a batch, which have no ``case_id``.
 
     @property
     def is_success(self):

@@ -4,10 +4,14 @@ import itertools
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
+from functools import partial
 
+from tdopf.client import Client
 from tdopf.cluster.config.schema import Role
-from testbed.cluster import INFRASTRUCTURE_ROLES
+from testbed.clocks import set_clock_error
+from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import RunningDeployment
+from testbed.history.workloads import PROGRESS_TIMEOUT_SECONDS
 from testbed.solving_cluster import suspend_processes
 
 
@@ -66,11 +70,28 @@ def kill_all_hosts(deployment: RunningDeployment, _host_name: str) -> Iterator[N
         deployment.start_host(name)
 
 
+@contextmanager
+def shift_clock(deployment: RunningDeployment, host_name: str, error_seconds: float) -> Iterator[None]:
+    set_clock_error(deployment.get_host(host_name), error_seconds)
+    with Client(
+        deployment.urls, deployment.tokens.admin, ca_file=deployment.directory.authority_certificate_path
+    ) as client:
+        wait_until(partial(_has_clock_problem, client), PROGRESS_TIMEOUT_SECONDS)
+    yield
+    set_clock_error(deployment.get_host(host_name), 0.0)
+
+
+def _has_clock_problem(client: Client) -> bool:
+    return any("clock" in problem for problem in client.get_health().problems)
+
+
 Injector = Callable[[RunningDeployment, str], AbstractContextManager[None]]
 MINORITY_FAULTS: dict[str, Injector] = {
     "isolate_host": isolate_host,
     "cut_link": cut_link,
     "pause_host": pause_host,
     "erase_host": erase_host,
+    "fast_clock": partial(shift_clock, error_seconds=86_400.0),
+    "slow_clock": partial(shift_clock, error_seconds=-86_400.0),
 }
 MAJORITY_FAULTS: dict[str, Injector] = {"isolate_all_hosts": isolate_all_hosts, "kill_all_hosts": kill_all_hosts}

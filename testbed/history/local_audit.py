@@ -11,7 +11,7 @@ from tdopf.synthetic.generate import generate_grid
 from testbed.cluster import wait_until
 from testbed.history.checker import find_violations, summarize_history
 from testbed.history.events import Event, History, Operation
-from testbed.history.recorder import Recorder
+from testbed.history.recorder import Recorder, StudyRecorder
 from testbed.history.result_checks import read_audit_rounds
 
 _ENGINE_LOCK = threading.Lock()  # The OpenDSS engine is not thread-safe.
@@ -43,6 +43,10 @@ class LocalAudit(Recorder):
         with Client(self.failover_urls, self.cluster.tokens.admin, ca_file=self._ca_file) as client:
             wait_until(try_addition, timeout=180)
         self.history.append_event(Event(Operation.ADD_GRID, started, time.time(), 200, phase=self.phase))
+
+    def create_study_recorder(self):
+        history = History(self.history.directory.with_name("study-history"))
+        return StudyRecorder(history, self.urls, self.cluster.tokens.admin, self.grid_name, self.tables, self._ca_file)
 
     def read_rounds(self):
         hosts = [self.cluster.path, *self.cluster.path.glob("hosts/*")]

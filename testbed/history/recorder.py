@@ -32,6 +32,9 @@ _ROUTES = {
     Operation.DELETE_GRID: ("DELETE", "grids/{grid}"),
     Operation.SET_POLICY: ("PATCH", "grids/{grid}/policy"),
     Operation.ROTATE_TOKEN: ("PUT", "tokens/{scope}"),
+    Operation.CREATE_BATCH: ("PUT", "grids/{grid}/batches/{batch_id}"),
+    Operation.READ_BATCH: ("GET", "grids/{grid}/batches/{batch_id}"),
+    Operation.CANCEL_BATCH: ("DELETE", "grids/{grid}/batches/{batch_id}"),
 }
 
 
@@ -69,21 +72,27 @@ class Recorder:
         self._case_ids.append(case_id)
         return case_id
 
+    def format_route(self, event):
+        """Return the method, the path below ``/v1/`` and a submission's query parameters."""
+        forecast_time, revision = split_case_id(event.case_id)
+        names = {name: getattr(event, name) for name in ("case_id", "file_name", "scope", "batch_id")}
+        method, template = _ROUTES[event.operation]
+        return method, template.format(grid=self.grid_name, time=forecast_time, revision=revision, **names), {}
+
     def send_request(self, url, operation, case_id="", file_name="", table=b"", deadline=90.0, **fields):
-        """Send and record one request. ``fields`` are the event's ``token``, ``scope`` and ``request``."""
-        forecast_time, revision = split_case_id(case_id)
-        names = {"case_id": case_id, "time": forecast_time, "revision": revision, "file_name": file_name}
+        """Send and record one request. ``fields`` are the event's further fields, such as ``token``."""
         event = Event(operation, time.time(), 0.0, None, case_id, file_name=file_name, url=url, **fields)
         event.phase = self.phase
-        method, template = _ROUTES[operation]
-        path = f"{url}/v1/" + template.format(grid=self.grid_name, scope=event.scope, **names)
+        method, route, query = self.format_route(event)
+        path = f"{url}/v1/{route}"
         headers = {"Authorization": f"Bearer {event.token}"} if event.token else {}
         timeout = _ROTATION_TIMEOUT_SECONDS if operation is Operation.ROTATE_TOKEN else _REQUEST_TIMEOUT_SECONDS
         try:
             if operation is Operation.SUBMIT:
                 event.digest = self.history.store_blob(table)
                 headers["Content-Type"] = "application/vnd.apache.parquet" if table[:4] == b"PAR1" else "text/csv"
-                response = self._http.put(path, content=table, params={"deadline": deadline}, headers=headers)
+                query |= {"deadline": deadline} if deadline else {}
+                response = self._http.request(method, path, content=table, params=query, headers=headers)
             else:
                 response = self._http.request(
                     method, path, json=event.request or None, headers=headers, timeout=timeout
@@ -206,3 +215,18 @@ class Recorder:
                 self.send_request(url, Operation.READ_BY_TIME, case_id)
                 for result_id in (case_id, latest.case_id or case_id):
                     self.send_request(url, Operation.READ_FILE, result_id, generator.choice(RESULT_FILES))
+
+
+class StudyRecorder(Recorder):
+    """Records studies, whose case IDs are ``study-REQUEST_ID`` or ``study-BATCH_ID.INDEX``."""
+
+    def format_route(self, event):
+        grid_path = f"grids/{self.grid_name}"
+        name, _, index = event.case_id.removeprefix("study-").partition(".")
+        if event.operation is Operation.SUBMIT and index:
+            return "PUT", f"{grid_path}/batches/{name}/studies/{int(index)}", {}
+        if event.operation is Operation.SUBMIT:
+            return "POST", f"{grid_path}/studies", {"request_id": name}
+        if event.operation in (Operation.READ_INFO, Operation.READ_FILE):
+            return "GET", f"{grid_path}/results/{event.case_id}/{event.file_name}".rstrip("/"), {}
+        return super().format_route(event)

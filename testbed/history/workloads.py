@@ -106,6 +106,62 @@ class DeletionWorkload(Workload):
         self._case_ids = [self.publish_forecast() for _ in range(self.generator.randint(1, 3))]
 
 
+class StudyWorkload(Workload):
+    """Runs a study and a batch across a publication, and withdraws another of each while it is pending."""
+
+    submitter_count = 0
+
+    def __init__(self, audit: LocalAudit, generator: random.Random) -> None:
+        super().__init__(audit, generator)
+        self.recorder = audit.create_study_recorder()
+        self._case_ids: list[str] = []
+        self._batch_ids: list[str] = []
+
+    def run_cycle(self) -> None:
+        recorder, tables = self.recorder, self.audit.tables
+        study = self._submit_study(f"study-{secrets.token_hex(8)}", self.generator.choice(tables), 600.0)
+        batch_id = self._submit_batch(tables)
+        self.publish_forecast()
+        self._submit_study(f"study-{batch_id}.{len(tables):04}", tables[0])
+
+        withdrawn = self._submit_study(f"study-{secrets.token_hex(8)}", tables[0], 600.0)
+        recorder.retry_request(Operation.WITHDRAW, withdrawn.case_id)
+        cancelled_id = self._submit_batch(tables)
+        recorder.retry_request(Operation.CANCEL_BATCH, batch_id=cancelled_id)
+        self._submit_study(f"study-{cancelled_id}.{len(tables):04}", tables[0])
+
+        recorder.wait_for_case(study)
+        wait_until(
+            lambda: recorder.retry_request(Operation.READ_BATCH, batch_id=batch_id).body.get("status") != "running",
+            PROGRESS_TIMEOUT_SECONDS,
+        )
+
+    def probe_gateway(self, url: str, generator: random.Random) -> None:
+        """Read a recent study and a recent batch from ``url``."""
+        if self._batch_ids:
+            case_id = generator.choice(self._case_ids[-12:])
+            self.recorder.send_request(url, Operation.READ_BATCH, batch_id=generator.choice(self._batch_ids[-3:]))
+            self.recorder.send_request(url, Operation.READ_STATUS, case_id)
+            self.recorder.send_request(url, Operation.READ_FILE, case_id, generator.choice(RESULT_FILES))
+
+    def record_read_back(self) -> None:
+        super().record_read_back()
+        self.recorder.record_read_back(self._case_ids, urls=[])
+
+    def _submit_study(self, case_id: str, table: bytes, deadline_seconds: float | None = None) -> Event:
+        self._case_ids.append(case_id)
+        return self.recorder.retry_request(Operation.SUBMIT, case_id, table=table, deadline=deadline_seconds)
+
+    def _submit_batch(self, tables: list[bytes]) -> str:
+        """Create a batch with ``tables``, and one more study that is not submitted yet."""
+        self._batch_ids.append(batch_id := f"b{len(self._batch_ids)}")
+        request = {"study_count": len(tables) + 1, "stores_nodes": True}
+        self.recorder.retry_request(Operation.CREATE_BATCH, batch_id=batch_id, request=request)
+        for index, table in enumerate(tables):
+            self._submit_study(f"study-{batch_id}.{index:04}", table)
+        return batch_id
+
+
 class TokenWorkload(Workload):
     """Replaces the read and the submit token, at once or after an overlap, and keeps using the revoked ones."""
 

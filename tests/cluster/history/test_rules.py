@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from testbed.history.backups import Backup, check_restoration
 from testbed.history.checker import collect_messages, iterate_request_checks
 from testbed.history.events import RESULT_FILES, Event, Operation, Phase
+from testbed.history.study_checks import iterate_study_checks
 
 FIRST, SECOND, THIRD = (f"2025-01-01T00:{minute}:00Z" for minute in (10, 15, 20))
 
@@ -269,3 +270,56 @@ def test_restoration_that_differs_is_reported(history, is_selected, changes, exp
 
     corrupted = [replace(event, **changes) if is_selected(event) else event for event in restored.events]
     assert any(expected in message for message in check_restoration(history.events, corrupted, backup))
+
+
+def add_batch_reply(builder, status, status_counts, operation=Operation.READ_BATCH):
+    body = {"status": status, "status_counts": status_counts, "study_count": 2}
+    builder.add_event(operation, 200, batch_id="b", body=body)
+
+
+def build_batch_history(second_digest="other"):
+    builder = HistoryBuilder()
+    add_batch_reply(builder, "running", {}, Operation.CREATE_BATCH)
+    builder.publish_case("study-b.0000")
+    builder.publish_case("study-b.0001")
+    for event in builder.events:
+        event.digest = second_digest if event.digest == "study-b.0001" else event.digest
+    return builder
+
+
+def find_violated_study_rules(builder):
+    return set(collect_messages(iterate_study_checks(builder.events)))
+
+
+@pytest.mark.parametrize(
+    ("replies", "is_violation"),
+    [
+        ([("finished", {"published": 2})], False),
+        ([("finished", {"published": 1, "failed": 1})], True),
+        ([("cancelled", {"published": 2})], True),
+        ([("finished", {"published": 2}), ("running", {"published": 2})], True),
+        ([("finished", {"published": 2}), ("cancelled", {"published": 2}, Operation.CANCEL_BATCH)], True),
+    ],
+)
+def test_batch_ends_once_with_the_statuses_of_its_studies(replies, is_violation):
+    builder = build_batch_history()
+    for reply in replies:
+        add_batch_reply(builder, *reply)
+    assert find_violated_study_rules(builder) == ({"batch_status"} if is_violation else set())
+
+
+def test_acknowledged_batch_exists():
+    builder = build_batch_history()
+    builder.add_event(Operation.READ_BATCH, 404, batch_id="b")
+    assert find_violated_study_rules(builder) == {"batch_status"}
+
+
+def test_cancelled_batch_accepts_no_study():
+    builder = HistoryBuilder()
+    add_batch_reply(builder, "cancelled", {"published": 1}, Operation.CANCEL_BATCH)
+    builder.publish_case("study-b.0000")
+    assert find_violated_study_rules(builder) == {"batch_status"}
+
+
+def test_equal_tables_of_a_batch_give_equal_results():
+    assert find_violated_study_rules(build_batch_history(second_digest="study-b.0000")) == {"batch_results"}
