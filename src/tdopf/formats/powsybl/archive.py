@@ -19,6 +19,12 @@ _ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, RuntimeError, EOFError)  # Ru
 # The prefixes of the properties that the files of one archive need not agree on, because they have no effect.
 _UNCOMPARED_PREFIXES = ("Model.", "IdentifiedObject.", "Sv", "TopologicalIsland.", "Diagram", "Location.", "Position")
 _BOOLEANS = {"True": "true", "TRUE": "true", "False": "false", "FALSE": "false"}
+_BOOLEAN_NAME = re.compile(
+    r"\.(?:open|normalOpen|retained|connected|inService|normallyInService|controlEnabled|enabled|discrete|ltcFlag"
+    r"|regulationCapability|regulationStatus|isInfiniteDuration|exponentModel|boundaryPoint)\b"
+)
+# pypowsybl reads any other text than "true" as false.
+_TRUE_PROPERTY = re.compile(rf"({_BOOLEAN_NAME.pattern}[^<>]*>)\s*(?:1|(?i:true))\s*(?=<)".encode())
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
@@ -164,7 +170,7 @@ def flatten_archive(data: bytes, archive: Archive) -> io.BytesIO:
             text = _CONVERTER_TAG.sub(rb"\1EquivalentInjection", file.read()) if archive.battery_ids else file.read()
             if archive.dc_terminals:
                 text = _DC_CONVERTER_ENTRY.sub(_add_converter_targets, text)
-            zip_file.writestr(f"model_{index}.xml", text)
+            zip_file.writestr(f"model_{index}.xml", _TRUE_PROPERTY.sub(rb"\1true", text))
     buffer.seek(0)
     return buffer
 
@@ -196,6 +202,8 @@ def _parse_objects(file_name: str, file: IO[bytes]) -> tuple[dict[str, CimObject
                 for child in element:
                     target = child.get(f"{_RDF}resource")
                     text = _normalize_id(target) if target else (child.text or "").strip()
+                    if text in ("0", "1") and _BOOLEAN_NAME.search(_get_local_name(child)):
+                        text = str(text == "1")
                     item.properties[_get_local_name(child)] = _BOOLEANS.get(text, text)
                 element.clear()
     except ElementTree.ParseError as error:
