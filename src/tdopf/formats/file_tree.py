@@ -60,10 +60,21 @@ class FileTree:
             candidates = ["/".join(parts[start:]) for start in range(1, len(parts))]
         for candidate in candidates:
             try:
+                self._check_parent_links(Path(directory, candidate))
                 return self._match_letter_case(os.path.normpath(Path(directory, candidate)))
             except (OSError, MissingFileError):
                 continue
         raise MissingFileError(f"file {reference!r} was not found in {directory}")
+
+    def _check_parent_links(self, path: Path) -> None:
+        """Refuse ``path`` if ``..`` after a symbolic link selects another file. A bundle has no links."""
+        if self.root != "/" or ".." not in path.parts or not path.exists():
+            return
+        if (target := path.resolve()) != Path(os.path.normpath(path)).resolve():
+            raise InputError(
+                f"{path}: '..' follows a symbolic link, so it means {target}, not {os.path.normpath(path)}; refer to "
+                "the link's target instead of the link"
+            )
 
     def _match_letter_case(self, path: str) -> str:
         if "\0" in path:

@@ -69,8 +69,11 @@ def list_element_names(path: Path | str) -> list[ElementName]:
 
 def _open_reader(path: Path | str, root: Path | None) -> "_DefinitionReader":
     tree = FileTree() if root is None else FileTree(str(root.absolute()))
-    configuration_path = tree.get_tree_path(Path(path))
-    if not Path(path).is_file():
+    path = Path(path)
+    if root is None:  # ".." in a reference starts from the target of a linked grid directory.
+        path = path.parent.resolve() / path.name if path.is_file() else path.resolve()
+    configuration_path = tree.get_tree_path(path)
+    if not path.is_file():
         configuration_path = tree.resolve_reference(configuration_path, CONFIGURATION_FILE)
     return _DefinitionReader(tree, configuration_path)
 
