@@ -239,10 +239,10 @@ def test_asynchronous_machines_divide_the_permanent_limit_of_their_unit(tmp_path
             "AsynchronousMachine", identifier, ["B"], {"RotatingMachine.GeneratingUnit": "#WIND"}, state
         )
     model.add_limit("WIND", 96, "ActivePowerLimit")
-    with pytest.raises(InputError, match=r"1\.25 times the model's, .* allow 1\.2 times"):
-        apply_forecast(model, tmp_path, "element,scale\nbus.*,1.25\n")
+    with pytest.raises(InputError, match=r"'WIND'.* 100 .* 96 "):
+        apply_forecast(model, tmp_path, "element,scale\ngen.M1,1.25\ngen.M2,1.25\n")
     model.add_limit("WIND", 70, "ActivePowerLimit")
-    with pytest.raises(InputError, match="'WIND': its machines are fixed at 80 MVA"):
+    with pytest.raises(InputError, match=r"'WIND'.* 80 .* 70 "):
         model.convert()
 
 

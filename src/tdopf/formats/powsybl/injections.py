@@ -13,7 +13,26 @@ from tdopf.formats.powsybl.topology import list_open_dc_equipment
 _UNLIMITED_VALUE = 1e300
 
 
-def add_fixed_injections(network: Any, buses: BusTable) -> dict[str, float]:
+def _is_source(load: Any, archive: Archive) -> bool:
+    """pypowsybl imports an EnergySource and an asynchronous generator as loads."""
+    item = archive.get_object(load.Index)
+    if item.class_name != "AsynchronousMachine":
+        return item.class_name == "EnergySource"
+    kind = item.get_literal("AsynchronousMachine.asynchronousMachineType")
+    return kind == "generator" or "RotatingMachine.GeneratingUnit" in item.properties or load.p0 < 0
+
+
+def list_scheduled_sources(network: Any, buses: BusTable, archive: Archive) -> Iterator[Generator]:
+    """Yield each source among pypowsybl's loads as a generator that is fixed at its schedule."""
+    for row in network.get_loads(all_attributes=True).itertuples():
+        if _is_source(row, archive):
+            limits = (0.0 - row.p0,) * 2, (0.0 - row.q0,) * 2
+            generator = Generator(row.Index, row.name, buses.get_bus(row), buses.is_connected(row), *limits)
+            generator.is_scheduled, generator.requires_cost, generator.can_close = True, False, buses.can_close(row)
+            yield generator
+
+
+def add_fixed_injections(network: Any, buses: BusTable, archive: Archive) -> dict[str, float]:
     """Add the loads and the shunts at their present steps to ``buses``; return each one's MVA at nominal voltage."""
 
     def list_connected(table: Any) -> Iterator[Any]:
@@ -21,6 +40,8 @@ def add_fixed_injections(network: Any, buses: BusTable) -> dict[str, float]:
 
     power_mva = {}
     for load in list_connected(network.get_loads(all_attributes=True)):
+        if _is_source(load, archive):
+            continue
         buses.get_bus(load).load_mva += complex(load.p0, load.q0)
         buses.get_bus(load).load_limits.append(LoadLimit(load.Index, complex(load.p0, load.q0)))
         power_mva[load.Index] = abs(complex(load.p0, load.q0))

@@ -154,29 +154,18 @@ class FlowLimits:
             raise InputError(*self._problems.values())
 
     def _apply_unit_limit(self, limit: OperationalLimit, unit: CimObject) -> None:
-        """Reserve a part of ``limit`` for each asynchronous machine, which is a load; generators share the rest."""
         machines = [(item, self._injections.get(self._element_ids.get(item.id, ""))) for item in limit.terminals]
-        loads = [machine for _, machine in machines if isinstance(machine, LoadLimit)]
         generators = [
             each for _, each in machines if isinstance(each, Generator) and (each.in_service or each.can_close)
         ]
-        terminals = [item for item, machine in machines if machine in (*loads, *generators)]
+        terminals = [item for item, machine in machines if machine in generators]
         if len(terminals) < 2:
             self._apply_limit(limit, terminals)
             return
         limit_mva = min(self._convert_to_mva(limit, terminal) for terminal in terminals)
         is_active_power = limit.item.class_name == "ActivePowerLimit"
-        load_mva = [abs(load.power_mva.real if is_active_power else load.power_mva) for load in loads]
-        if (total_mva := sum(load_mva)) > limit_mva:
-            self._add_problem(
-                limit, f"its machines are fixed at {total_mva:g} MVA, above this limit of {limit_mva:g} MVA"
-            )
-        for load, power_mva in zip(loads, load_mva, strict=True):
-            share = power_mva / total_mva if total_mva else 1 / len(loads)
-            _record_injection_limit(limit, load, power_mva if generators else share * limit_mva)
-        if generators:
-            rows = np.array(sorted(self._generator_index[generator.id] for generator in generators), np.int32)
-            self._unit_limits.append(UnitLimit(unit.format_label(), rows, limit_mva - total_mva, is_active_power))
+        rows = np.array(sorted(self._generator_index[generator.id] for generator in generators), np.int32)
+        self._unit_limits.append(UnitLimit(unit.format_label(), rows, limit_mva, is_active_power))
 
     def _apply_shared_limit(
         self, limit: OperationalLimit, present: list[CimObject], returning: list[CimObject]

@@ -1,0 +1,27 @@
+"""Sources that pypowsybl imports as loads."""
+
+import pytest
+
+from tests.formats.powsybl.test_cgmes_topology import apply_forecast
+from tests.support.cgmes_files import CgmesModel
+
+pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
+
+
+def test_load_scale_does_not_scale_an_asynchronous_generator(tmp_path):
+    model = CgmesModel()
+    model.define("GeneratingUnit", "WIND", {"minOperatingP": 0, "maxOperatingP": 100})
+    state = {"RotatingMachine.p": -80, "RotatingMachine.q": 0, "RegulatingCondEq.controlEnabled": False}
+    state["asynchronousMachineType"] = ":AsynchronousMachineKind.generator"
+    model.add_equipment("AsynchronousMachine", "W", ["B"], {"RotatingMachine.GeneratingUnit": "#WIND"}, state)
+    network = apply_forecast(model, tmp_path, "element,scale\nbus.*,1.5\n")
+    assert network.buses.load_mw.sum() - model.convert().network.buses.load_mw.sum() == pytest.approx(150)
+    assert network.generators.p_min_mw[-1] == network.generators.p_max_mw[-1] == 80
+
+
+def test_energy_source_has_its_own_forecast(tmp_path):
+    model = CgmesModel()
+    model.add_equipment("EnergySource", "E", ["B"], {}, {"activePower": -80, "reactivePower": 5})
+    network = apply_forecast(model, tmp_path, "element,p_mw\nbus.1000002,310\ngen.E,60\n")
+    assert network.buses.load_mw.sum() == 310
+    assert network.generators.p_min_mw.tolist() == [0, 0, 60] and network.generators.q_max_mvar[-1] == -5
