@@ -75,6 +75,8 @@ class GridHeader:
     # Likewise, the free-text names of a RAW or CGMES model, whose identifiers are in the two fields above.
     generator_labels: tuple[str, ...] = ()
     branch_labels: tuple[str, ...] = ()
+    # The ascending numbers in bus_numbers of each bus that has several. The network has only the first.
+    joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

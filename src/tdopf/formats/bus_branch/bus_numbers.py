@@ -43,15 +43,17 @@ def assign_bus_numbers(buses: list[Bus], listed_numbers: dict[str, int]) -> dict
     """Return, in ascending order, each bus's number in ``listed_numbers``, or else its own, or else a new one."""
     unused, numbers, problems = dict(listed_numbers), {}, []
     new_numbers = count(compute_first_assigned_number(listed_numbers))
+    bus_counts = Counter[int]()
     for bus in buses:
         keys = {normalize_name(text) for names in bus.list_names() for text in names} & listed_numbers.keys()
         problems += [f"bus_numbers: {key!r} names several buses" for key in keys if unused.pop(key, None) is None]
         number = min((listed_numbers[key] for key in keys), default=bus.number)
         numbers[bus] = next(new_numbers) if number is None else number
+        bus_counts.update({numbers[bus], *(listed_numbers[key] for key in keys)})
     problems += [f"bus_numbers: no bus has the identifier or name {key!r}" for key in unused]
     problems += [
         f"bus_numbers: {bus_count} buses have the number {number}"
-        for number, bus_count in Counter(numbers.values()).items()
+        for number, bus_count in bus_counts.items()
         if bus_count > 1
     ]
     if problems:

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from tdopf.formats.forecast.capability_curves import narrow_compensator_ranges, refit_capability_curves
+from tdopf.formats.forecast.joined_buses import merge_joined_rows
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
     extract_limit_rows,
@@ -167,6 +168,8 @@ def _resolve_values(
         resolution = executor.submit(resolve_rows, table, index)
         cells, rows = _convert_cells(table.select(names)), resolution.result()
     rows, limit_rows = extract_limit_rows(names, cells, rows, index, problems)
+    rows, joined_warnings = merge_joined_rows(names, cells, rows, index, problems)
+    warnings += [f"{source}: {text}" for text in joined_warnings]
     representatives = find_representative_rows(cells, rows.target, index.target_kind)
     check_names(rows, index, problems)
     check_cells(names, cells, rows, representatives, index, problems)

@@ -18,7 +18,7 @@ from tdopf.formats.grid.configuration import CONFIGURATION_FILE, parse_grid_conf
 from tdopf.formats.grid.feeder_definition import ElementRules, FeederDefinition, FeederParameters
 from tdopf.formats.grid.itd_boundary import read_boundary_rows
 from tdopf.formats.grid.tables import Record
-from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes
+from tdopf.formats.grid.transmission_model import convert_model_file, is_raw_or_cgmes, list_joined_numbers
 from tdopf.formats.grid.voltage_levels import list_voltage_level_columns, read_voltage_levels
 from tdopf.formats.matpower.names import read_names
 from tdopf.formats.matpower.reader import ImportedNetwork, convert_case
@@ -90,6 +90,7 @@ class _DefinitionReader:
         self._warnings: list[str] = []
         self._generator_names: tuple[str, ...] = ()
         self._branch_names: tuple[str, ...] = ()
+        self._joined_bus_numbers: tuple[tuple[int, ...], ...] = ()
         self._labels: dict[str, tuple[str, ...]] = dict.fromkeys(_NAMED_MATRICES, ())
 
     def read_definition(self) -> GridDefinition:
@@ -100,6 +101,9 @@ class _DefinitionReader:
         rows = self._read_feeder_rows() | boundary_rows
         if len(self._problems) > problem_count:  # Without the feeders' names, every later row would be unknown.
             raise_problems(self._problems)
+        lowest_numbers = {number: group[0] for group in self._joined_bus_numbers for number in group}
+        for record in rows.values():
+            record["bus"] = lowest_numbers.get(record["bus"], record["bus"])
         models = list(self._convert_feeder_rows(rows, network))
         names = {record["feeder"].lower() for record in rows.values() if record["feeder"]}
         levels = self._read_voltage_levels(names)
@@ -141,6 +145,7 @@ class _DefinitionReader:
             branch_names=self._branch_names,
             generator_labels=self._labels["gen"],
             branch_labels=self._labels["branch"],
+            joined_bus_numbers=self._joined_bus_numbers,
         )
         feeder_settings = replace(settings, generator_ramp_mw=None)
         feeders = tuple(
@@ -217,6 +222,7 @@ class _DefinitionReader:
         if numbers is not None:  # Only the model's names distinguish a row above the header from a title.
             names = [text for bus in model.select_names("bus") for text in (bus.id, bus.name)]
             parse_table(self._tree.read_bytes(numbers.source), numbers.source, list_bus_number_columns(names))
+            self._joined_bus_numbers = list_joined_numbers(model, numbers)
         return model
 
     def _read_feeder_rows(self) -> dict[str, Record]:

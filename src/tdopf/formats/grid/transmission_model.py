@@ -1,5 +1,6 @@
 """The choice of a reader for a transmission model that is not a MATPOWER case."""
 
+from collections import defaultdict
 from pathlib import PurePath
 
 from tdopf.formats.bus_branch.bus_numbers import read_bus_numbers
@@ -9,6 +10,7 @@ from tdopf.formats.powsybl.reader import convert_cgmes_archive
 from tdopf.formats.raw.reader import convert_raw_file
 from tdopf.formats.tables.reader import Table
 from tdopf.model.errors import InputError
+from tdopf.model.identifiers import normalize_name
 
 _CONVERTERS = {".raw": convert_raw_file, ".zip": convert_cgmes_archive}
 _DEFAULT_LIMITS_PU = (0.9, 1.1)  # As in PSS/E.
@@ -30,3 +32,11 @@ def convert_model_file(
         return _CONVERTERS[PurePath(source).suffix.lower()](task)
     except InputError as error:
         raise InputError(*(f"{source}: {problem}" for problem in error.problems)) from error
+
+
+def list_joined_numbers(model: ConvertedModel, bus_numbers: Table) -> tuple[tuple[int, ...], ...]:
+    """Return ``GridHeader.joined_bus_numbers``."""
+    numbers, groups = read_bus_numbers(bus_numbers), defaultdict[str, set[int]](set)
+    for bus in model.select_names("bus"):
+        groups[bus.element].update(numbers[key] for key in map(normalize_name, (bus.id, bus.name)) if key in numbers)
+    return tuple(tuple(sorted(group)) for group in groups.values() if len(group) > 1)

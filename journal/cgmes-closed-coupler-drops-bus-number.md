@@ -1,0 +1,16 @@
+# Closing a CGMES bus coupler removed a listed bus number
+
+**Found by** an independent test of the importers.
+
+**Symptom.** Once a snapshot joined the busbars 2 and 3, a feeder or a forecast row at bus 3 was refused as unknown. Without that row,
+`bus.2` silently replaced the load of both.
+
+**Cause.** The import kept only the lowest number.
+
+**Fix.** The model stores the joined numbers. Feeders attach to the joined bus, and a forecast's rows are combined. Rows that do not
+determine the total are refused, naming the buses.
+
+**Rejected.** Keeping each busbar's share of the load: in a ring or breaker-and-a-half station, a load belongs to neither. Refusing the
+lowest number alone: it is the documented way to give the total, so it gets a warning.
+
+**Test.** `tests/formats/powsybl/test_cgmes_merged_bus_numbers.py`.
