@@ -6,7 +6,7 @@
 Upgrading a host whose address had changed earlier had the same effect.
 
 **Cause.** The fix for [a reused host name](reused-host-name-evicts-member.md) took the certificate's hostname as the host's identity.
-No command reissues a certificate, and peers do not compare hostnames.
+No command reissued a certificate, and we [wrongly assumed](address-change-breaks-quorum.md) that peers compare no hostnames.
 
 **Fix.** If the certificate names another hostname, the supervisor calls the host's configured address, and runs the member if
 the instance ID in the reply is its own. A removed host gets its successor's ID, or no reply.

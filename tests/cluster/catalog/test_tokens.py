@@ -1,5 +1,6 @@
 from tdopf.cluster.catalog.tokens import compute_token_digest, resolve_rotations, rotate_token
 from tdopf.cluster.config.directory import Tokens
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 
 FILE_TOKENS = Tokens("read", "submit", "admin")
 
@@ -20,3 +21,13 @@ def test_edit_of_the_file_overrides_the_rotation_of_that_token_only():
     resolved = resolve_rotations(Tokens("read", "submit", "edited"), rotations)
     assert [state.token for state in resolved.values()] == ["rotated read", "rotated submit", "edited"]
     assert resolved["admin"].expiry_times == {}
+
+
+def test_edit_of_the_file_after_a_loss_overrides_the_lost_rotations(monkeypatch):
+    lost = initial = resolve_rotations(FILE_TOKENS, {})["admin"]
+    monkeypatch.setattr(CLUSTER_CLOCK, "get_time", lambda: 1000.0)
+    for token in ("first", "second"):
+        lost = rotate_token(lost, token, 0, 0)
+    monkeypatch.setattr(CLUSTER_CLOCK, "get_time", lambda: 1001.0)
+    edited = resolve_rotations(Tokens("read", "submit", "edited"), {"admin": initial})["admin"]
+    assert edited.generation > lost.generation

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
@@ -18,6 +17,8 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError, Get, KeyValue, get_prefix_end
 from tdopf.cluster.etcd.recovery import READ_REPLICA, ReplicaRequest
+from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 
 _READ_TIMEOUT_SECONDS = 1.0
@@ -42,6 +43,11 @@ Rotations = dict[str, TokenRotation]  # By scope: a field name of ``Tokens``.
 
 def compute_token_digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="surrogateescape")).hexdigest()
+
+
+def _compute_next_generation(current: TokenRotation, min_time: float = 0.0) -> int:
+    """Return at least the time in milliseconds, which exceeds the generation of any rotation that etcd has lost."""
+    return max(current.generation + 1, int(1000 * max(CLUSTER_CLOCK.get_time(), min_time)))
 
 
 def decode_rotations(items: Iterable[KeyValue]) -> Rotations:
@@ -80,7 +86,8 @@ def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation
         if rotation is None:
             rotation = TokenRotation(0, digest, token)
         elif digest not in rotation.known_digests:
-            rotation = TokenRotation(rotation.generation + 1, digest, token, retired_digests=rotation.known_digests)
+            generation = _compute_next_generation(rotation)
+            rotation = TokenRotation(generation, digest, token, retired_digests=rotation.known_digests)
         resolved[scope] = rotation
     return resolved
 
@@ -104,7 +111,8 @@ def rotate_token(current: TokenRotation, token: str, overlap_seconds: float, now
     earlier.pop(compute_token_digest(token), None)
     expiry_times = {digest: min(time, now + overlap_seconds) for digest, time in earlier.items()}
     unexpired = {digest: time for digest, time in expiry_times.items() if time > now}
-    return TokenRotation(current.generation + 1, current.file_token_digest, token, unexpired, current.known_digests)
+    generation = _compute_next_generation(current)
+    return TokenRotation(generation, current.file_token_digest, token, unexpired, current.known_digests)
 
 
 async def read_replica_rotations(context: ClusterContext) -> list[Rotations]:
@@ -154,13 +162,14 @@ async def apply_revocations(context: ClusterContext, revocations: Mapping[str, f
     One transaction changes every scope. A token that a rotation in this cluster has reinstated stays.
     """
     new_tokens = asdict(generate_tokens())
+    now, _ = await measure_time_bounds(context)
     while True:
         items = await read_checked_prefix(context.etcd, keys.TOKENS)
         rotations = resolve_rotations(context.tokens, {}) | decode_rotations(items)
         writes = [
             create_record_put(keys.TOKENS + scope, rotation)
             for scope, token in new_tokens.items()
-            if (rotation := _revoke_digests(rotations[scope], revocations, token)) != rotations[scope]
+            if (rotation := _revoke_digests(rotations[scope], revocations, token, now.earliest)) != rotations[scope]
         ]
         if not writes:
             return tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)
@@ -168,10 +177,11 @@ async def apply_revocations(context: ClusterContext, revocations: Mapping[str, f
         await context.etcd.transact([Compare.mod_revision(*each) for each in revisions.items()], writes)
 
 
-def _revoke_digests(current: TokenRotation, revocations: Mapping[str, float], new_token: str) -> TokenRotation:
+def _revoke_digests(
+    current: TokenRotation, revocations: Mapping[str, float], new_token: str, now: float
+) -> TokenRotation:
     rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
     if digest not in revocations or digest in current.retired_digests:
         return rotation
-    # A surviving gateway would restore its copy of a higher generation. No count of rotations reaches the Unix time.
-    generation, expiry_times = max(current.generation + 1, int(time.time())), {digest: revocations[digest]}
+    generation, expiry_times = _compute_next_generation(current, now), {digest: revocations[digest]}
     return TokenRotation(generation, current.file_token_digest, new_token, expiry_times, rotation.known_digests)

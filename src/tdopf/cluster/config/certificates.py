@@ -34,7 +34,7 @@ def create_authority(directory: ClusterDirectory, cluster_id: str) -> None:
         decipher_only=False,
     )
     certificate = (
-        _begin_certificate(name, key, issuer=name)
+        _begin_certificate(name, key.public_key(), issuer=name)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(key_usage, critical=True)
         .sign(key, hashes.SHA256())
@@ -51,28 +51,48 @@ def issue_certificate(
     authority: ClusterDirectory, target: ClusterDirectory, subject: str, hostnames: Iterable[str]
 ) -> None:
     """Write to ``target`` a new key, and a server and client certificate for ``hostnames`` and loopback."""
-    authority_pem = authority.authority_certificate_path.read_bytes()
-    authority_key = serialization.load_pem_private_key(authority.authority_key_path.read_bytes(), None)
-    assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())
-    alternative_names = map(_build_alternative_name, sorted({*hostnames, "localhost", "127.0.0.1"}))
-    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    certificate = (
-        _begin_certificate(_build_name(subject), key, issuer=x509.load_pem_x509_certificate(authority_pem).subject)
-        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-        .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
-        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), critical=False)
-        .sign(authority_key, hashes.SHA256())
-    )
-    write_durably(target.authority_certificate_path, authority_pem)
+    names = list(map(_build_alternative_name, sorted({*hostnames, "localhost", "127.0.0.1"})))
+    certificate = _sign_certificate(authority, subject, key.public_key(), names)
+    write_durably(target.authority_certificate_path, authority.authority_certificate_path.read_bytes())
     _write_key_pair(target.certificate_path, certificate, target.key_path, key)
+
+
+def extend_certificate(authority: ClusterDirectory, pem: bytes, subject: str, hostnames: Iterable[str]) -> bytes | None:
+    """Return ``pem`` with ``hostnames`` added, for the same key; None if it has them all, or another ``subject``."""
+    certificate = x509.load_pem_x509_certificate(pem)
+    names, key = _list_alternative_names(certificate), certificate.public_key()
+    missing_names = [name for name in map(_build_alternative_name, sorted(hostnames)) if name not in names]
+    if not missing_names or certificate.subject != _build_name(subject):
+        return None
+    assert isinstance(key, ec.EllipticCurvePublicKey)
+    return _sign_certificate(authority, subject, key, names + missing_names).public_bytes(serialization.Encoding.PEM)
 
 
 def is_certificate_issued_for(directory: ClusterDirectory, hostname: str) -> bool:
     certificate = x509.load_pem_x509_certificate(directory.certificate_path.read_bytes())
-    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    return _build_alternative_name(hostname) in list(names)
+    return _build_alternative_name(hostname) in _list_alternative_names(certificate)
+
+
+def _list_alternative_names(certificate: x509.Certificate) -> list[x509.GeneralName]:
+    return list(certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value)
+
+
+def _sign_certificate(
+    authority: ClusterDirectory, subject: str, key: ec.EllipticCurvePublicKey, names: list[x509.GeneralName]
+) -> x509.Certificate:
+    issuer = x509.load_pem_x509_certificate(authority.authority_certificate_path.read_bytes()).subject
+    authority_key = serialization.load_pem_private_key(authority.authority_key_path.read_bytes(), None)
+    assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    return (
+        _begin_certificate(_build_name(subject), key, issuer)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), critical=False)
+        .sign(authority_key, hashes.SHA256())
+    )
 
 
 def _build_name(subject: str) -> x509.Name:
@@ -86,16 +106,16 @@ def _build_alternative_name(hostname: str) -> x509.GeneralName:
         return x509.DNSName(hostname)
 
 
-def _begin_certificate(name: x509.Name, key: ec.EllipticCurvePrivateKey, issuer: x509.Name) -> x509.CertificateBuilder:
+def _begin_certificate(name: x509.Name, key: ec.EllipticCurvePublicKey, issuer: x509.Name) -> x509.CertificateBuilder:
     return (
         x509.CertificateBuilder()
         .subject_name(name)
         .issuer_name(issuer)
-        .public_key(key.public_key())
+        .public_key(key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(_VALIDITY_START)
         .not_valid_after(datetime.now(UTC) + _VALIDITY)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )
 
 

@@ -61,9 +61,8 @@ def _write_host_files(
     is_new_cluster: bool,
 ) -> None:
     nodes = config.get_host_nodes(host_name)
-    hostnames = [config.get_host(host_name).hostname, *(node.hostname for node in nodes)]
     create_directory(target.secrets_directory)
-    issue_certificate(authority, target, host_name, hostnames)
+    issue_certificate(authority, target, host_name, config.list_hostnames(host_name))
     write_durably(target.tokens_path, msgspec.json.encode(tokens))
     write_durably(target.host_name_path, f"{host_name}\n".encode())
     if authority.are_hosts_upgraded():

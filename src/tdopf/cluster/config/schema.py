@@ -98,6 +98,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, 
             if sum(node.address in addresses for node in nodes) >= compute_majority(len(nodes))
         }
 
+    def list_hostnames(self, host_name: str) -> set[str]:
+        return {self.get_host(host_name).hostname, *(node.hostname for node in self.get_host_nodes(host_name))}
+
     def get_host_nodes(self, host_name: str) -> list[NodeConfig]:
         return [node for node in self.nodes if node.host == host_name]
 

@@ -101,6 +101,9 @@ async def _find_predecessor_id(etcd: EtcdClient, config: ClusterConfig, member: 
                 f"only {len(voters)} of {len(peer_urls)} members have a vote: start or move the others first"
             )
         return None
+    # A member that moves to the address of another's predecessor takes that identity, and leaves its own to the other.
+    voting_names = {each.name for each in config.get_nodes(Role.ETCD) if find_voter_id(voters, each)}
+    predecessors += [voter for voter in moved if voter.get("name") in voting_names]
     if not predecessors:
         raise EtcdError(f"none of the {len(voters)} voters is a predecessor of {member.name}")
     for url in map(urlsplit, predecessors[0].get("clientURLs", ())):

@@ -106,6 +106,8 @@ class Supervisor:
             messages.ADOPT_CONFIG: lambda config: adopt_config(self._directory, config),
             messages.REQUEST_VOTE: lambda request: cast_vote(self._directory, request),
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
+            messages.GET_CERTIFICATE: lambda _: self._directory.certificate_path.read_bytes(),
+            messages.SET_CERTIFICATE: self._set_certificate,
             GET_TOKEN_REPLACEMENT: lambda _: self._directory.token_replacement_path.exists(),
             SET_TOKEN_REPLACEMENT: self._set_token_replacement,
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
@@ -127,6 +129,14 @@ class Supervisor:
     def _set_token_replacement(self, is_pending: bool) -> Awaitable[None]:
         (write_durably if is_pending else remove_durably)(self._directory.token_replacement_path)
         return self._reconcile_nodes()
+
+    async def _set_certificate(self, pem: bytes) -> None:
+        """Restart the gateways, which read the file once. etcd reads it for each connection."""
+        write_durably(self._directory.certificate_path, pem)
+        async with self._reconcile_lock:
+            self._reconciled = None
+            await cancel_tasks([self._tasks.pop(node) for node in list(self._tasks) if node.role is Role.GATEWAY])
+        await self._reconcile_nodes()
 
     def _get_state(self, node_name: str) -> ProcessState:
         return self._states.get(node_name) or ProcessState(
@@ -181,7 +191,7 @@ class Supervisor:
     async def _check_host_identity(self, node: NodeConfig) -> None:
         """Raise on a removed host, which would evict the etcd member of a later host with its name.
 
-        A host whose address has changed keeps its certificate, but it is the one that answers at the new address.
+        A host whose address has changed may lack a certificate for it, but is the one that answers there.
         """
         if is_certificate_issued_for(self._directory, node.hostname):
             return

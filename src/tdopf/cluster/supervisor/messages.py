@@ -48,5 +48,7 @@ GET_INSTANCE_ID = Method("supervisor.get_instance_id", NoneType, str)  # Random,
 GET_CONFIG_REVISION = Method("supervisor.get_config_revision", NoneType, int)
 GET_CONFIG = Method("supervisor.get_config", NoneType, ClusterConfig)
 GET_FILE_TOKENS = Method("supervisor.get_file_tokens", NoneType, Tokens)  # The host's tokens.json.
+GET_CERTIFICATE = Method("supervisor.get_certificate", NoneType, bytes)  # The host's host.pem.
+SET_CERTIFICATE = Method("supervisor.set_certificate", bytes, NoneType)  # It must be for the same key.
 REQUEST_VOTE = Method("supervisor.request_vote", VoteRequest, Vote)
 ADOPT_CONFIG = Method("supervisor.adopt_config", ClusterConfig, NoneType)

@@ -27,6 +27,7 @@ from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
 from tdopf.cluster.supervisor.config_exchange import PROBE_TIMEOUT_SECONDS, pull_config, validate_successor
 from tdopf.cluster.supervisor.daemon import get_supervisor_pid
+from tdopf.cluster.supervisor.host_certificates import update_host_certificates
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
@@ -85,6 +86,9 @@ async def apply_edited_config(context: ClusterContext) -> list[str]:
         await validate_successor(current, updated)
         directory.write_config(updated)
         return []
+    current = await pull_config(context)
+    await validate_successor(current, replace(rebase_edit(directory, edited, current), revision=current.revision + 1))
+    await update_host_certificates(context, current, edited)
     return await update_config(context, lambda config: rebase_edit(directory, edited, config))
 
 

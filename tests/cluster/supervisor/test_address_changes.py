@@ -1,0 +1,41 @@
+import pytest
+
+from tdopf.cluster.config.certificates import is_certificate_issued_for
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.supervisor.operations import apply_edited_config
+from tdopf.model.errors import InputError
+from testbed.cluster import INFRASTRUCTURE_ROLES
+from testbed.deployment import create_loopback_host, start_deployment
+
+
+def change_address(cluster, host_name):
+    config, host = cluster.config, create_loopback_host(host_name)
+    path = cluster.directory.config_path
+    path.write_text(path.read_text().replace(f'"{config.get_host(host_name).hostname}"', f'"{host.hostname}"'))
+    cluster.run(apply_edited_config)
+
+
+@pytest.mark.parametrize("is_host_down", [False, True])
+def test_two_hosts_with_new_addresses_form_a_quorum(tmp_path, is_host_down):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=INFRASTRUCTURE_ROLES) as cluster:
+        cluster.run(lambda context: context.etcd.put("key", b"value"))
+        for host_name in "ab":
+            if is_host_down:
+                cluster.get_host(host_name).stop()
+            change_address(cluster, host_name)
+            cluster.get_host(host_name).stop()
+            cluster.start_host(host_name)
+            cluster.wait_until_ready()
+        cluster.get_host("c").kill_all()
+        assert cluster.run(lambda context: context.etcd.get("key", timeout=30)).value == b"value"
+        if is_host_down:
+            cluster.run(apply_edited_config)
+        for host in cluster.config.hosts:
+            assert is_certificate_issued_for(cluster.get_host(host.name).directory, host.hostname)
+
+
+def test_new_address_is_refused_without_the_authoritys_key(tmp_path):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=[Role.STORAGE]) as cluster:
+        with pytest.raises(InputError, match=r"ca\.key is missing"):
+            change_address(cluster.get_host("a"), "b")
+        assert cluster.get_host("b").config == cluster.config
