@@ -371,3 +371,18 @@ async def test_lost_grid_is_added_after_the_start_of_a_collection(grid):
     with pytest.raises(MetadataBehindError):
         await collect_garbage(grid.context, 0.0)
     assert (await grid.register_model()).lost_until == grid.cases[1].sequence_time
+
+
+async def test_case_may_end_while_a_read_refreshes_the_marks(grid):
+    case, store, read_marks = await grid.submit_case(2), grid.catalog.store, grid.blobs.read_marks
+    other = Catalog(grid.etcd, grid.blobs)
+
+    async def withdraw_case_and_read_marks():
+        with patch.object(grid.blobs, "read_marks", read_marks):
+            await other.withdraw_case((await other.get_grid(grid.name)).id, case.case_id)
+            await store.read_all_grids()
+            return await read_marks()
+
+    grid.etcd.endpoints.opened_connection_count += 1
+    with patch.object(grid.blobs, "read_marks", withdraw_case_and_read_marks):
+        assert (await grid.catalog.get_latest(grid.name)).case == grid.cases[1]

@@ -6,9 +6,10 @@ from contextlib import suppress
 import pytest
 
 from tdopf.cluster.etcd.database import read_applied_index
-from tdopf.cluster.etcd.directories import get_database_path, mark_as_original
+from tdopf.cluster.etcd.directories import get_database_path
 from tdopf.cluster.etcd.wal import read_log_state
 from tdopf.cluster.supervisor.status import ClusterError
+from tdopf.filesystem.origin import mark_as_original
 from testbed.cluster import start_cluster, wait_until
 from testbed.deployment import start_deployment
 from testbed.service import run_tdopf

@@ -5,8 +5,8 @@ import socket
 
 import pytest
 
-from tdopf.cluster.etcd.directories import mark_as_original
 from tdopf.cluster.etcd.messages import EtcdError, Put, encode_transaction
+from tdopf.filesystem.origin import mark_as_original
 from testbed.cluster import find_etcd_leader, start_cluster, wait_until
 from testbed.deployment import start_deployment
 from testbed.service import run_tdopf

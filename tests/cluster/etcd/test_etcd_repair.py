@@ -6,10 +6,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from tdopf.cluster.etcd.directories import archive_directory, is_copied_directory, mark_as_original
+from tdopf.cluster.etcd.directories import archive_directory
 from tdopf.cluster.etcd.member_client import MemberStatus
 from tdopf.cluster.etcd.repair import RepairMonitor
 from tdopf.cluster.etcd.repair_plan import LagSample, Repair, StoreHash, is_store_corrupt, plan_lag_repair
+from tdopf.filesystem.origin import is_copied_directory, mark_as_original
 from testbed.cluster import start_cluster, wait_until
 from testbed.service import run_tdopf
 from tests.cluster.etcd.test_etcd_availability import get_value, put_value, read_replica

@@ -1,3 +1,4 @@
+import asyncio
 from contextlib import suppress
 
 import pytest
@@ -7,7 +8,9 @@ from tdopf.cluster.config.schema import Role
 from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.operations import add_storage_group
-from testbed.cluster import start_cluster
+from tdopf.filesystem.origin import mark_as_original
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
+from tests.support.known_failures import mark_known_failure
 
 
 @pytest.mark.xfail(
@@ -32,3 +35,39 @@ def test_group_that_was_cut_off_during_a_publication_does_not_answer_without_its
         for name in first_group:
             cluster.stop_node(name)
         assert not cluster.run(is_mark_missed)
+
+
+@pytest.mark.parametrize(
+    "is_image",
+    [False, pytest.param(True, marks=mark_known_failure("a disk image looks like a reboot", AssertionError))],
+)
+def test_replica_with_an_old_disk_does_not_confirm_outdated_marks(tmp_path, is_image):
+    async def is_mark_missed(context):
+        for _ in range(30):
+            with suppress(StorageUnavailableError):
+                return "main" not in await context.blobs.read_marks_of_every_group()
+            await asyncio.sleep(0.2)
+        return False
+
+    with start_cluster(tmp_path, roles=[Role.STORAGE]) as cluster:
+        old_disk = cluster.copy_disk("storage-1")
+        cluster.stop_node("storage-2")
+        cluster.run(lambda context: context.blobs.advance_mark("main", 1))
+        for name in ("storage-0", "storage-1"):
+            cluster.stop_node(name)
+        cluster.restore_disk("storage-1", old_disk)
+        if is_image:
+            mark_as_original(cluster.directory.get_node_directory("storage-1"))
+        for name in ("storage-1", "storage-2"):
+            cluster.start_node(name, wait=False)
+        assert not cluster.run(is_mark_missed)
+
+
+def test_copied_replica_serves_beside_a_stopped_one_while_etcd_has_a_quorum(tmp_path):
+    with start_cluster(tmp_path, roles=INFRASTRUCTURE_ROLES) as cluster:
+        copy = cluster.copy_disk("storage-1")
+        for name in ("storage-0", "storage-1"):
+            cluster.stop_node(name)
+        cluster.restore_disk("storage-1", copy)
+        cluster.start_node("storage-1")
+        assert cluster.run(lambda context: context.blobs.read_marks()) == {}

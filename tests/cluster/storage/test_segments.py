@@ -190,7 +190,7 @@ async def test_consecutive_forecasts_do_not_stop_a_replica_that_is_catching_up(t
     store = BlobStore(tmp_path)
     committer, marks = GroupCommitter(store), MarkStore(tmp_path / "marks")
     repairer = Repairer(store, committer, marks, None, list)
-    node = StorageNode(store, committer, MarkExchange(marks, None, None, None), repairer)
+    node = StorageNode(store, committer, MarkExchange(marks, None, None, None, None), repairer)
     node.get_handlers(None, 0)[PAUSE_BACKGROUND_WORK](600.0)
     await asyncio.wait_for(repairer.gate.wait_until_open(), 20)
 

@@ -33,5 +33,6 @@ class DeadlineTracker:
         self._last_read_started = max(self._last_read_started, read_started)
 
     def find_overdue_cases(self, grid: GridRecord, now: float) -> list[CaseRecord]:
-        """Return the pending cases of ``grid``, which was observed last, whose deadline has passed."""
-        return [case for case in grid.pending if now >= self._first_seen_and_expiry[case.case_id][1]]
+        """Return the overdue cases of the observed ``grid``, except those that a later read has shown to have ended."""
+        known = self._first_seen_and_expiry
+        return [case for case in grid.pending if case.case_id in known and now >= known[case.case_id][1]]

@@ -1,4 +1,4 @@
-"""The origin of a member's data directory and of its database, and keeping a directory that is replaced."""
+"""The origin of a member's database, and keeping a directory that is replaced."""
 
 import shutil
 from pathlib import Path
@@ -6,27 +6,8 @@ from pathlib import Path
 from tdopf.filesystem.durability import create_directory, remove_durably, sync_path, write_durably
 
 KEPT_DIRECTORY_COUNT = 3
-# The second file holds the first one's st_ctime_ns, which no copy of a file can preserve.
-_ORIGIN_FILE_NAME, _ORIGIN_CTIME_FILE_NAME = "origin", "origin-ctime"
 # The inode number of the database that was verified. etcd installs the leader's snapshot as another file.
 _WITNESS_FILE_NAME = "verified-inode"
-
-
-def is_copied_directory(data_directory: Path) -> bool:
-    """Return whether the files were copied since ``mark_as_original``. A restored disk image is not recognized."""
-    record_path = data_directory / _ORIGIN_CTIME_FILE_NAME
-    try:
-        return record_path.read_bytes() != _read_origin_ctime(data_directory)
-    except FileNotFoundError:
-        return record_path.exists()
-
-
-def mark_as_original(data_directory: Path) -> None:
-    """Record that the member has caught up in this very directory."""
-    record_path = data_directory / _ORIGIN_CTIME_FILE_NAME
-    if not record_path.exists() or is_copied_directory(data_directory):
-        write_durably(data_directory / _ORIGIN_FILE_NAME)
-        write_durably(record_path, _read_origin_ctime(data_directory))
 
 
 def get_database_path(data_directory: Path) -> Path:
@@ -78,7 +59,3 @@ def delete_replaced_directories(data_directory: Path, kept_count: int) -> list[P
 
 def _list_numbers(parent: Path) -> list[int]:
     return [int(path.name) for path in parent.glob("*") if path.name.isdecimal()]
-
-
-def _read_origin_ctime(data_directory: Path) -> bytes:
-    return b"%d\n" % (data_directory / _ORIGIN_FILE_NAME).stat().st_ctime_ns

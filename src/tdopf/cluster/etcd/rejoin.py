@@ -12,7 +12,6 @@ from enum import Enum, auto
 from tdopf.cluster.config.schema import ClusterConfig, NodeConfig
 from tdopf.cluster.etcd.binary import EtcdBinary
 from tdopf.cluster.etcd.database import read_applied_index
-from tdopf.cluster.etcd.directories import is_copied_directory
 from tdopf.cluster.etcd.member import EtcdMember
 from tdopf.cluster.etcd.member_client import MemberStatus
 from tdopf.cluster.etcd.membership import (
@@ -27,6 +26,7 @@ from tdopf.cluster.etcd.recovery import fetch_entry_digests
 from tdopf.cluster.etcd.repair_plan import Repair
 from tdopf.cluster.etcd.wal import LogState, can_resume_log, read_entry_digests
 from tdopf.cluster.transport.client import RpcClient
+from tdopf.filesystem.origin import is_copied_directory
 
 logger = logging.getLogger(__name__)
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ from tdopf.cluster.storage.digest import HASH_BYTES
 from tdopf.cluster.storage.messages import GET_LOCAL_MARKS, READ_MARKS, Marks, merge_marks
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.filesystem.durability import create_directory, sync_path, write_durably
+from tdopf.filesystem.origin import is_copied_directory, mark_as_original
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +27,7 @@ class MarkStore:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self.directory = path.parent
         self._lock = asyncio.Lock()
         contents = path.read_bytes() if path.exists() else b""
         checksum, body = contents[:HASH_BYTES], contents[HASH_BYTES:]
@@ -61,15 +64,23 @@ class MarkExchange:
 
     Other groups may have published while this node's whole group was down. Besides its own group, it must therefore
     hear from a majority of all storage nodes, or from one that is already current.
+
+    A copied directory may be old. It counts as lost while etcd has no quorum and reads rely on the marks alone.
     """
 
     def __init__(
-        self, store: MarkStore, rpc: RpcClient, node: NodeConfig, get_config: Callable[[], ClusterConfig]
+        self,
+        store: MarkStore,
+        rpc: RpcClient,
+        node: NodeConfig,
+        get_config: Callable[[], ClusterConfig],
+        has_etcd_quorum: Callable[[], Awaitable[bool]],
     ) -> None:
         self.store = store
         self._rpc = rpc
         self._node = node
         self._get_config = get_config
+        self._has_etcd_quorum = has_etcd_quorum
         self.is_current = False
 
     async def exchange_forever(self, interval_seconds: float) -> None:
@@ -86,11 +97,19 @@ class MarkExchange:
         peers = {node.address for node in others if node.storage_group == self._node.storage_group}
         addresses = [node.address for node in others]
         replies = await self._rpc.gather_replies(addresses, GET_LOCAL_MARKS, None, _TIMEOUT_SECONDS)
-        if len(peers & replies.keys()) < count_required_peers(len(peers) + 1, self.store.is_persisted):
+        if len(peers & replies.keys()) < count_required_peers(len(peers) + 1, await self._has_own_marks()):
             return False
         is_current = self.is_current or len(replies) + 1 >= compute_majority(len(others) + 1)
         if not is_current:
             current_replies = await self._rpc.gather_replies(list(replies), READ_MARKS, None, _TIMEOUT_SECONDS)
             replies, is_current = replies | current_replies, bool(current_replies)
         await self.store.advance_marks(merge_marks(*replies.values()))
+        if is_current and not self.is_current:
+            with suppress(OSError):  # A full disk must not stop reads.
+                await asyncio.to_thread(mark_as_original, self.store.directory)
         return is_current
+
+    async def _has_own_marks(self) -> bool:
+        if self.store.is_persisted and not self.is_current and is_copied_directory(self.store.directory):
+            return await self._has_etcd_quorum()
+        return self.store.is_persisted

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from tdopf.cluster.config.schema import Address, ClusterConfig
+from tdopf.cluster.config.schema import Address, ClusterConfig, Role
 from tdopf.cluster.runtime.context import NodeContext
 from tdopf.cluster.storage import messages
 from tdopf.cluster.storage.compaction import run_compaction
@@ -142,13 +142,16 @@ async def run_storage(context: NodeContext) -> None:
         nodes = context.config.storage_groups[context.node.storage_group]
         return [node.address for node in nodes if node.name != context.node.name]
 
+    async def has_etcd_quorum() -> bool:
+        return any((await context.get_node_statuses(context.config.get_nodes(Role.ETCD))).values())
+
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     settings = context.config.get_settings("storage", StorageSettings)
     store = BlobStore(context.data_directory, settings.min_free_bytes)
     committer = GroupCommitter(store)
     marks = MarkStore(context.data_directory / "marks-v1")
     repairer = Repairer(store, committer, marks, context.rpc, get_peers)
-    mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config)
+    mark_exchange = MarkExchange(marks, context.rpc, context.node, context.directory.get_config, has_etcd_quorum)
     node = StorageNode(store, committer, mark_exchange, repairer)
     handlers = node.get_handlers(partial(context.directory.get_config, max_age_seconds=0.0), context.node.storage_group)
     async with asyncio.TaskGroup() as tasks:
