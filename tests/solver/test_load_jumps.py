@@ -1,4 +1,4 @@
-"""A load for which neither side of a jump has a power flow."""
+"""A load on a jump of its model is published with the power of one side."""
 
 import json
 from contextlib import suppress
@@ -6,11 +6,18 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
+from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import decode_table
-from tdopf.local.solve import solve_grid
+from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.solver.feeder.model.formulation import Formulation
+from tdopf.solver.feeder.solver import FeederSolver
+from tdopf.solver.feeder.subproblem import Subproblem
 from tdopf.solver.interface import SolveError
+from tdopf.solver.master.recovery import Outcome, PathEntry, Stage, choose_next_stage
 from testbed.grids import write_grid_directory
+from tests.solver.test_degraded_results import set_limits
+from tests.support.solving import RecordingPool
 
 FIXED_VOLTAGE_BUS = """mpc.version = '2';
 mpc.baseMVA = 100;
@@ -35,7 +42,7 @@ def test_load_rests_on_its_edge(tmp_path, edge_pu):
     (tmp_path / "f.dss").write_text(FEEDER.format(edge_pu=edge_pu))
     write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 1}])
     files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
-    assert json.loads(files["summary.json"])["master_iterations"] <= 30
+    assert int(json.loads(files["summary.json"])["solve_path"][0].removeprefix("cold:converged:")) <= 30
     np.testing.assert_allclose(np.sort(decode_table(files["nodes.parquet"])["vm_pu"])[-3:], edge_pu, atol=1e-4)
 
 
@@ -48,3 +55,56 @@ def test_no_power_between_the_sides_is_published(tmp_path):
         files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
         (p_mw,) = np.array(decode_table(files["boundaries.parquet"])["p_mw"])
         assert min(abs(p_mw - 5), abs(p_mw - 5 * 1.031**0.8)) < 0.005  # The line's losses are below 0.002 MW.
+
+
+def create_grid(directory, bus_limits_pu, price_per_mwh, commands=""):
+    """At a bus voltage from 0.999 to 1.003 pu, neither side of the load's edge at 1.031 pu has a power flow."""
+    case = FIXED_VOLTAGE_BUS.replace("69 1 1 1;", "69 1 {1} {0};".format(*bus_limits_pu))
+    (directory / "case.m").write_text(case.replace("2 30 0", f"2 {price_per_mwh} 0"))
+    (directory / "f.dss").write_text(FEEDER.format(edge_pu=1.031) + commands)
+    write_grid_directory(directory, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 1}])
+    return read_grid_directory(directory, process_count=1)
+
+
+def assert_load_is_on_side(files, is_above):
+    (p_mw,) = np.array(decode_table(files["boundaries.parquet"])["p_mw"])
+    assert p_mw == pytest.approx(5 if is_above else 5 * 1.031**0.8, abs=0.002)  # The line's losses.
+    distance_pu = np.max(decode_table(files["nodes.parquet"])["vm_pu"]) - 1.031
+    assert 1e-6 < (distance_pu if is_above else -distance_pu) < 1e-5
+
+
+@pytest.mark.parametrize("connection", ["wye", "delta"])
+@pytest.mark.parametrize(
+    ("bus_limits_pu", "price_per_mwh", "is_above"), [((0.95, 1), -30, False), ((1, 1.05), 30, True)]
+)
+def test_load_moves_to_the_side_that_the_bus_limits_admit(tmp_path, connection, bus_limits_pu, price_per_mwh, is_above):
+    grid = create_grid(tmp_path, bus_limits_pu, price_per_mwh, f"Edit Load.town conn={connection}")
+    with LocalSolver(grid, 1) as solver:
+        for is_warm in (False, True):
+            assert_load_is_on_side(files := solver.solve_forecast(None), is_above)
+            assert json.loads(files["summary.json"])["warm_started"] == is_warm
+
+
+def test_load_stays_on_its_side_beyond_a_priced_voltage_limit(tmp_path):
+    table = b"feeder,element,voltage_min_pu,voltage_max_pu\nf,limits,0.9,1.02\n"
+    with LocalSolver(set_limits(create_grid(tmp_path, (1, 1.05), 30)), 1) as solver:
+        assert_load_is_on_side(solver.solve_forecast(parse_forecast(table, solver.index)), is_above=True)
+
+
+def test_checkpoints_and_the_warm_start_of_a_confined_feeder_can_be_imported(tmp_path):
+    pool = RecordingPool(grid := create_grid(tmp_path, (1, 1.05), 30))
+    assert pool.solve_grid().statistics.solve_path[-1].startswith("loads_confined:converged")
+    solver = FeederSolver(feeder := grid.feeders[0])
+    for command, rows, expected in pool.exchanges:
+        np.testing.assert_array_equal(solver.execute_command(command, rows[0]), expected[0])
+        state, solver = solver.export_state(), FeederSolver(feeder)
+        solver.import_state(state)
+    formulation, warm_start = Formulation(feeder), solver.get_warm_start()
+    assert Subproblem(formulation, formulation.build_problem(feeder.conditions, 1.0), 1.0).import_iterate(warm_start)
+
+
+def test_lost_state_repeats_the_run_before_the_confinement():
+    stages = (Stage.COLD, Stage.SECOND_START, Stage.LOADS_CONFINED)
+    path = list(map(PathEntry, stages, (Outcome.NEGATIVE_PRICES, Outcome.REJECTED, Outcome.STATE_LOST)))
+    flags = {"has_warm_start": False, "has_devices": False, "has_loads_on_jumps": True}
+    assert [choose_next_stage(path[:length], **flags) for length in range(4)] == [*stages, Stage.COLD]

@@ -12,14 +12,17 @@ from tdopf.solver.interface import ConvergenceError, InfeasibleError
 from tdopf.solver.options import SolverOptions
 from tdopf.solver.transmission.power_base import convert_to_base
 from tdopf.solver.transmission_only import solve_transmission
+from tdopf.synthetic.generate import generate_grid
 from testbed.grids import FIXTURE_DIRECTORY, write_grid_directory
 from testbed.loads import scale_loads
+from testbed.public_data import PUBLIC_DATA_DIRECTORY
 from tests.solver.test_degraded_results import create_congested_grid, set_limits
 from tests.solver.test_excess_prices import create_grid, solve_table
 from tests.support.solving import update_conditions
 from tests.support.transmission_networks import add_island, create_network, update_rows
 
 NETWORK_DIRECTORY = FIXTURE_DIRECTORY / "networks"
+NEV_MODEL = PUBLIC_DATA_DIRECTORY / "feeders" / "ieee" / "NEVTestCase" / "NEVMASTER.DSS"
 HEALTHY_FEEDER = """New Circuit.f basekv=12.47 mvasc3=300 mvasc1=250
 New Line.trunk bus1=sourcebus bus2=a r1=0.2 x1=0.4 r0=0.5 x0=1.2 length=1 units=km normamps=400
 New Load.a bus1=a kv=12.47 kw=1500 kvar=400
@@ -301,3 +304,54 @@ def test_exclusive_angle_limits_are_described_once_and_without_an_imbalance(tmp_
         solve_parallel_branches(tmp_path, "0 0 0 1 10 1 5 7", "0 0 0 0 0 1 -4 4")
     assert "without those imbalances" not in str(raised.value)
     assert raised.value.violations[""].value == pytest.approx([4.5, 4.5], abs=0.05)  # A tenth of the excess.
+
+
+@pytest.mark.skipif(not NEV_MODEL.exists(), reason=f"the public model {NEV_MODEL} is absent")
+def test_feeder_with_a_displaced_neutral_is_the_cause(tmp_path):
+    write_grid_directory(tmp_path, feeder_rows=[{"feeder": "f", "bus": 2, "model": NEV_MODEL, "source_ratio": 1}])
+    grid = read_grid_directory(tmp_path, process_count=1)
+    table = "feeder,element,scale,voltage_min_pu,voltage_max_pu,ampacity_scale\nf,limits,,0.9,1.1,0\nf,load.*,{},,,\n"
+    for per_mille in range(700, 720):
+        with pytest.raises(InfeasibleError) as raised:
+            solve_table(grid, table.format(per_mille / 1000))
+        assert raised.value.violations.keys() == {"f"}
+
+
+def test_deficit_of_a_thousandth_of_the_largest_is_listed(tmp_path):
+    grid = create_two_branch_grid(tmp_path)
+    for load_mw in (50.1, 50.05, 50.01):
+        with pytest.raises(InfeasibleError) as raised:
+            solve_table(grid, f"element,p_mw\nbus.2,150\nbus.3,{load_mw}\n")
+        assert b"bus.3" in raised.value.violations[""].element
+
+
+def test_feeder_just_beyond_its_voltage_threshold_is_listed(tmp_path):
+    generate_grid(tmp_path, forecast_count=0, seed=27106, process_count=3, bus_count=300, feeder_count=60)
+    grid = read_grid_directory(tmp_path, process_count=3)
+    for minimum_pu in (1.01795, 1.018, 1.01805):
+        with pytest.raises(InfeasibleError) as raised:
+            solve_table(grid, f"feeder,element,voltage_min_pu\nf0007,limits,{minimum_pu}\n")
+        assert "f0007" in raised.value.violations
+
+
+@pytest.mark.parametrize("angle_deg", [0.013, 0.026, 0.26])
+def test_deficits_behind_tight_angle_limits_are_listed_beside_an_overloaded_feeder(tmp_path, angle_deg):
+    """Each branch carries 50 MW at its angle limit."""
+    grid = create_two_branch_grid(tmp_path)
+    values = {"reactance_pu": angle_deg / 26, "rating_mva": np.inf, "angle_max_deg": angle_deg}
+    network = update_rows(grid.header.transmission, "branches", [0, 1], **values)
+    table = "feeder,element,p_mw,rating_scale\n,bus.2,90,\n,bus.3,53,\nf,line.trunk,,0.1\n"
+    with pytest.raises(InfeasibleError) as raised:
+        solve_table(replace(grid, header=replace(grid.header, transmission=network)), table)
+    assert raised.value.violations.keys() == {"", "f"}
+    limits = raised.value.violations[""]
+    assert limits.value[limits.limit == b"p_balance"] == pytest.approx([40, 3], rel=0.1)
+
+
+@pytest.mark.parametrize("properties", ["vminpu=0 vlowpu=0", "vminpu=0", "vminpu=0 vlowpu=0 conn=delta model=3"])
+def test_collapsed_feeder_is_the_cause(tmp_path, properties):
+    grid = set_limits(create_grid(tmp_path, ["", f"Edit Load.town {properties}"], load_mw=10), None)
+    for scale in (10, 13, 20, 40, 100):
+        with pytest.raises(InfeasibleError) as raised:
+            solve_table(grid, f"feeder,element,scale\nf1,load.town,{scale}\n")
+        assert raised.value.violations.keys() - {""} == {"f1"}

@@ -39,10 +39,13 @@ def build_pricing(
     gap[:count] = np.maximum(low**2 - limits.voltage_min_pu**2, 0.0) / 2
     gap[count : 2 * count] = np.maximum(limits.voltage_max_pu**2 - high**2, 0.0) / 2
     gap[2 * count :] = CURRENT_LIMIT_SCALE * (limits.rating_scale**2 - 1) / 2
+    # The bounds of a confined load have no price: without a unit they stay hard in every band.
+    is_hard = np.tile(formulation.compiled.voltage_order >= formulation.own_limit_count, 2)
+    limit_table[:, np.flatnonzero(is_hard)] = [[0.0], [np.inf]]
     costs = [limits.voltage_price_per_pu_h * VOLTAGE_EXCESS_UNIT_PU] * 2
     costs.append(limits.overload_price_per_mvah * OVERLOAD_UNIT)
     weight, groups = problem.limit_weight, np.zeros(GROUP_COUNT, GROUP)
     groups["unit_cost"] = np.outer([1, EMERGENCY_PRICE_FACTOR], costs).ravel() * (price_scale / weight)
-    discounts = [compute_voltage_discount(count)] * 2 + [OVERLOAD_DISCOUNT]
+    discounts = [compute_voltage_discount(formulation.own_limit_count)] * 2 + [OVERLOAD_DISCOUNT]
     groups["largest_discount"] = np.outer([1, EMERGENCY_DISCOUNT_FACTOR], discounts).ravel()
     return ExcessPricing(groups, limit_table)

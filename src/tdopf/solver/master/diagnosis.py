@@ -40,6 +40,7 @@ class Causes(NamedTuple):
     # Two of those at one bus; the first needs a higher voltage than the second allows.
     conflicts: list[tuple[int, int]]
     voltage_limited_indices: list[int]  # Those that another bus voltage would relieve, with no such conflict.
+    omits_feeders: bool  # Some feeder's violation was taken for a consequence of the transmission network's.
 
 
 class Verdict(NamedTuple):
@@ -50,6 +51,8 @@ class Verdict(NamedTuple):
     dispatch: FloatArray
     imbalances: FloatArray  # [bus, (P, Q)] in per unit. A deficit is positive.
     ignores_feeder_limits: bool
+    # The error that also names the feeders which another bus voltage would relieve, if ``error`` omits any.
+    joint_error: SolveError | None = None
 
 
 def _find_certificate(
@@ -139,9 +142,40 @@ def _search_mirrored_dispatches(
 
 
 def _build_verdict(iterate: CoupledIterate, certificate: Certificate) -> Verdict:
-    error, dispatch = _explain_infeasibility(iterate, certificate), iterate.master.generation[:, 0].copy()
+    causes, joint_error = find_causes(iterate, certificate), None
+    if causes.omits_feeders:
+        joint_error = _explain_infeasibility(iterate, certificate, find_causes(iterate, certificate, is_joint=True))
+    error, dispatch = _explain_infeasibility(iterate, certificate, causes), iterate.master.generation[:, 0].copy()
     imbalances = iterate.point.softness.balance * iterate.master.y
-    return Verdict(error, certificate, dispatch, imbalances, iterate.weights.ignores_feeder_limits)
+    return Verdict(error, certificate, dispatch, imbalances, iterate.weights.ignores_feeder_limits, joint_error)
+
+
+def complete_verdict(
+    iterate: CoupledIterate, observe: Observer | None, verdict: Verdict, *, has_priced_limits: bool
+) -> SolveError:
+    """Return the error of ``verdict`` after the further searches that find all of its causes and their sizes.
+
+    A search without the feeders' limits shows whether the transmission network is infeasible by itself. If so, it is a
+    cause even where a feeder's penalty hides it. If not, no feeder's violation is a mere consequence of it.
+    """
+    error = verdict.error
+    if not isinstance(error, InfeasibleError):
+        return error
+    search_transmission = partial(diagnose_case, iterate, observe, verdict.dispatch, ignores_feeder_limits=True)
+    if "" not in error.violations:
+        with suppress(ConvergenceError, FeederStateLostError):
+            is_violated = verdict.certificate.master_violation > iterate.options.feasibility_tolerance
+            if is_violated and not verdict.ignores_feeder_limits and (own_verdict := search_transmission()):
+                own_error = complete_verdict(iterate, observe, own_verdict, has_priced_limits=has_priced_limits)
+                if isinstance(own_error, InfeasibleError) and (limits := own_error.violations.get("")):
+                    return InfeasibleError(f"{error}; {limits.description}", {**error.violations, "": limits})
+        return error
+    with suppress(ConvergenceError, FeederStateLostError):
+        if verdict.joint_error and not has_priced_limits and not search_transmission():
+            verdict = verdict._replace(error=verdict.joint_error)
+    error = correct_imbalances(iterate, observe, verdict)
+    verdict = verdict._replace(ignores_feeder_limits=verdict.ignores_feeder_limits or has_priced_limits)
+    return add_independent_causes(iterate, observe, verdict, error)
 
 
 def correct_imbalances(iterate: CoupledIterate, observe: Observer | None, verdict: Verdict) -> SolveError:
@@ -206,9 +240,8 @@ def add_independent_causes(
             if not certificate or not certificate.is_conclusive(options.certificate_margin):
                 break
             further = _build_verdict(iterate, certificate)
-            row = abs(further.imbalances).argmax()
-            ratio = verdict.imbalances.flat[row] / further.imbalances.flat[row]
-            if is_listed.flat[row] or not 1 / _PERSISTENCE_FACTOR < ratio < _PERSISTENCE_FACTOR:
+            row = int(abs(further.imbalances).argmax())
+            if is_listed.flat[row] or not _is_imbalance_persistent(verdict, further, row):
                 break
             further_error = correct_imbalances(iterate, observe, further)
             if not isinstance(further_error, InfeasibleError) or further_error.violations.keys() != {""}:
@@ -217,6 +250,15 @@ def add_independent_causes(
             limits = limits.append_rows(replace(latest, description=f"without those imbalances, {latest.description}"))
     reason = str(error).replace(error.violations[""].description, limits.description)
     return InfeasibleError(reason, {**error.violations, "": limits})
+
+
+def _is_imbalance_persistent(first: Verdict, further: Verdict, row: int) -> bool:
+    """The first search's imbalance may be larger by any factor if its barrier can explain the penalty."""
+    imbalance, certificate = first.imbalances.flat[row], first.certificate
+    ratio = imbalance / further.imbalances.flat[row]
+    penalty = certificate.balance_penalty * imbalance**2 / np.square(first.imbalances).sum()
+    is_too_large = ratio >= _PERSISTENCE_FACTOR and penalty > certificate.barrier_penalty
+    return bool(ratio > 1 / _PERSISTENCE_FACTOR and not is_too_large)
 
 
 def _tabulate_imbalances(network: TransmissionNetwork, limits: ViolatedLimits) -> FloatArray:
@@ -253,8 +295,11 @@ def _balance_gradients(iterate: CoupledIterate) -> FloatArray:
     return iterate.replies[:, Reply.GRADIENT_V] + curvature * step
 
 
-def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
-    """A cause exceeds the Huber threshold, and has a penalty that the barrier cannot explain, or the largest one."""
+def find_causes(iterate: CoupledIterate, certificate: Certificate, *, is_joint: bool = False) -> Causes:
+    """A cause exceeds the Huber threshold, and has a penalty that the barrier cannot explain, or the largest one.
+
+    ``is_joint`` assumes that the transmission network is feasible without the feeders' limits.
+    """
     options, bus_index, gradient = iterate.options, iterate.attachment.bus_index, _balance_gradients(iterate)
     penalties = np.append(certificate.feeder_penalties, certificate.master_penalty)
     violations = np.append(certificate.feeder_violations, certificate.master_violation)
@@ -268,7 +313,8 @@ def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
     conflicts: dict[int, tuple[int, int]] = {}
     selected, voltage_limited = set(own_causes), []
     # A violation in the transmission network pulls the buses' voltages out of the windows of healthy feeders.
-    for index in indices if penalties.argmax() < len(bus_index) else ():
+    is_consequence = penalties.argmax() == len(bus_index) and not is_joint
+    for index in () if is_consequence else indices:
         if index in own_causes:
             continue
         opposition = np.where(bus_index == bus_index[index], -gradient / gradient[index], 0.0)
@@ -280,17 +326,17 @@ def find_causes(iterate: CoupledIterate, certificate: Certificate) -> Causes:
     selected.update(voltage_limited)
     limits |= _describe_violations(iterate, sorted(selected - limits.keys()))
     by_index = {index: each for index, each in limits.items() if index in selected}
-    return Causes(bool(is_cause[-1]), by_index, list(conflicts.values()), voltage_limited)
+    omits_feeders = bool(is_consequence and len(own_causes) < len(indices))
+    return Causes(bool(is_cause[-1]), by_index, list(conflicts.values()), voltage_limited, omits_feeders)
 
 
 def _describe_violations(iterate: CoupledIterate, indices: list[int]) -> dict[int, ViolatedLimits]:
     return dict(zip(indices, iterate.pool.describe_violations(indices) if indices else [], strict=True))
 
 
-def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate) -> SolveError:
+def _explain_infeasibility(iterate: CoupledIterate, certificate: Certificate, causes: Causes) -> SolveError:
     """Return the error that names the causes at the point that ``minimize_violations`` found."""
-    causes, names = find_causes(iterate, certificate), iterate.attachment.feeder_names
-    by_index, indices = causes.violations, list(causes.violations)
+    names, by_index, indices = iterate.attachment.feeder_names, causes.violations, list(causes.violations)
     violations = {names[index]: limits for index, limits in by_index.items()}
     reasons = _describe_feeders(iterate, causes)
     if causes.includes_transmission:

@@ -37,7 +37,7 @@ def minimize_violations(
     # Without costs the powers are almost free, so their large steps are no reason to reject a step or raise a barrier.
     options = replace(
         iterate.options,
-        rejection_limit=0,
+        rejection_limit=iterate.options.search_rejection_limit,
         # Limits are soft, so a feeder that rests on one must not stop the bus voltage that its neighbour needs.
         smallest_window_distance_pu=iterate.options.gross_violation,
         feeder_radius_factor=math.inf,
@@ -67,13 +67,21 @@ def minimize_violations(
             return certificate
         # Once no penalty remains, a proximal term stops the controls, so that the steps only remove the residuals.
         residuals, imbalance = iterate.residuals, softness * compute_max_norm(iterate.master.y)
-        is_unpenalized = max(residuals.violation, imbalance) <= options.feasibility_tolerance
+        is_unpenalized = (
+            max(residuals.violation, imbalance, _compute_limit_excess(iterate)) <= options.feasibility_tolerance
+        )
         final_weight = adapt_final_weight(final_weight, is_unpenalized, options)
         softness = compute_softness(softness, imbalance, PRICE_SCALE, iterate.barrier, options)
         iterate.set_master_softness(softness)
     raise ConvergenceError(
         f"did not converge: the least violation was not found in {options.search_iteration_limit} iterations"
     )
+
+
+def _compute_limit_excess(iterate: CoupledIterate) -> float:
+    """Return the largest excess of a branch limit that remains after the next Newton step."""
+    master, start = iterate.master, iterate.problem.formulation.angle_start
+    return float((iterate.point.softness.limits * master.z[start:] - master.s[start:]).max(initial=0.0))
 
 
 def _is_resolved(iterate: CoupledIterate, certificate: Certificate) -> bool:

@@ -140,7 +140,8 @@ def _compute_excess_norm(arrays: PackedArrays, group: Record) -> float:
     _, _, iterate, linearization, _ = unpack_arrays(arrays)
     total = 0.0
     for index in range(group.start, group.end):
-        total += (min(linearization.values[index], 0.0) / iterate.pricing[UNIT, index]) ** 2
+        if iterate.pricing[UNIT, index] > 0:
+            total += (min(linearization.values[index], 0.0) / iterate.pricing[UNIT, index]) ** 2
     return math.sqrt(total)
 
 
@@ -181,7 +182,8 @@ def revise_bands(arrays: PackedArrays, groups: RecordArray, barrier: float, revi
         if group.band > previous:
             for index in range(group.start, group.end):
                 value, softness = linearization.values[index], iterate.pricing[SOFTNESS, index]
-                iterate.slack[index], iterate.dual[index] = solve_soft_pair(value, softness, barrier)
+                if softness > 0:
+                    iterate.slack[index], iterate.dual[index] = solve_soft_pair(value, softness, barrier)
     fraction, near_count = problem.options[0].monitored_emergency_fraction, 0
     for group in groups[:KIND_COUNT]:
         if group.band:

@@ -46,7 +46,7 @@ _STATE_COUNT = 4
 BELOW_VLOW, BELOW_VMIN, IN_BAND, ABOVE_VMAX = range(4)
 # A shape has one row per region, with (a, b, c, exponent) of a u^2 + b u + c u^exponent, each for P and for Q.
 # Its last row holds vlow, vmin, vmax and the ZIPV cut-off voltage.
-_EDGES, _CUT_OFF = 4, 3
+EDGES, CUT_OFF = 4, 3
 _ROW_COUNT, _ROW_LENGTH = 5, 8
 _CUT_OFF_STEEPNESS = 500.0
 _SIDE_HYSTERESIS_PU = 5e-7
@@ -67,7 +67,7 @@ def _build_shape(model: int, vlow: float, vmin: float, vmax: float, *parameters:
         8: [np.append(parameters[:3], 0), np.append(parameters[3:6], 0)],
     }
     shape = np.tile(impedance, (5, 2, 1))
-    shape[_EDGES] = np.reshape([vlow, vmin, vmax, parameters[6] * (model == 8), 0, 0, 0, 0], (4, 2)).T
+    shape[EDGES] = np.reshape([vlow, vmin, vmax, parameters[6] * (model == 8), 0, 0, 0, 0], (4, 2)).T
     if model == 2:
         return shape.mT.reshape(_ROW_COUNT, _ROW_LENGTH)
     shape[BELOW_VLOW, 1, 0] += parameters[0] * (model in (6, 7))
@@ -105,7 +105,7 @@ def _evaluate_power(
     shapes: FloatArray, shape: int, region: int, nominal: complex, u: float
 ) -> tuple[complex, complex, complex]:
     """Return the conjugate power and its two derivatives by ``u``, by the formula of ``region``."""
-    start, cut_off = (shape * _ROW_COUNT + region) * _ROW_LENGTH, _get_edge(shapes, shape, _CUT_OFF)
+    start, cut_off = (shape * _ROW_COUNT + region) * _ROW_LENGTH, get_edge(shapes, shape, CUT_OFF)
     a, b, c = get_complex(shapes, start), get_complex(shapes, start + 2), get_complex(shapes, start + 4)
     exponent = get_complex(shapes, start + 6)
     value, slope, curvature = scale_complex(u, scale_complex(u, a) + b), scale_complex(2 * u, a) + b, a + a
@@ -124,12 +124,12 @@ def _evaluate_power(
 
 
 @compile_inline
-def _get_edge(shapes: FloatArray, shape: int, column: int) -> float:
-    return shapes.flat[(shape * _ROW_COUNT + _EDGES) * _ROW_LENGTH + column]
+def get_edge(shapes: FloatArray, shape: int, column: int) -> float:
+    return shapes.flat[(shape * _ROW_COUNT + EDGES) * _ROW_LENGTH + column]
 
 
 @compile_subroutine
-def _compute_discontinuity(
+def compute_discontinuity(
     shapes: FloatArray, shape: int, below: int, nominal: complex, edge: float
 ) -> tuple[complex, complex]:
     """Return the changes of the conjugate power and of its slope from the region ``below`` to the next."""
@@ -162,13 +162,13 @@ def _evaluate_near_edge(
     index = mark_nonnegative(index)
     load, shapes, jump_distance, kink_error = problem.loads[index], problem.load_shapes, 0.0, 0.0
     shape, previous, present = load["shape"], iterate.load_edges[PREVIOUS, index], iterate.load_edges[PRESENT, index]
-    vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
+    vlow, vmin, vmax = get_edge(shapes, shape, 0), get_edge(shapes, shape, 1), get_edge(shapes, shape, 2)
     below, distance = (BELOW_VMIN, u - vmin) if 2 * u < vmin + vmax else (IN_BAND, u - vmax)
     side, side_step, target = previous[SIDE], previous[SIDE_STEP], float(below + (distance > 0))
     if u <= vlow or not below <= side <= below + 1 or abs(distance) >= problem.options[0].edge_range_pu:
         side = target if u > vlow else float(BELOW_VLOW)
     elif side != target and abs(distance) > _SIDE_HYSTERESIS_PU:
-        if _compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)[0] == 0:
+        if compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)[0] == 0:
             side = target
         elif abs(distance) > _JUMP_WIDTH_PU or not 0 < abs(side_step) <= 1:
             side_step = _choose_side_step(side_step, distance)
@@ -187,7 +187,7 @@ def _evaluate_near_edge(
         fading_width = problem.options[0].proximal_decay * max(previous[WIDTH], abs(distance))
         is_fading = previous[WIDTH] > 0 and fading_width < problem.options[0].edge_width_range_pu[1]
         if 0 < fraction < 1 or is_lifted or is_fading:
-            jump, kink = _compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)
+            jump, kink = compute_discontinuity(shapes, shape, below, load.conjugate_power, u - distance)
             port = read_port(network.load_ports, index)
             voltage = get_port_value(iterate.point, VOLTAGE, port)
             multiplier = get_port_value(iterate.point, MULTIPLIER, port)
@@ -227,8 +227,8 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
         for offset in (
             IN_BAND * _ROW_LENGTH,
             (IN_BAND + 1) * _ROW_LENGTH,
-            _EDGES * _ROW_LENGTH,
-            _EDGES * _ROW_LENGTH + 3,
+            EDGES * _ROW_LENGTH,
+            EDGES * _ROW_LENGTH + 3,
         ):
             prefetch_element(shapes, loads[ahead]["shape"] * _ROW_COUNT * _ROW_LENGTH + offset)
         prefetch_element(admittances, 6 * (index + 4 * _PREFETCH_DISTANCE))
@@ -238,7 +238,7 @@ def evaluate_loads(arrays: PackedArrays, step_size: float, lifts_jumps: bool) ->
         squared = compute_dot(voltage, voltage) + 1e-30
         u = np.sqrt(squared) * load.inverse_rated_voltage
         shape = load["shape"]
-        vlow, vmin, vmax = _get_edge(shapes, shape, 0), _get_edge(shapes, shape, 1), _get_edge(shapes, shape, 2)
+        vlow, vmin, vmax = get_edge(shapes, shape, 0), get_edge(shapes, shape, 1), get_edge(shapes, shape, 2)
         if max(vlow, vmin + edge_range) < u < vmax - edge_range:
             power, slope, curvature = _evaluate_power(shapes, shape, IN_BAND, load.conjugate_power, u)
             present[at_edges + BLEND], present[at_edges + SIDE], present[at_edges + WIDTH] = IN_BAND, IN_BAND, 0.0
@@ -295,9 +295,9 @@ def compute_edge_price_gaps(
         squared = compute_dot(voltage, voltage)
         u = np.sqrt(squared) * load.inverse_rated_voltage
         for below in (BELOW_VMIN, IN_BAND):
-            edge = _get_edge(shapes, load["shape"], below)
+            edge = get_edge(shapes, load["shape"], below)
             if abs(u - edge) < max_distance and squared > 0:
-                jump, kink = _compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)
+                jump, kink = compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)
                 slope = compute_dot(get_port_value(point, MULTIPLIER, port), kink * voltage) * u / squared
                 gaps[count], voltages[count] = abs(slope) if jump == 0 else np.inf, voltage
                 count += 1

@@ -52,6 +52,7 @@ class CompiledNetwork(NamedTuple):
     limit_rating: IndexArray  # The rating index of each limited current.
     voltage_order: IndexArray  # The circuit's voltage limit of each limited voltage.
     port_load: IndexArray  # The load of each load port.
+    port_order: IndexArray  # The circuit's index of each load port.
     devices: tuple[Device, ...]
 
 
@@ -167,7 +168,7 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
 
     # Grouping loads by model and by connection to ground makes branches predictable.
     port_load = np.repeat(np.arange(len(loads.model), dtype=np.int32), np.diff(loads.offset))
-    by_model = np.lexsort((loads.port[:, 1] != GROUND, loads.model[port_load]))
+    by_model = np.lexsort((loads.port[:, 1] != GROUND, loads.model[port_load])).astype(np.int32)
     load_nodes = loads.port[by_model]
     network = Network(
         clusters=layout.clusters,
@@ -194,5 +195,5 @@ def compile_network(circuit: Circuit, wiring: Wiring, der_size_mva: FloatArray) 
         for stage in wiring.stages
     )
     return CompiledNetwork(
-        network, node_rows, currents.rating_index[current_order], voltage_order, port_load[by_model], devices
+        network, node_rows, currents.rating_index[current_order], voltage_order, port_load[by_model], by_model, devices
     )

@@ -1,0 +1,67 @@
+"""The load ports that rest on a jump of their model, and the shapes that confine one to a region beside it."""
+
+import numpy as np
+
+from tdopf.model.arrays import BoolArray, FloatArray, IndexArray
+from tdopf.solver.feeder.kernels.layout import VOLTAGE, compute_dot, unpack_arrays
+from tdopf.solver.feeder.kernels.loads import (
+    ABOVE_VMAX,
+    BELOW_VLOW,
+    CUT_OFF,
+    EDGES,
+    PRESENT,
+    SIDE,
+    compute_discontinuity,
+    get_edge,
+)
+from tdopf.solver.feeder.kernels.ports import get_port_value, read_port
+from tdopf.solver.linalg.compilation import compile_in_place, compile_kernel
+from tdopf.solver.linalg.packing import PackedArrays
+
+_ON_EDGE_PU = 1e-6  # The accuracy of a published voltage. The exact power flow of a nearer port may be on either side.
+_BOUND_MARGIN_PU = 2 * _ON_EDGE_PU
+
+
+@compile_kernel
+def find_discontinuous_shapes(shapes: FloatArray) -> BoolArray:
+    has_jump = np.zeros(len(shapes), np.bool_)
+    for shape in range(len(shapes)):
+        for below in range(ABOVE_VMAX):
+            edge = get_edge(shapes, shape, below)
+            if edge > 0:
+                has_jump[shape] |= compute_discontinuity(shapes, shape, below, 1 + 1j, edge)[0] != 0
+    return has_jump
+
+
+@compile_in_place
+def list_ports_on_jumps(arrays: PackedArrays, candidates: IndexArray, rows: IndexArray) -> int:
+    """Write (port, region below the edge) for each candidate that is on a jump or lacks its own side's power.
+
+    Return the row count.
+    """
+    network, problem, iterate, _, _ = unpack_arrays(arrays)
+    shapes, row_count = problem.load_shapes, 0
+    for index in candidates:
+        load, side = problem.loads[index], iterate.load_edges[PRESENT, index, SIDE]
+        voltage = get_port_value(iterate.point, VOLTAGE, read_port(network.load_ports, index))
+        u = np.sqrt(compute_dot(voltage, voltage)) * load.inverse_rated_voltage
+        for below in range(ABOVE_VMAX):
+            edge = get_edge(shapes, load["shape"], below)
+            is_unreachable = edge <= (get_edge(shapes, load["shape"], BELOW_VLOW) if below else 0.0)
+            is_misplaced = side < below + 1 if u > edge else side > below
+            if is_unreachable or not (is_misplaced or abs(u - edge) < _ON_EDGE_PU):
+                continue
+            if compute_discontinuity(shapes, load["shape"], below, load.conjugate_power, edge)[0] != 0:
+                rows[row_count, 0], rows[row_count, 1], row_count = index, below, row_count + 1
+                break
+    return row_count
+
+
+def confine_shapes(shapes: FloatArray, regions: IndexArray) -> tuple[FloatArray, FloatArray]:
+    """Return each shape with its region's formula at every voltage, and the regions' [(minimum, maximum), shape]."""
+    index, edges = np.arange(len(shapes)), shapes[:, EDGES, :CUT_OFF]
+    confined = np.repeat(shapes[index, regions, None], shapes.shape[1], axis=1)
+    confined[:, EDGES, :CUT_OFF] = 0.0, 0.0, np.inf
+    confined[:, EDGES, CUT_OFF] = shapes[:, EDGES, CUT_OFF] * (regions != BELOW_VLOW)
+    ends = np.maximum.accumulate(np.column_stack((np.zeros(len(shapes)), edges, 2 * edges[:, -1] + 1)), axis=1)
+    return confined, np.array([ends[index, regions] + _BOUND_MARGIN_PU, ends[index, regions + 1] - _BOUND_MARGIN_PU])
