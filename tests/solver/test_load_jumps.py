@@ -1,7 +1,6 @@
 """A load on a jump of its model is published with the power of one side."""
 
 import json
-from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -10,10 +9,10 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.result.files import decode_table
 from tdopf.local.solve import LocalSolver, solve_grid
+from tdopf.results.pipeline import VerificationError
 from tdopf.solver.feeder.model.formulation import Formulation
 from tdopf.solver.feeder.solver import FeederSolver
 from tdopf.solver.feeder.subproblem import Subproblem
-from tdopf.solver.interface import SolveError
 from tdopf.solver.master.recovery import Outcome, PathEntry, Stage, choose_next_stage
 from testbed.grids import write_grid_directory
 from tests.solver.test_degraded_results import set_limits
@@ -36,27 +35,6 @@ Edit Vsource.source pu=0.97
 """
 
 
-@pytest.mark.parametrize("edge_pu", [1.030, 1.031])
-def test_load_rests_on_its_edge(tmp_path, edge_pu):
-    (tmp_path / "case.m").write_text(FIXED_VOLTAGE_BUS)
-    (tmp_path / "f.dss").write_text(FEEDER.format(edge_pu=edge_pu))
-    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 1}])
-    files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
-    assert int(json.loads(files["summary.json"])["solve_path"][0].removeprefix("cold:converged:")) <= 30
-    np.testing.assert_allclose(np.sort(decode_table(files["nodes.parquet"])["vm_pu"])[-3:], edge_pu, atol=1e-4)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the release check accepts a power between the sides")
-def test_no_power_between_the_sides_is_published(tmp_path):
-    (tmp_path / "case.m").write_text(FIXED_VOLTAGE_BUS)
-    (tmp_path / "f.dss").write_text(FEEDER.format(edge_pu=1.031))
-    write_grid_directory(tmp_path, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 1}])
-    with suppress(SolveError):
-        files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
-        (p_mw,) = np.array(decode_table(files["boundaries.parquet"])["p_mw"])
-        assert min(abs(p_mw - 5), abs(p_mw - 5 * 1.031**0.8)) < 0.005  # The line's losses are below 0.002 MW.
-
-
 def create_grid(directory, bus_limits_pu, price_per_mwh, commands=""):
     """At a bus voltage from 0.999 to 1.003 pu, neither side of the load's edge at 1.031 pu has a power flow."""
     case = FIXED_VOLTAGE_BUS.replace("69 1 1 1;", "69 1 {1} {0};".format(*bus_limits_pu))
@@ -64,6 +42,17 @@ def create_grid(directory, bus_limits_pu, price_per_mwh, commands=""):
     (directory / "f.dss").write_text(FEEDER.format(edge_pu=1.031) + commands)
     write_grid_directory(directory, "case.m", [{"feeder": "f", "bus": 1, "model": "f.dss", "source_ratio": 1}])
     return read_grid_directory(directory, process_count=1)
+
+
+@pytest.mark.parametrize("edge_pu", [1.030, 1.031])
+def test_load_without_a_power_flow_on_either_side_is_refused_by_name(tmp_path, edge_pu):
+    grid = create_grid(tmp_path, (1, 1), 30, f"Edit Load.town vmaxpu={edge_pu}")
+    run, confinement = (pool := RecordingPool(grid)).solve_grid().statistics.solve_path
+    assert int(run.removeprefix("cold:converged:")) <= 30
+    assert confinement.startswith("loads_confined:rejected")
+    np.testing.assert_allclose(np.sort(abs(pool.solvers[0].get_solution().voltage_pu))[-3:], edge_pu, atol=1e-4)
+    with pytest.raises(VerificationError, match=r"failed: feeder f, load\.town: load_jump"):
+        solve_grid(grid, None, process_count=1)
 
 
 def assert_load_is_on_side(files, is_above):

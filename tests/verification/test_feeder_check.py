@@ -52,7 +52,7 @@ def test_solver_noise_across_stiff_switches_is_accepted(solved):
     solution.voltage_pu[:] += np.random.default_rng(1).uniform(-1e-8, 1e-8, len(solution.voltage_pu))
     check, _ = run_check(feeder, solution, bus_voltage_pu)
     assert check.violations == ()
-    assert check.totals.draw_range_mw == pytest.approx(expected.draw_range_mw, abs=1e-9)
+    assert check.totals.draw_mw == pytest.approx(expected.draw_mw, abs=1e-9)
 
 
 @pytest.mark.parametrize(("field", "limit"), [("load_kw", "p_balance"), ("load_kvar", "q_balance")])
@@ -146,15 +146,19 @@ def test_device_settings(solved, index, change, allowed_move, expected):
 @pytest.mark.parametrize(
     ("edge_distance", "p_fraction", "q_fraction", "is_accepted"),
     [
-        (9e-5, 0.3, 0.9, True),
-        (-9e-5, 0.99, 0.01, True),
+        (1e-9, 0, 0, True),
+        (-1e-9, 1, 1, True),
+        (1e-9, 1, 1, False),
+        (-1e-9, 0, 0, False),
+        (9e-5, 0.3, 0.9, False),
+        (-9e-5, 0.99, 0.01, False),
         (1.1e-4, 0.3, 0.9, False),
         (-1.1e-4, 0.3, 0.9, False),
         (5e-5, 1.05, 0.5, False),
         (5e-5, 0.5, -0.1, False),
     ],
 )
-def test_load_on_an_edge_may_draw_any_power_between_the_sides(
+def test_load_on_an_edge_must_draw_the_power_of_its_own_side(
     solved, name, load, edge_distance, p_fraction, q_fraction, is_accepted
 ):
     feeder, solution, bus_voltage_pu = solved.get_feeder(name)
@@ -171,13 +175,12 @@ def test_load_on_an_edge_may_draw_any_power_between_the_sides(
     assert (find_violations(feeder, solution, bus_voltage_pu) == {}) == is_accepted
 
 
-def test_edge_load_at_a_stiff_source_gives_a_range_of_draws():
+def test_edge_load_at_a_stiff_source_draws_the_power_of_its_own_side():
     feeder, empty = build_minimal_feeder(), np.empty(0)
     feeder.circuit.source.impedance[:] = 1e-9j
     check, _ = run_check(feeder, FeederSolution(np.ones(1, complex), empty, empty, empty), 1 + 1e-9)
     assert check.violations == ()
-    assert check.totals.draw_range_mw == pytest.approx((1e-3, 1e-3))
-    assert check.totals.draw_range_mvar == pytest.approx((0.25e-3, 1e-3))
+    assert (check.totals.draw_mw, check.totals.draw_mvar) == pytest.approx((1e-3, 1e-3))
 
 
 @pytest.mark.parametrize("voltage", [0, 1e200, np.nan, np.inf])

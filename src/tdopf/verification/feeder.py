@@ -30,8 +30,8 @@ class FeederTotals:
     """What the transmission check needs from a feeder, recomputed from its published rows."""
 
     bus_voltage_pu: float  # The transmission voltage at which the feeder was checked.
-    draw_range_mw: tuple[float, float]  # See PowerFlow.draw_range_mva.
-    draw_range_mvar: tuple[float, float]
+    draw_mw: float
+    draw_mvar: float
     der_cost: float  # $/h
     der_secondary_cost: float
     device_operation_cost: float
@@ -80,16 +80,15 @@ def verify_feeder(
         source_voltage_pu = bus_voltage_pu * feeder.source_ratio
         flow = solve_power_flow(circuit, conditions.load_kw, conditions.load_kvar, solution, source_voltage_pu, pattern)
         _check_equations(findings, circuit, flow, base_mva)
-        check_neutrals(findings, circuit, flow.neutral_admittance_pu, flow.port_mva, flow.is_between_sides)
+        check_neutrals(findings, circuit, flow.neutral_admittance_pu, flow.port_mva)
         check_voltage_limits(findings, circuit, conditions, solution.voltage_pu, recorder)
         check_currents(findings, circuit, conditions, flow, recorder)
         check_ders(findings, circuit, conditions, solution)
-        low, high = flow.draw_range_mva
         der_mw = solution.der_p_kw / 1e3
         totals = FeederTotals(
             bus_voltage_pu=float(bus_voltage_pu),
-            draw_range_mw=(low.real, high.real),
-            draw_range_mvar=(low.imag, high.imag),
+            draw_mw=flow.draw_mva.real,
+            draw_mvar=flow.draw_mva.imag,
             der_cost=float(der_mw @ (conditions.der_cost_per_mwh + conditions.der_cost_per_mw2h * der_mw)),
             der_secondary_cost=compute_control_cost(conditions.der_secondary_costs, der_mw, solution.der_q_kvar / 1e3),
             device_operation_cost=compute_operation_cost(circuit, conditions, solution.device_setting),
@@ -117,8 +116,8 @@ def _check_outage(
         findings.check_errors(elements[table], "out_of_service", tables[table][column] - expected, 0.0, unit)
     return FeederTotals(
         bus_voltage_pu=float(bus_voltage_pu),
-        draw_range_mw=(0.0, 0.0),
-        draw_range_mvar=(0.0, 0.0),
+        draw_mw=0.0,
+        draw_mvar=0.0,
         der_cost=0.0,
         der_secondary_cost=0.0,
         device_operation_cost=0.0,
@@ -151,3 +150,14 @@ def _check_equations(findings: Findings, circuit: Circuit, flow: PowerFlow, base
         findings.check_errors(Elements(nodes.keys, "node.", port), "power_flow_voltage", error, TOLERANCE_PU, "pu")
     findings.check_errors(nodes, "p_balance", flow.mismatch_mva.real, TOLERANCE_PU * base_mva, "MW")
     findings.check_errors(nodes, "q_balance", flow.mismatch_mva.imag, TOLERANCE_PU * base_mva, "Mvar")
+    if findings.violations and flow.is_near_jump.any():
+        findings.violations.insert(0, _describe_load_jump(findings.feeder, circuit, flow))
+
+
+def _describe_load_jump(feeder_name: str | None, circuit: Circuit, flow: PowerFlow) -> Violation:
+    """Name the likely cause of violated equations: of the loads near a jump, the one with the largest mismatch."""
+    loads = circuit.loads
+    port = np.where(flow.is_near_jump, np.abs(flow.mismatch_mva[loads.port[:, 0]]), -1.0).argmax()
+    name = loads.name[np.searchsorted(loads.offset, port, "right") - 1].decode()
+    detail = "its voltage rests on a jump of its model; move its vminpu or vmaxpu, or ground a floating neutral"
+    return Violation(feeder_name, name, "load_jump", None, detail=detail)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, ComplexArray, IntegerArray
+from tdopf.model.arrays import ComplexArray, IntegerArray
 from tdopf.model.circuit import GROUND, Circuit
 from tdopf.verification.findings import Findings
 from tdopf.verification.loads import compute_port_voltages
@@ -40,16 +40,13 @@ def compute_neutral_admittances(
     return np.array(admittances, np.complex128)
 
 
-def check_neutrals(
-    findings: Findings, circuit: Circuit, admittances: ComplexArray, port_mva: ComplexArray, is_between_sides: BoolArray
-) -> None:
-    """Refuse each neutral that is at a saddle point, or that a load within a jump holds. See ``PowerFlow``."""
+def check_neutrals(findings: Findings, circuit: Circuit, admittances: ComplexArray, port_mva: ComplexArray) -> None:
+    """Refuse each neutral that is at a saddle point. See ``PowerFlow``."""
     for indices, (direct, conjugate) in zip(list_neutral_ports(circuit), admittances, strict=True):
         size_mva = np.abs(port_mva[indices])
         is_saddle = abs(conjugate) - abs(direct) > _TOLERANCE * size_mva.sum() + _ROUNDING_ADMITTANCE_PU
-        if is_saddle or is_between_sides[indices].any():
+        if is_saddle:
             owners = np.concatenate([each.name.repeat(np.diff(each.offset)) for each in (circuit.loads, circuit.ders)])
             names = dict.fromkeys(name.decode() for name in owners[indices[np.argsort(-size_mva, kind="stable")]])
-            cause = "is unstable" if is_saddle else "rests on a jump of a load's model"
-            detail = f"its voltage {cause}; set conn=delta, or ground the neutral"
+            detail = "its voltage is unstable; set conn=delta, or ground the neutral"
             findings.add_violation(", ".join(list(names)[:_LISTED_NAME_COUNT]), "floating_neutral", detail=detail)

@@ -160,19 +160,19 @@ def _check_boundaries(
 ) -> float:
     """Compare each feeder's own boundary values with the master's; return the largest mismatch in per unit."""
     totals = [check.totals for check in feeder_checks if check.totals is not None]
-    own = np.array([(t.bus_voltage_pu, *t.draw_range_mw, *t.draw_range_mvar) for t in totals]).reshape(-1, 5).T
+    own = np.array([(t.bus_voltage_pu, t.draw_mw, t.draw_mvar) for t in totals]).reshape(-1, 3).T
     largest_pu = 0.0
     # The feeder's check has already used the voltage tolerance, so it must have run at the published bus voltage.
-    for limit, value, low, high, base, tolerance, unit in (
-        ("boundary_voltage", solution.voltage_pu[feeder_bus], own[0], own[0], 1.0, BOUNDARY_TOLERANCE_PU, "pu"),
-        ("boundary_p", solution.boundary_p_mw, own[1], own[2], base_mva, TOLERANCE_PU, "MW"),
-        ("boundary_q", solution.boundary_q_mvar, own[3], own[4], base_mva, TOLERANCE_PU, "Mvar"),
+    for limit, value, expected, base, tolerance, unit in (
+        ("boundary_voltage", solution.voltage_pu[feeder_bus], own[0], 1.0, BOUNDARY_TOLERANCE_PU, "pu"),
+        ("boundary_p", solution.boundary_p_mw, own[1], base_mva, TOLERANCE_PU, "MW"),
+        ("boundary_q", solution.boundary_q_mvar, own[2], base_mva, TOLERANCE_PU, "Mvar"),
     ):
-        mismatch = np.abs(value - np.clip(value, low, high))
+        mismatch = np.abs(value - expected)
         largest_pu = max(largest_pu, float(mismatch.max(initial=0.0)) / base)
         for index in np.flatnonzero(~(mismatch <= tolerance * base)).tolist():
             feeder_findings = Findings(feeder_checks[index].feeder)
-            detail = f"transmission {value[index]:.9g}, feeder {low[index]:.9g}"
+            detail = f"transmission {value[index]:.9g}, feeder {expected[index]:.9g}"
             feeder_findings.add_violation("boundary", limit, float(mismatch[index]), unit, detail)
             findings.violations += feeder_findings.violations
     return largest_pu

@@ -12,8 +12,8 @@ from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import ComplexArray, FloatArray, IndexArray
 from tdopf.model.circuit import GROUND, Loads
 
-# Within this distance of an edge where a model jumps, any power between the two sides satisfies the model.
-EDGE_WIDTH_PU = 1e-4
+# Within this distance of an edge where a model jumps, the solver can stop at a power between the two sides.
+_EDGE_WIDTH_PU = 1e-4
 
 _DIFFERENCE_STEP_PU = 1e-7
 _SMALLEST_RELATIVE_JUMP = 1e-12
@@ -25,7 +25,7 @@ class PortLoads(NamedTuple):
 
     power: ComplexArray
     slope: ComplexArray  # Derivative of power with respect to the port's voltage magnitude.
-    jump: ComplexArray  # Change of power across an edge within EDGE_WIDTH_PU, else zero.
+    jump: ComplexArray  # Change of power across an edge within _EDGE_WIDTH_PU, else zero.
 
 
 @compile_cached(error_model="numpy")
@@ -101,7 +101,7 @@ def _evaluate_ports(
             change = _compute_factors(model[load], region, u + _DIFFERENCE_STEP_PU, edges, c) - value
             jump = 0j
             for edge in edges:
-                if abs(u - edge) <= EDGE_WIDTH_PU:
+                if abs(u - edge) <= _EDGE_WIDTH_PU:
                     other_region = _find_region(np.nextafter(edge, np.inf) if u <= edge else edge, *edges)
                     difference = _compute_factors(model[load], other_region, edge, edges, c)
                     difference -= _compute_factors(model[load], region, edge, edges, c)

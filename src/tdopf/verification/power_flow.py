@@ -17,13 +17,11 @@ from tdopf.model.circuit import GROUND, Circuit, Ders
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.ders import POSITIVE_SEQUENCE, compute_der_port_kva, list_balanced_ports
 from tdopf.verification.floating_neutrals import compute_neutral_admittances
-from tdopf.verification.load_edges import fit_edge_powers
 from tdopf.verification.loads import compute_port_voltages, evaluate_loads
 from tdopf.verification.passive_network import PassiveNetwork, list_admittance_entries
 from tdopf.verification.sparse import SparsePattern, analyze_pattern, solve_sparse
 
 _EPSILON = np.spacing(1.0)
-_MIN_JUMP_FRACTION = 1e-3  # A smaller fitted fraction of a jump can be the error of the voltages.
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,10 +33,8 @@ class PowerFlow:
     terminal_current_pu: ComplexArray  # In the order of PassiveNetwork.terminal_node.
     rated_current_amps: ComplexArray  # In the order of circuit.elements.rated.
     draw_mva: complex  # At the ideal source.
-    # The least and greatest P and Q of the draw. They differ only for a load on an edge at a stiff source's own bus.
-    draw_range_mva: tuple[complex, complex]
     port_mva: ComplexArray  # Consumed by each port of the loads and then the DERs.
-    is_between_sides: BoolArray  # Per port: its power is within a jump of its model, not that of its own side.
+    is_near_jump: BoolArray  # Per load port; see PortLoads.jump.
     neutral_admittance_pu: ComplexArray  # See compute_neutral_admittances.
 
 
@@ -171,15 +167,6 @@ def solve_power_flow(
     terms = ((network.terminal_node, current), (port, port_voltage, power), element_terminals, node_count)
     sides = _build_right_hand_sides(*terms)
 
-    draw_changes, is_between_sides = (0j, 0j), np.zeros(len(port), np.bool_)
-    if len(on_edge := loads.jump.nonzero()[0]):
-        extra_power, draw_changes = fit_edge_powers(
-            circuit, network.is_stiff, port[on_edge], port_voltage[on_edge], loads.jump[on_edge], -sides[0]
-        )
-        power[on_edge] += extra_power
-        is_between_sides[on_edge] = np.abs(extra_power) > _MIN_JUMP_FRACTION * np.abs(loads.jump[on_edge])
-        sides = _build_right_hand_sides(*terms)
-
     slope = np.concatenate((loads.slope, np.zeros(len(der_power), np.complex128)))
     uncoupled = _find_uncoupled_ports(circuit)
     derivatives = _differentiate_port_currents(
@@ -207,8 +194,7 @@ def solve_power_flow(
         terminal_current_pu=current,
         rated_current_amps=network.compute_rated_amps(voltage) + network.compute_rated_amps(correction),
         draw_mva=draw,
-        draw_range_mva=(draw + draw_changes[0], draw + draw_changes[1]),
         port_mva=power,
-        is_between_sides=is_between_sides,
+        is_near_jump=loads.jump != 0,
         neutral_admittance_pu=compute_neutral_admittances(circuit, solve_jacobian),
     )

@@ -94,5 +94,5 @@ def test_load_on_a_jump_replays_in_the_engine(tmp_path):
         "Edit Line.main r1=0.01 x1=8 r0=0.01 x0=8 c1=0 c0=0\nEdit Vsource.source pu=0.97 mvasc3=1e5 mvasc1=1e5\n"
         "Edit Load.a kw=5000 kvar=-1200 model=4 cvrwatts=0.8 cvrvars=3 vmaxpu=1.031"
     )
-    solved = SolvedModel(tmp_path, commands, "element,voltage_min_pu,voltage_max_pu\nbus.2,1,1")
+    solved = SolvedModel(tmp_path, commands, "element,voltage_min_pu,voltage_max_pu\nbus.2,1,1.004")
     assert solved.compute_export_error() < 1e-6

@@ -129,13 +129,19 @@ def solve_unbalanced(directory, commands):
 
 @pytest.mark.parametrize(
     ("properties", "cause"),
-    [("kw=20", "is unstable"), ("bus1=a.1.2.3.4 kv=12.47 kw=95 pf=1 model=4", "rests on a jump")],
+    [
+        ("kw=20", r"floating_neutral \(its voltage is unstable[^:]*$"),
+        ("bus1=a.1.2.3.4 kv=12.47 kw=95 pf=0.9 model=3", r"load_jump \(its voltage rests on a jump"),
+    ],
 )
 def test_result_with_an_unstable_floating_neutral_is_refused_by_name(tmp_path, properties, cause):
-    with pytest.raises(
-        VerificationError, match=rf"failed: feeder f, load\.unit: floating_neutral \(its voltage {cause}[^:]*$"
-    ):
+    with pytest.raises(VerificationError, match=rf"failed: feeder f, load\.unit: {cause}"):
         solve_unbalanced(tmp_path, f"New Load.unit bus1=plant kv=0.48 {properties}")
+
+
+def test_load_that_left_a_jump_on_a_floating_neutral_replays_in_the_engine(tmp_path):
+    solved = solve_unbalanced(tmp_path, "New Load.unit bus1=a.1.2.3.4 kv=12.47 kw=95 pf=1 model=4")
+    assert solved.compute_export_error() < 1e-6
 
 
 def test_der_is_refused_by_name_when_a_forecast_removes_the_load_that_holds_its_neutral(tmp_path):

@@ -1,6 +1,6 @@
 """OpenDSS scripts that reproduce a result."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from itertools import compress
 from pathlib import Path
@@ -28,8 +28,8 @@ from tdopf.model.conditions import get_device_names, get_device_settings
 from tdopf.model.grid import Feeder, FeederConditions
 from tdopf.model.solution import FeederSolution
 from tdopf.verification.ders import compute_der_port_kva
-from tdopf.verification.loads import EDGE_WIDTH_PU, compute_port_powers, compute_port_voltages
-from tdopf.verification.power_flow import PowerFlow, solve_power_flow
+from tdopf.verification.loads import compute_port_powers, compute_port_voltages
+from tdopf.verification.power_flow import solve_power_flow
 
 _REPLACED_CONTROLS = ("regcontrol", *list_names(CLASSES, Treatment.REPLACED))
 _DISCONTINUOUS_MODELS = (3, 4, 6)
@@ -85,7 +85,7 @@ def _format_script(
         "! DER setpoints.",
         *_format_ders(circuit, conditions, solution),
         *neutral_commands.hold,
-        *_format_held_loads(circuit, conditions, solution, load_commands, compute_flow),
+        *_format_held_loads(circuit, conditions, solution, load_commands),
         *neutral_commands.release,
         SOLVE_WITHOUT_CONTROLS,
     ]
@@ -201,17 +201,12 @@ def _format_active_power(ders: Ders, conditions: FeederConditions, index: int, k
 
 
 def _format_held_loads(
-    circuit: Circuit,
-    conditions: FeederConditions,
-    solution: FeederSolution,
-    load_commands: list[str],
-    compute_flow: Callable[[], PowerFlow],
+    circuit: Circuit, conditions: FeederConditions, solution: FeederSolution, load_commands: list[str]
 ) -> list[str]:
     """Replace loads with generators of their solved power where the engine would otherwise give them another power.
 
     Loads near a jump of their model, which can give the feeder several power flows, are replaced for one solve. Loads
     whose Q follows LoadMult only below ``vlowpu``, and which are there, stay replaced, because the script resets it.
-    So do loads between the two sides of a jump, where the engine would cycle.
     """
     loads, voltage_pu = circuit.loads, solution.voltage_pu
     owner, _ = expand_counts(np.diff(loads.offset))
@@ -225,21 +220,14 @@ def _format_held_loads(
         return []
     is_held_port, names = np.isin(owner, held), loads.name[held].tolist()
     generators = _name_generators(names, np.diff(loads.offset)[held].tolist())
-    port_mva, replaced = compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu), below_vlow
-    if (distance[is_held_port] <= EDGE_WIDTH_PU).any():
-        flow = compute_flow()
-        port_mva, replaced = (
-            flow.port_mva[: len(owner)],
-            np.append(replaced, owner[flow.is_between_sides[: len(owner)]]),
-        )
-    kva = -1000 * port_mva[is_held_port]
+    kva = -1000 * compute_port_powers(loads, conditions.load_kw, conditions.load_kvar, voltage_pu)[is_held_port]
     return [
         "! Hold the loads near a jump of their model, or below vlowpu, at their solved power.",
         *(f"edit {quote_text(name.decode())} kw=0 kvar=0" for name in names),
         *_format_generators(generators, loads.port[is_held_port], kva, circuit.nodes, voltage_pu),
         SOLVE_WITHOUT_CONTROLS,
-        *(f"edit {name} kw=0 kvar=0" for name in compress(generators, ~np.isin(owner[is_held_port], replaced))),
-        *(load_commands[index] for index in np.setdiff1d(held, replaced).tolist()),
+        *(f"edit {name} kw=0 kvar=0" for name in compress(generators, ~np.isin(owner[is_held_port], below_vlow))),
+        *(load_commands[index] for index in np.setdiff1d(held, below_vlow).tolist()),
     ]
 
 
