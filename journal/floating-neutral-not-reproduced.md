@@ -31,4 +31,8 @@ radius of the constant-power terms over all ports exceeded 1 for 18 balanced fee
 The import therefore keeps its refusal: of 128 random feeders that it refuses, 09ab128 publishes 65, of which 15 replay, 13 of them under limits
 of 0.85 to 1.15 pu. Accepting such limits would bring back [the case that does not converge](floating-wye-load-does-not-converge.md), which has them.
 
-**Test.** The last five tests in `tests/formats/opendss/test_floating_neutrals.py`. The open case is in `test_known_issues.py`.
+A second attempt accepted the feeders whose own solution in the engine passes the release check's test of stability. All 98 refused
+random feeders passed it, since a band's edge holds the neutral. Of them, 43 were then published and replayed, 54 lost the whole case, and one was
+published although its replay differed. Only a solve of the forecast distinguishes them.
+
+**Test.** The last five tests in `tests/formats/opendss/test_floating_neutrals.py`. The open cases are in `test_known_issues.py`.

@@ -42,4 +42,7 @@ can connect late. Requiring a request ID or a precondition would refuse every ex
 One more etcd read for each write, and one more commit for each that is no submission. A slow write that overlaps a conflicting
 one gets 503. At most 1,024 small keys for each route and kind of write remain in etcd.
 
+A review suspected that a batch's upload keeps `grid delete` at 503. It succeeded in 10 of 10 runs, with storage nodes or etcd paused in eight. With
+etcd paused 92% of the time, two of four deletions had one attempt refused. Slower etcd can refuse more, since a deletion must not remove a later study.
+
 Tests: `tests/service/test_delayed_requests.py`.

@@ -66,3 +66,12 @@ def test_data_file_outside_the_grid_directory_is_not_packed_without_consent(tmp_
     path = write_model(tmp_path / "grid", "New XYCurve.c npts=2 csvfile=../other.csv")
     with pytest.raises(InputError):
         list_source_paths(locate_model(path))
+
+
+@mark_open("the import cannot tell which floating neutrals the solver will leave stable", InputError)
+def test_wye_load_whose_band_holds_its_floating_neutral_is_imported(tmp_path):
+    commands = (
+        "New Transformer.step buses=[a plant] conns=[wye delta] kvs=[12.47 0.48] kvas=[1500 1500] xhl=5\n"
+        "New Load.lane bus1=a.1 phases=1 kv=7.2 kw=100\nNew Load.unit bus1=plant kv=0.48 kw=68 pf=0.95"
+    )
+    assert SolvedModel(tmp_path, commands, voltage_min_pu=0.85, voltage_max_pu=1.15).compute_export_error() < 1e-6
