@@ -61,7 +61,7 @@ def test_dc_line_that_delivers_power_needs_a_target_of_power(powsybl):
     assert not convert_dc_lines(powsybl, zero_targets).p_max_mw.any()
     for replacements in (
         {"<cim:ACDCConverter.targetPpcc>.*": ""},
-        zero_targets | {"Kind.activePower": "Kind.dcCurrent"},
+        zero_targets | {"Kind.activePower": "Kind.dcVoltage"},
     ):
         with pytest.raises(InputError, match=r"'LCC2': ACDCConverter.p is -78.2"):
             convert_dc_lines(powsybl, replacements)

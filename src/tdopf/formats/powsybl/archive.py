@@ -28,6 +28,7 @@ _TRUE_PROPERTY = re.compile(rf"({_BOOLEAN_NAME.pattern}[^<>]*>)\s*(?:1|(?i:true)
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
+_ZERO_POWER_TARGET = re.compile(rb"(\.targetPpcc[^<>]*>)\s*[+-]?[0.]+(?:[eE][+-]?\d+)?\s*(?=<)")
 _DC_CONVERTER_ENTRY = re.compile(rb"<([\w.-]+:)((?:Cs|Vs|ACDC)Converter)\s[^>]*(?<!/)>.*?(?=</\1\2\s*>)", re.DOTALL)
 
 
@@ -178,9 +179,14 @@ def flatten_archive(data: bytes, archive: Archive) -> io.BytesIO:
 def _add_converter_targets(entry: re.Match[bytes]) -> bytes:
     """pypowsybl skips an SSH entry that lacks a target. CGMES 3 may omit an unused one, where version 2.4 has 0."""
     text, prefix = entry[0], entry[1] + b"ACDCConverter."
-    names = re.findall(rb":ACDCConverter\.(\w+)", text)
-    missing_tags = [prefix + name for name in (b"targetPpcc", b"targetUdc") if b"p" in names and name not in names]
-    return text + b"".join(b"<%b>0</%b>" % (tag, tag) for tag in missing_tags)
+    values = dict(re.findall(rb"<[\w.-]+:ACDCConverter\.(\w+)[^>]*>([^<]*)", text))
+    if b"p" not in values:
+        return text
+    missing_tags = [prefix + name for name in (b"targetPpcc", b"targetUdc") if name not in values]
+    text += b"".join(b"<%b>0</%b>" % (tag, tag) for tag in missing_tags)
+    if b"CsPpccControlKind.dcCurrent" in text:  # pypowsybl takes a line's schedule only from targetPpcc.
+        text = _ZERO_POWER_TARGET.sub(lambda match: match[1] + values[b"p"], text)
+    return text
 
 
 def _parse_objects(file_name: str, file: IO[bytes]) -> tuple[dict[str, CimObject], set[str], str]:
