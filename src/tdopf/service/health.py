@@ -18,6 +18,7 @@ from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import NodeStatus
+from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.model.case_status import CaseStatus
 from tdopf.service.errors import UNAVAILABLE_ERRORS
@@ -25,6 +26,7 @@ from tdopf.service.views import convert_record
 
 _MIN_DAYS_UNTIL_FULL = 14
 _MAX_REASON_LENGTH = 200
+_SUPERVISOR_TIMEOUT_SECONDS = 2.0  # As for a node.
 
 
 class HealthProbe:
@@ -45,12 +47,16 @@ class HealthProbe:
             await self._context.blobs.check_writable()
         except UNAVAILABLE_ERRORS:
             return "no storage group has a reachable majority with free disk space, so forecasts are refused"
+        try:
+            await CLUSTER_CLOCK.confirm_time()
+        except UNAVAILABLE_ERRORS as error:
+            return f"{error}, so forecasts are refused"
         return None
 
     async def _read_health(self) -> ClusterHealth:
         configs = self._context.config.nodes
-        statuses, (grids, grid_problems, warnings) = await asyncio.gather(
-            self._context.get_node_statuses(configs), self._read_grids()
+        statuses, (grids, grid_problems, warnings), supervisor_problems = await asyncio.gather(
+            self._context.get_node_statuses(configs), self._read_grids(), self._probe_supervisors()
         )
         nodes = tuple(
             NodeHealth(
@@ -65,6 +71,7 @@ class HealthProbe:
         build_problems, build_warnings = _check_worker_builds(configs, statuses)
         problems = (
             *_find_node_problems(nodes),
+            *supervisor_problems,
             *_find_unwritable_groups(self._context.config, nodes),
             *CLUSTER_CLOCK.find_problems(),
             *grid_problems,
@@ -73,6 +80,14 @@ class HealthProbe:
         warnings += [*_find_filling_disks(nodes), *_find_unsupported_etcd(nodes), *_find_mixed_builds(statuses)]
         warnings += [*build_warnings, *_find_shared_hosts(self._context.config)]
         return ClusterHealth(problems, nodes, grids, tuple(warnings))
+
+    async def _probe_supervisors(self) -> list[str]:
+        """Return a problem for each that does not answer. Submissions need a majority of them."""
+        hosts = self._context.config.hosts
+        replies = await self._context.rpc.gather_replies(
+            [host.address for host in hosts], GET_CONFIG_REVISION, None, timeout=_SUPERVISOR_TIMEOUT_SECONDS
+        )
+        return [f"the supervisor of host {host.name} does not answer" for host in hosts if host.address not in replies]
 
     async def _read_grids(self) -> tuple[dict[str, GridHealth | None], list[str], list[str]]:
         """Return each grid's report, the problems and the warnings. An outage of etcd is a problem, not an error."""
