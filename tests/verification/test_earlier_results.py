@@ -11,7 +11,6 @@ from tdopf.local.solve import solve_grid
 from tdopf.local.verify import verify_result_directory
 from tdopf.model.element_index import index_grid
 from tdopf.model.errors import InputError
-from tests.formats.opendss.test_floating_neutrals import solve_unbalanced
 from tests.support.original_models import SolvedModel
 
 
@@ -41,11 +40,11 @@ def test_result_of_an_earlier_release_is_verified(tmp_path):
     assert verify_result_directory(grid, output_directory, tmp_path / "forecast.csv").passed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model before version 4 lacks its floating neutrals")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model before version 4 lacks its spellings")
 def test_export_reproduces_the_result_of_an_earlier_model(tmp_path):
-    commands = "New Load.unit bus1=plant kv=0.48 kw=22 model=4\nNew Load.other bus1=plant kv=0.48 kw=8"
-    solved = solve_unbalanced(tmp_path, commands)
-    solved.feeder = replace(solved.feeder, circuit=replace(solved.feeder.circuit, floating_neutral_index=None))
+    commands = "New Load.m\xfchle bus1=a kv=12.47 kw=900"
+    solved = SolvedModel(tmp_path, commands, "feeder,element,scale\nf,load.*,0.5", encoding="cp1252")
+    solved.feeder = replace(solved.feeder, circuit=replace(solved.feeder.circuit, spellings={}))
     assert solved.compute_export_error() < 1e-6
 
 
