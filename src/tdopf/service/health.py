@@ -16,9 +16,9 @@ from tdopf.cluster.etcd.membership import find_voter_id, list_members
 from tdopf.cluster.etcd.messages import Json
 from tdopf.cluster.etcd.versions import SUPPORTED_VERSIONS, EtcdVersion
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
+from tdopf.cluster.runtime.clock_exchange import READ_CLOCKS
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.status import NodeStatus
-from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION
 from tdopf.formats.grid.model_blobs import MODEL_FORMAT_VERSION
 from tdopf.model.case_status import CaseStatus
 from tdopf.service.errors import UNAVAILABLE_ERRORS
@@ -85,7 +85,7 @@ class HealthProbe:
         """Return a problem for each that does not answer. Submissions need a majority of them."""
         hosts = self._context.config.hosts
         replies = await self._context.rpc.gather_replies(
-            [host.address for host in hosts], GET_CONFIG_REVISION, None, timeout=_SUPERVISOR_TIMEOUT_SECONDS
+            [host.address for host in hosts], READ_CLOCKS, None, timeout=_SUPERVISOR_TIMEOUT_SECONDS
         )
         return [f"the supervisor of host {host.name} does not answer" for host in hosts if host.address not in replies]
 
