@@ -10,7 +10,9 @@
 **Fix.** The model stores the joined numbers. Feeders attach to the joined bus, and a forecast's rows are combined. Rows that do not
 determine the total are refused, naming the buses.
 
-**Rejected.** Keeping each busbar's share of the load: in a ring or breaker-and-a-half station, a load belongs to neither. Refusing the
-lowest number alone: it is the documented way to give the total, so it gets a warning.
+**Rejected.** Keeping each busbar's share of the load: in a ring or breaker-and-a-half station, a load belongs to neither. Reading the
+lowest number alone as the total, with a warning: that still dropped 100 MW.
+
+**Cost.** A forecast that gives the total at the lowest number needs rows of 0 for the others, or `bus_numbers` must omit them.
 
 **Test.** `tests/formats/powsybl/test_cgmes_merged_bus_numbers.py`.

@@ -48,14 +48,10 @@ def test_rows_of_joined_buses_are_combined(index, rows, load_mw, voltage_max_pu)
     assert (buses.load_mw[1], buses.voltage_max_pu[1], forecast.warnings) == (load_mw, voltage_max_pu, ())
 
 
-def test_lowest_number_alone_sets_the_total_with_a_warning(index):
-    forecast = parse_rows(index, "bus.2,300")
-    assert forecast.transmission.buses.load_mw[1] == 300 and "bus.2 + bus.3" in forecast.warnings[0]
-
-
 @pytest.mark.parametrize(
     ("rows", "message"),
     [
+        ("bus.2,300", "closed switches join bus.2, bus.3"),
         ("bus.3,110", "closed switches join bus.2, bus.3"),
         ("bus.2,,1.1 bus.3,,1.2", "closed switches join"),
         ("bus.2,310 bus.3,,1.2", "closed switches join"),

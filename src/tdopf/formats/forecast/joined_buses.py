@@ -8,7 +8,6 @@ import numpy as np
 from tdopf.formats.forecast.names import ResolvedRows
 from tdopf.formats.forecast.rules import VALUE_COLUMNS
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.formats.tables.row_checks import abbreviate_cells
 from tdopf.model.arrays import FloatArray
 from tdopf.model.element_index import GridIndex
 from tdopf.model.identifiers import normalize_name
@@ -18,40 +17,37 @@ from tdopf.model.transmission import find_bus_indices
 
 def merge_joined_rows(
     names: list[str], cells: FloatArray, rows: ResolvedRows, index: GridIndex, problems: ProblemList
-) -> tuple[ResolvedRows, list[str]]:
-    """Combine the ``cells`` of each joined bus in one of its rows. Return the remaining rows, and warnings."""
+) -> ResolvedRows:
+    """Combine the ``cells`` of each joined bus in one of its rows. Return the remaining rows."""
     if not (groups := index.header.joined_bus_numbers):
-        return rows, []
+        return rows
     candidates = np.flatnonzero(rows.owner == len(index.header.feeder_names))
     rows_by_element = defaultdict(list)
     for row, text in zip(candidates.tolist(), rows.names["element"].take(candidates).to_pylist(), strict=True):
         rows_by_element[normalize_name(text or "")].append(row)
     targets = index.transmission_start + find_bus_indices(index.header.transmission.buses, list(map(min, groups)))
     is_power = np.array([VALUE_COLUMNS[name].group == "power" for name in names], np.bool_)
-    extracted_rows, whole_labels = rows.extracted_rows.tolist(), []
+    extracted_rows = rows.extracted_rows.tolist()
     for numbers, target in zip(groups, targets.tolist(), strict=True):
         elements = [f"bus.{number}" for number in numbers]
         members = [row for element in elements for row in rows_by_element[element][:1]]
+        if not members:
+            continue
         for first_row, *duplicates in filter(None, map(rows_by_element.get, elements[1:])):
             for row in duplicates:
                 problems.add(f"{rows.describe_row(row)}: duplicate of data row {first_row + 1}")
             extracted_rows += duplicates
         has_power = not np.isnan(cells[members][:, is_power]).all()
-        if members == rows_by_element[elements[0]][:1]:
-            whole_labels += [" + ".join(elements)] * has_power
-            continue
         if has_power and (len(members) < len(numbers) or not _can_add_loads(names, cells[members])):
             problems.add(
                 f"{rows.describe_row(members[-1])}: closed switches join {', '.join(elements)}; give each of them the "
-                f"same columns of power and the same scale, or give their total as {elements[0]} alone"
+                "same columns of power and the same scale, or list only one of them in bus_numbers"
             )
         cells[members[0]] = list(map(_combine_cells, names, cells[members].T))
         cells[members[1:]], rows.target[members] = np.nan, NOT_FOUND
         rows.target[members[0]], rows.own_row[target] = target, members[0]
         extracted_rows += members[1:]
-    labels = abbreviate_cells(whole_labels)
-    warning = f"closed switches join these buses, so the first one's row sets their total load: {labels}"
-    return replace(rows, extracted_rows=np.array(extracted_rows, np.int64)), [warning] if whole_labels else []
+    return replace(rows, extracted_rows=np.array(extracted_rows, np.int64))
 
 
 def _can_add_loads(names: list[str], cells: FloatArray) -> bool:

@@ -168,8 +168,7 @@ def _resolve_values(
         resolution = executor.submit(resolve_rows, table, index)
         cells, rows = _convert_cells(table.select(names)), resolution.result()
     rows, limit_rows = extract_limit_rows(names, cells, rows, index, problems)
-    rows, joined_warnings = merge_joined_rows(names, cells, rows, index, problems)
-    warnings += [f"{source}: {text}" for text in joined_warnings]
+    rows = merge_joined_rows(names, cells, rows, index, problems)
     representatives = find_representative_rows(cells, rows.target, index.target_kind)
     check_names(rows, index, problems)
     check_cells(names, cells, rows, representatives, index, problems)
