@@ -254,3 +254,15 @@ async def test_collected_blob_that_is_written_again_reaches_the_replica_that_was
     await context.blobs.put(data)
     await asyncio.to_thread(cluster.start_node, "storage-2")
     await wait_for_replication(cluster, data)
+
+
+async def test_ready_replica_has_a_rewritten_blob_although_another_holder_is_down(cluster, context):
+    data, _ = await put_everywhere(cluster, context, 100)
+    await sweep_everything(context)
+    await asyncio.to_thread(cluster.stop_node, "storage-2")
+    await context.blobs.put(data)
+    await asyncio.to_thread(cluster.stop_node, "storage-0")
+    await asyncio.to_thread(cluster.start_node, "storage-2")
+    holders = list_holders(cluster, data)
+    await asyncio.to_thread(cluster.start_node, "storage-0")
+    assert "storage-2" in holders

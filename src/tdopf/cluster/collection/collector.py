@@ -25,6 +25,7 @@ from tdopf.cluster.runtime.clock_exchange import measure_time_bounds
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.runtime.majority_context import MajorityContext
 from tdopf.cluster.storage.digest import BlobRef, compute_blob_ref
+from tdopf.cluster.storage.lookup import BlobLookup
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.storage.sweep import DigestSet
 
@@ -61,6 +62,10 @@ class _Collector:
         await context.blobs.wait_for_mirrors()
         grids, losses, live_digests = await self._find_live_blobs()
         missing_digests = await sweep.find_missing_digests(live_digests)
+        if missing_digests:  # A lookup fails if this configuration lacks a group, which may hold them.
+            lookup = BlobLookup.query_nodes(context.config, context.rpc, [])
+            await lookup.wait_until_complete()
+            missing_digests = None if lookup.errors else missing_digests
         live_digests.add_encoded_digests(await read_quarantined_digests(context, sweep, grids, losses))
         deleted_count = await sweep.delete_unreferenced(live_digests)
         await self._mirror_manifests()

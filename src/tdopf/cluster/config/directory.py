@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 # Covers every file of the directory, etcd's records included. See docs/stored-formats.md.
 DIRECTORY_FORMAT_VERSION = 4
+_CONFIG_RESERVE_BYTES = 1 << 20
 
 
 class Tokens(msgspec.Struct, frozen=True):
@@ -40,6 +41,7 @@ class ClusterDirectory:
         self.config_path = self.path / "cluster.toml"
         self.adopted_config_path = self.path / "adopted-cluster.toml"
         self.config_vote_path = self.path / "config-vote.json"
+        self.config_reserve_path = self.path / "config-reserve"
         self.host_name_path = self.path / "host-name"
         self.common_format_version_path = self.path / "common-format-version"
         self.token_replacement_path = self.path / "token-replacement-pending"
@@ -129,6 +131,19 @@ class ClusterDirectory:
             write_durably(self.config_path, _encode_config(config))
         write_durably(self.adopted_config_path, _encode_config(config))
         self._config = None
+
+    def reserve_config_space(self) -> None:
+        """Occupy disk space that ``release_config_space`` can free. A full disk gives as much as it has."""
+        with suppress(OSError):
+            self.config_reserve_path.write_bytes(secrets.token_bytes(_CONFIG_RESERVE_BYTES))  # Incompressible.
+
+    @contextmanager
+    def release_config_space(self) -> Iterator[None]:
+        self.config_reserve_path.unlink(missing_ok=True)
+        try:
+            yield
+        finally:
+            self.reserve_config_space()
 
     def follow_config(self, config: ClusterConfig) -> None:
         """Use the cluster's ``config`` in a command. A host's files belong to its supervisor, so they do not change."""

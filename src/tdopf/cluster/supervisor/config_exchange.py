@@ -31,7 +31,8 @@ async def adopt_config(directory: ClusterDirectory, config: ClusterConfig) -> No
     while (current := directory.get_config(max_age_seconds=0.0)).revision < config.revision:
         await validate_successor(current, config)
         if directory.get_config(max_age_seconds=0.0) is current:
-            directory.write_config(config)
+            with directory.release_config_space():
+                directory.write_config(config)
             logger.info("configuration adopted", extra={"revision": config.revision})
 
 
@@ -47,7 +48,7 @@ async def adopt_newest_config(context: ClusterContext) -> None:
     elif configs := await _fetch_configs(context, context.config.hosts, context.config.revision + 1):
         try:
             await adopt_config(directory, _select_config(configs, context.config))
-        except InputError as error:
+        except (InputError, OSError) as error:
             logger.error("configuration refused", extra={"error": str(error)})
 
 

@@ -66,6 +66,7 @@ class Supervisor:
         host = self._context.config.get_host(self._host_name)
         if not self._directory.has_adopted_config() and await is_token_replacement_pending(self._context):
             write_durably(self._directory.token_replacement_path)  # This host was rebuilt after the others.
+        self._directory.reserve_config_space()
         # A host that was replaced while it was down must not start the nodes that have moved.
         await adopt_newest_config(self._context)
         await confirm_upgrade(self._context, self._host_name)
@@ -153,8 +154,11 @@ class Supervisor:
                 stop_reasons |= {node.name: _TOKEN_REPLACEMENT_PROBLEM for node in config.get_nodes(Role.GATEWAY)}
             if self._reconciled == (config, stop_reasons):
                 return
-            # Any change to a node other than draining restarts it.
-            assigned = [replace(node, draining=False) for node in config.get_host_nodes(self._host_name)]
+            # Any change to a node other than ``draining`` or ``failure_domain`` restarts it.
+            assigned = [
+                replace(node, draining=False, failure_domain=node.host)
+                for node in config.get_host_nodes(self._host_name)
+            ]
             enabled = [node for node in assigned if node.name not in stop_reasons]
             await cancel_tasks([self._tasks.pop(node) for node in self._tasks.keys() - set(enabled)])
             self._remove_marks_of_moved_nodes(config)
