@@ -9,3 +9,5 @@
 **Fix.** It keeps only its maximum. The unit's minimum is divided around the ramp origins of all machines that are dispatched.
 
 **Test.** `tests/formats/powsybl/test_cgmes_available_power.py`.
+
+**Later.** The [sum constraints and polygons](unit-and-curve-constraints.md) replaced the division of units and the fitted lines.

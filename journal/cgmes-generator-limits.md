@@ -15,3 +15,5 @@ A generator has one upper and one lower line. No such pair has any width between
 representing that curve would need more lines in the solver.
 
 **Test.** `tests/formats/powsybl/test_cgmes_generators.py`.
+
+**Later.** The [sum constraints and polygons](unit-and-curve-constraints.md) replaced the division of units and the fitted lines.

@@ -13,3 +13,5 @@ A forecast that stops one machine gives its share of both limits to the others, 
 
 **Test.** `test_machines_divide_the_limits_of_their_unit` in `tests/formats/powsybl/test_cgmes_generators.py`, and
 `test_machine_gets_the_share_of_one_that_a_forecast_stops` in `test_cgmes_terminal_limits.py`.
+
+**Later.** The [sum constraints and polygons](unit-and-curve-constraints.md) replaced the division of units and the fitted lines.

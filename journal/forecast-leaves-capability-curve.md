@@ -16,6 +16,8 @@ available power ends where the model's lines leave the curve, unless the machine
 
 **Test.** The last two tests in `tests/formats/powsybl/test_cgmes_generators.py`.
 
-**Open.** A case that needs the unused power is `infeasible`, although 09ab128 published it, inside the curve or not. One line for each side
+**Left open then.** A case that needs the unused power is `infeasible`, although 09ab128 published it, inside the curve or not. One line for each side
 loses either active or reactive power, and both were tried. More lines need changes to the solver, the release check, the prices and the MATPOWER
 export. The case is in `test_cgmes_known_issues.py`.
+
+**Final fix.** The [sum constraints and polygons](unit-and-curve-constraints.md) close this bug.

@@ -13,3 +13,5 @@ the state of an earlier release's result.
 **Cost.** The exported maxima of a unit's machines can sum to more than the unit's.
 
 **Test.** `tests/service/test_refitted_curves.py`.
+
+**Later.** The [sum constraints and polygons](unit-and-curve-constraints.md) replaced the division of units and the fitted lines.

@@ -8,6 +8,8 @@
 
 **Fix.** The other machines get it, in proportion to their ranges.
 
-**Open.** They stay within their shares of the maximum. A minimum above the sum of those is lowered to it, as a single generator's is to its available power.
+**Left open then.** They stay within their shares of the maximum. A minimum above the sum of those is lowered to it, as a single generator's is to its available power.
 
-**Test.** `tests/formats/powsybl/test_cgmes_unit_minimum.py`, with an expected failure for the open case.
+**Test.** `tests/formats/powsybl/test_cgmes_unit_minimum.py`.
+
+**Final fix.** The [sum constraints and polygons](unit-and-curve-constraints.md) close this bug.

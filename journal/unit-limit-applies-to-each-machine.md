@@ -17,3 +17,5 @@ A limit in MVA reserves the whole reactive range, as that of a terminal does.
 
 **Test.** `test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines` and the six tests after it in
 `tests/formats/powsybl/test_cgmes_terminal_limits.py`.
+
+**Later.** The [sum constraints and polygons](unit-and-curve-constraints.md) replaced the division of units and the fitted lines.

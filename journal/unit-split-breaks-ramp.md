@@ -20,3 +20,5 @@ part of a share that its curve excludes goes to the other machines instead of be
 
 **Test.** `test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits` in `tests/formats/powsybl/test_cgmes_terminal_limits.py`, and
 `test_cgmes_curve_fitting.py`.
+
+**Later.** The [sum constraints and polygons](unit-and-curve-constraints.md) replaced the division of units and the fitted lines.

@@ -1,6 +1,7 @@
 """The transmission part of the oracle: AC OPF in polar voltages, per unit of the case's base."""
 
 from functools import cache
+from itertools import pairwise
 
 import casadi
 import numpy as np
@@ -101,6 +102,12 @@ def build_transmission_program(network, feeder_bus_numbers, use_flow_variables=F
     program.add_constraints(angle_difference[limited], lower=lower[limited], upper=upper[limited])
 
     _add_reactive_capability(program, generators, base_mva)
+    _add_polygons(program, generators, base_mva)
+    for unit in generators.unit_ranges or ():
+        total_mw = (
+            sparse.csr_array(np.full((1, len(unit.generator_index)), base_mva)) @ variables["p"][unit.generator_index]
+        )
+        program.add_constraints(total_mw, lower=unit.p_min_mw, upper=unit.p_max_mw)
     if lines is not None:
         _add_dc_lines(program, lines, base_mva)
     for name, curves in cost_curves.items():
@@ -122,6 +129,20 @@ def _add_reactive_capability(program, generators, base_mva):
     if generators.q_per_p is not None:
         rows = np.flatnonzero(generators.in_service & ~np.isnan(generators.q_per_p))
         program.add_constraints(q_mvar[rows], -scale_rows(generators.q_per_p[rows], p_mw[rows]))
+
+
+def _add_polygons(program, generators, base_mva):
+    """Add the line of each edge within the range of P, which is exact only if the polygon is convex there."""
+    for row, points in (generators.curve_points or {}).items():
+        p_mw, q_mvar = (program.variables[name][[row]] * base_mva for name in "pq")
+        lowest, highest = generators.p_min_mw[row], generators.p_max_mw[row]
+        corners = [lowest, *points[(lowest < points[:, 0]) & (points[:, 0] < highest), 0], highest]
+        for start, end in pairwise(corners if generators.in_service[row] else ()):
+            for column, lower, upper in ((1, 0, np.inf), (2, -np.inf, 0)):
+                first, second = np.interp([start, end], points[:, 0], points[:, column])
+                slope = (second - first) / (end - start or 1)
+                offset = first - slope * start
+                program.add_constraints(q_mvar, -slope * p_mw, lower=lower + offset, upper=upper + offset)
 
 
 def _add_dc_lines(program, lines, base_mva):

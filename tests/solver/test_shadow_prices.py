@@ -1,5 +1,7 @@
 """Transmission prices against finite differences of the optimal cost."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -8,7 +10,7 @@ from tdopf.results.shadow_prices import price_transmission_limits
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.verification.findings import Findings
 from tdopf.verification.transmission import check_transmission
-from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, update_rows
+from tests.support.transmission_networks import NETWORK_VARIANTS, create_network, replace_generator_fields, update_rows
 
 # By limit: the network's table and field, the entries of a row that it covers, and the step in the limit's unit.
 LIMIT_FIELDS = {
@@ -50,6 +52,17 @@ def relax_limit(network, element, limit):
     """Return the relaxed network, and the step."""
     (kind, number), (quantity, side) = element.split("."), limit.rsplit("_", 1)
     row, sign = int(number) - (101 if kind == "bus" else 1), 1 if side == "max" else -1
+    generators = network.generators
+    if quantity == "unit_p":
+        field = f"p_{side}_mw"
+        units = [
+            replace(unit, **{field: getattr(unit, field) + sign * 0.01 * (row in unit.generator_index)})
+            for unit in generators.unit_ranges
+        ]
+        return replace_generator_fields(network, unit_ranges=tuple(units)), 0.01
+    if quantity == "capability" and generators.curve_points:
+        points = generators.curve_points[row] + sign * 0.01 * np.array([0, side == "min", side == "max"])
+        return replace_generator_fields(network, curve_points=generators.curve_points | {row: points}), 0.01
     if quantity == "capability":
         columns = [3, 5] if side == "max" else [2, 4]
         return shift_rows(network, "generators", "capability_curve", (row, columns), sign * 0.01), 0.01

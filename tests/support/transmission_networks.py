@@ -4,7 +4,7 @@ from dataclasses import fields, replace
 
 import numpy as np
 
-from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork
+from tdopf.model.transmission import Branches, Buses, CostCurves, DcLines, Generators, TransmissionNetwork, UnitRange
 
 BUS_COUNT = 12
 LEAF_BUS = 11
@@ -101,6 +101,21 @@ def add_capability_curves(network):
     return replace_generator_fields(network, capability_curve=np.array(curves, float))
 
 
+def add_polygons(network):
+    """Convex polygons: one with several edges on each side, and one without a range of Q at its end."""
+    points = {
+        0: [[0, -60, 40], [40, -50, 45], [90, -30, 35], [160, 8, 12]],
+        2: [[0, -9, 9], [70, -9, 9], [120, -6, 5], [160, 0, 0]],
+    }
+    return replace_generator_fields(network, curve_points={row: np.array(each, float) for row, each in points.items()})
+
+
+def add_units(network):
+    """A unit at its maximum, with two machines at one bus and a third elsewhere, and a unit within its range."""
+    units = (UnitRange(np.array([0, 1, 2], np.int32), 50, 190), UnitRange(np.array([3, 4], np.int32), 60, 300))
+    return replace_generator_fields(network, unit_ranges=units)
+
+
 def add_dispatchable_load(network):
     limits = {"p_min_mw": -90, "p_max_mw": 0, "q_min_mvar": -45, "q_max_mvar": 0}
     network = update_rows(network, "generators", 1, cost_polynomial=[0, 45, 0.1], **limits)
@@ -192,6 +207,12 @@ NETWORK_VARIANTS = {
         add_reactive_costs(add_capability_curves(add_dispatchable_load(network)))
     ),
     "dc_lines": lambda network: add_dc_lines(NETWORK_VARIANTS["all_generator_features"](network)),
+    "polygons": add_polygons,
+    "unit_maximum": add_units,
+    "unit_minimum": lambda network: replace_generator_fields(
+        network, unit_ranges=(UnitRange(np.array([3, 4], np.int32), 150, 300),)
+    ),
+    "units_with_polygons": lambda network: add_dc_lines(add_piecewise_costs(add_units(add_polygons(network)))),
     "dc_island": supply_leaf_by_dc_line,
     "concave_cost": _define_update("generators", 2, cost_polynomial=[0, 25, -0.01]),
     "outages": lambda network: add_outages(add_piecewise_costs(network)),

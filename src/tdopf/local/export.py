@@ -7,9 +7,9 @@ import numpy as np
 
 from tdopf.formats.matpower.writer import format_matpower
 from tdopf.formats.result.decoding import decode_transmission_solution
-from tdopf.model.curve_fitting import extend_ranges_to_outputs
 from tdopf.model.grid import GridHeader
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
+from tdopf.model.unit_ranges import narrow_ranges_to_units
 from tdopf.verification.transmission import compute_branch_flows
 
 
@@ -28,5 +28,5 @@ def export_matpower(header: GridHeader, network: TransmissionNetwork, files: Map
     )
     # The writer moves end_shunt_pu to the buses, so the flows must not include it.
     flows_mva = compute_branch_flows(replace(network, branches=replace(network.branches, end_shunt_pu=None)), solution)
-    generators = extend_ranges_to_outputs(network.generators, solution.generator_p_mw)
+    generators = narrow_ranges_to_units(network.generators, solution.generator_p_mw)
     return format_matpower(replace(network, buses=buses, generators=generators), header.name, solution, flows_mva)

@@ -1,5 +1,7 @@
 """The operating region of each generator: its P and Q ranges, its capability curve and its fixed power factor."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from tdopf.model.arrays import FloatArray
@@ -30,7 +32,7 @@ def compute_active_power_range(generators: Generators) -> tuple[FloatArray, Floa
 
     If there is no such point, ``lowest <= highest`` is false.
     """
-    if generators.capability_curve is None and generators.q_per_p is None:
+    if generators.capability_curve is None and generators.q_per_p is None and not generators.curve_points:
         return generators.p_min_mw, generators.p_max_mw
     slope, intercept = compute_capability_lines(generators)
     lower = [(np.zeros(len(slope)), generators.q_min_mvar), (slope[:, 0], intercept[:, 0])]
@@ -55,16 +57,49 @@ def compute_curve_range(points: FloatArray) -> tuple[float, float]:
     return min(points[0, 0], 0.0), max(points[-1, 0], 0.0)
 
 
-def inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float, list[float]]:
-    """Return Qmin, Qmax and MATPOWER's curve, which lie inside the polygon of ``points`` [point, (P, Qmin, Qmax)].
+def interpolate_curve(points: FloatArray, p_mw: FloatArray | float) -> FloatArray:
+    """Return (Qmin, Qmax) of the polygon ``points`` [point, (P, Qmin, Qmax)] at ``p_mw``."""
+    return np.array([np.interp(p_mw, points[:, 0], points[:, column]) for column in (1, 2)])
 
-    Each line is the chord between the ends of the range of P, moved inward until it crosses no corner.
-    """
+
+def compute_curve_slopes(points: FloatArray, p_mw: FloatArray | float) -> FloatArray:
+    """Return the derivatives of ``interpolate_curve``."""
+    change = np.diff(points, axis=0)
+    return np.pad(change[:, 1:] / change[:, :1], ((1, 1), (0, 0)))[np.searchsorted(points[:, 0], p_mw)].T
+
+
+def clip_curve(points: FloatArray, p_min: float, p_max: float) -> FloatArray:
+    """Return the points of the polygon's part from ``p_min`` to ``p_max``."""
     power = np.unique([p_min, *np.clip(points[:, 0], p_min, p_max), p_max])
-    lower, upper = (np.interp(power, points[:, 0], points[:, column]) for column in (1, 2))
-    lower_line, upper_line = (np.interp(power, power[[0, -1]], side[[0, -1]]) for side in (lower, upper))
-    lower_line += (lower - lower_line).max()
-    upper_line += (upper - upper_line).min()
-    if len(power) == 1 or (upper_line <= lower_line).all():
-        return lower.max(), upper.min(), [0.0] * 6
-    return lower.min(), upper.max(), [p_min, p_max, lower_line[0], upper_line[0], lower_line[-1], upper_line[-1]]
+    return np.column_stack([power, *interpolate_curve(points, power)])
+
+
+def compute_reactive_extent(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float]:
+    """Return the lowest and highest Q of the polygon ``points`` from ``p_min`` to ``p_max``."""
+    _, lower, upper = clip_curve(points, p_min, p_max).T
+    return lower.min(), upper.max()
+
+
+def list_moved_curves(model: Generators, generators: Generators) -> dict[int, FloatArray]:
+    """Return the polygon of each generator in service whose range of P leaves that in ``model``."""
+    is_moved = generators.in_service & ((generators.p_min_mw < model.p_min_mw) | (generators.p_max_mw > model.p_max_mw))
+    return {row: points for row, points in (model.curve_points or {}).items() if is_moved[row]}
+
+
+def extend_reactive_ranges(model: Generators, generators: Generators) -> Generators:
+    """Give each generator of ``list_moved_curves`` the range of Q that its polygon has in its range of P.
+
+    It stays within the Mvar that a limit on the apparent power of its terminal or its unit has reserved.
+    """
+    if not (curves := list_moved_curves(model, generators)):
+        return generators
+    terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw
+    q_mvar = np.array([generators.q_min_mvar, generators.q_max_mvar])
+    reserved_mvar = np.outer([-1, 1], np.where(np.isfinite(terminal_mw), np.abs(q_mvar).max(axis=0), np.inf))
+    for unit in generators.unit_limits or ():
+        if not unit.is_active_power:
+            reserved_mvar[:, unit.generator_index] = q_mvar[:, unit.generator_index]
+    for row, points in curves.items():
+        lowest, highest = compute_reactive_extent(points, generators.p_min_mw[row], generators.p_max_mw[row])
+        q_mvar[:, row] = max(lowest, reserved_mvar[0, row]), min(highest, reserved_mvar[1, row])
+    return replace(generators, q_min_mvar=q_mvar[0], q_max_mvar=q_mvar[1])

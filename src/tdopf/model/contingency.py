@@ -5,7 +5,6 @@ from enum import StrEnum
 
 import numpy as np
 
-from tdopf.model.curve_fitting import extend_ranges_to_outputs
 from tdopf.model.grid import GridHeader
 from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import TransmissionNetwork, find_bus_indices
@@ -63,8 +62,7 @@ def create_operating_point(
     load_mw = buses.load_mw + np.bincount(feeder_bus, solution.boundary_p_mw, len(buses.number))
     load_mvar = buses.load_mvar + np.bincount(feeder_bus, solution.boundary_q_mvar, len(buses.number))
     buses = replace(buses, load_mw=load_mw, load_mvar=load_mvar)
-    generators = extend_ranges_to_outputs(network.generators, solution.generator_p_mw)
-    return OperatingPoint(replace(network, buses=buses, generators=generators, secondary_costs=None), solution)
+    return OperatingPoint(replace(network, buses=buses, secondary_costs=None), solution)
 
 
 def list_outages(network: TransmissionNetwork) -> list[Outage]:

@@ -1,106 +1,52 @@
-"""The reactive limits of a generator outside the range of active power for which its model's lines were inscribed."""
+"""MATPOWER's two capability lines for a generator whose curve is a polygon."""
 
 from dataclasses import replace
 
 import numpy as np
 
-from tdopf.model.arrays import BoolArray, FloatArray
-from tdopf.model.capability import compute_capability_lines, inscribe_capability_curve
+from tdopf.model.arrays import FloatArray
+from tdopf.model.capability import clip_curve, interpolate_curve
+from tdopf.model.solution import TransmissionSolution
 from tdopf.model.transmission import Generators
 
-_LISTED_GENERATOR_COUNT = 8
-_TOLERANCE_MVAR = 1e-9
-_ORIGIN_TOLERANCE_MW = 1e-3  # A published output can exceed its bound by the solver's tolerance.
+_TOLERANCE_MVAR = 1e-4
 
 
-def list_moved_generators(model: Generators, in_service: BoolArray, range_mw: FloatArray) -> list[int]:
-    """Return the generators with a polygon whose ``range_mw`` [(minimum, maximum), generator] leaves ``model``'s."""
-    is_moved = in_service & ((range_mw[0] < model.p_min_mw) | (range_mw[1] > model.p_max_mw))
-    return [row for row in sorted(model.curve_points or ()) if is_moved[row]]
+def inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) -> tuple[float, float, list[float]]:
+    """Return Qmin, Qmax and MATPOWER's curve, which lie inside the polygon of ``points`` [point, (P, Qmin, Qmax)].
 
-
-def fit_capability_lines(generators: Generators, rows: list[int], range_mw: FloatArray) -> Generators:
-    """Inscribe the reactive limits of ``rows`` for ``range_mw`` [(minimum, maximum), generator]."""
-    if not rows or generators.curve_points is None:
-        return generators
-    q_mvar, curves = np.array([generators.q_min_mvar, generators.q_max_mvar]), generators.capability_curve
-    curves = np.zeros((len(generators.bus_index), 6)) if curves is None else curves.copy()
-    allowed_mvar = _compute_reserved_reactive_power(generators)
-    for row in rows:
-        q_min, q_max, curves[row] = inscribe_capability_curve(generators.curve_points[row], *range_mw[:, row])
-        q_mvar[:, row] = max(q_min, allowed_mvar[0, row]), min(q_max, allowed_mvar[1, row])
-    generators = replace(generators, q_min_mvar=q_mvar[0], q_max_mvar=q_mvar[1])
-    return replace(generators, capability_curve=curves if curves.any() else None)
-
-
-def extend_ranges_to_outputs(generators: Generators, output_mw: FloatArray) -> Generators:
-    """Extend each range to the published ``output_mw``, and fit its lines again.
-
-    A forecast lacks the ramp origins, with which a machine can exceed its share of a unit or the end of its lines.
+    Each line is the chord between the ends of the range of P, moved inward until it crosses no corner.
     """
-    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
-    is_exceeded = generators.in_service & ((output_mw - range_mw) * [[-1], [1]] > _ORIGIN_TOLERANCE_MW)
-    range_mw = np.where(is_exceeded, output_mw, range_mw)
-    rows = [row for row in sorted(generators.curve_points or ()) if is_exceeded[:, row].any()]
-    return fit_capability_lines(replace(generators, p_min_mw=range_mw[0], p_max_mw=range_mw[1]), rows, range_mw)
+    power, lower, upper = clip_curve(points, p_min, p_max).T
+    lower_line, upper_line = (np.interp(power, power[[0, -1]], side[[0, -1]]) for side in (lower, upper))
+    lower_line += (lower - lower_line).max()
+    upper_line += (upper - upper_line).min()
+    if len(power) == 1 or (upper_line < lower_line).all():
+        return lower.max(), upper.min(), [0.0] * 6
+    return lower.min(), upper.max(), [p_min, p_max, lower_line[0], upper_line[0], lower_line[-1], upper_line[-1]]
 
 
-def _compute_reserved_reactive_power(generators: Generators) -> FloatArray:
-    """Return [(minimum, maximum), generator]: the Mvar that the limits of its terminal and its unit have reserved."""
-    terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw
-    q_mvar = np.array([generators.q_min_mvar, generators.q_max_mvar])
-    reserved_mvar = np.outer([-1, 1], np.where(np.isfinite(terminal_mw), np.abs(q_mvar).max(axis=0), np.inf))
-    for unit in generators.unit_limits or ():
-        if not unit.is_active_power:
-            reserved_mvar[:, unit.generator_index] = q_mvar[:, unit.generator_index]
-    return reserved_mvar
+def fit_capability_lines(generators: Generators, solution: TransmissionSolution | None) -> Generators:
+    """Replace each polygon by two lines inside it.
 
-
-def limit_to_capability_lines(model: Generators, generators: Generators) -> tuple[Generators, list[str]]:
-    """End each range where its lines leave its polygon, and set ``withheld_mw``; also return warnings.
-
-    Lines for a longer range would remove reactive power within the range in ``model``.
+    If those exclude the generator's setpoint in ``solution``, its range of P ends at the corners on either side.
     """
-    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
-    withheld_mw, warnings = np.zeros_like(range_mw), []
-    for row in list_moved_generators(model, generators.in_service, range_mw):
-        start_mw = np.clip([model.p_min_mw[row], model.p_max_mw[row]], *range_mw[:, row])
-        for side, bound_mw in enumerate(range_mw[:, row].tolist()):
-            if (end_mw := _find_end_of_lines(generators, row, start_mw[side], bound_mw)) != bound_mw:
-                range_mw[side, row], withheld_mw[side, row] = end_mw, bound_mw - end_mw
-                warnings.append(
-                    f"gen.{row + 1} is limited to {end_mw:g} MW, where its capability curve narrows; only a ramp "
-                    "window can extend beyond that"
-                )
-    if not warnings:
-        return generators, []
-    if (omitted_count := len(warnings) - _LISTED_GENERATOR_COUNT) > 0:
-        warnings[_LISTED_GENERATOR_COUNT:] = [f"{omitted_count} more generators are limited by their capability curves"]
-    return replace(generators, p_min_mw=range_mw[0], p_max_mw=range_mw[1], withheld_mw=withheld_mw), warnings
-
-
-def _find_end_of_lines(generators: Generators, row: int, start_mw: float, bound_mw: float) -> float:
-    """Return how far from ``start_mw`` towards ``bound_mw`` the reactive limits of ``row`` stay inside its polygon."""
-    assert generators.curve_points is not None
-    points = generators.curve_points[row]
-    lowest_mw, highest_mw = sorted([start_mw, bound_mw])
-    power = np.unique(np.append(points[:, 0], [start_mw, bound_mw]).clip(lowest_mw, highest_mw))
-    power = power if start_mw <= bound_mw else power[::-1]
-    slope, intercept = (values[row] for values in compute_capability_lines(generators))
-    box_mvar = [generators.q_min_mvar[row], generators.q_max_mvar[row]]
-    lines = power[:, None] * slope + np.where(np.isinf(intercept), box_mvar, intercept)
-    polygon = np.column_stack([np.interp(power, points[:, 0], points[:, column]) for column in (1, 2)])
-    is_inside = ((polygon - lines) * [-1, 1] >= -_TOLERANCE_MVAR).all(axis=1)
-    is_inside &= lines[:, 0] <= lines[:, 1] + _TOLERANCE_MVAR
-    return float(np.append(start_mw, power[np.logical_and.accumulate(is_inside)])[-1])
-
-
-def restore_withheld_power(generators: Generators, origin_mw: FloatArray) -> Generators:
-    """Add ``withheld_mw`` to each bound that ``origin_mw`` exceeds. The caller must fit the lines again."""
-    if generators.withheld_mw is None:
+    if not generators.curve_points:
         return generators
-    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
-    is_restored = (origin_mw - range_mw) * [[-1], [1]] > _ORIGIN_TOLERANCE_MW
-    restored_mw = generators.withheld_mw * is_restored
-    p_min_mw, p_max_mw = range_mw + restored_mw
-    return replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw, withheld_mw=generators.withheld_mw - restored_mw)
+    limits = np.array([generators.p_min_mw, generators.p_max_mw, generators.q_min_mvar, generators.q_max_mvar]).T
+    curves = np.zeros((len(limits), 6)) if generators.capability_curve is None else generators.capability_curve.copy()
+    for row, points in generators.curve_points.items():
+        if not np.isfinite(limits[row]).all():  # The import has locked it out.
+            continue
+        q_min, q_max, curve = inscribe_capability_curve(points, *limits[row, :2])
+        if solution is not None and generators.in_service[row] and limits[row, 0] < limits[row, 1]:
+            p_mw, q_mvar = solution.generator_p_mw[row], solution.generator_q_mvar[row]
+            ends = np.column_stack([curve[:2], curve[2::2], curve[3::2]])
+            lowest, highest = interpolate_curve(ends, p_mw) if any(curve) else (q_min, q_max)
+            if not lowest - _TOLERANCE_MVAR <= q_mvar <= highest + _TOLERANCE_MVAR:
+                corners_mw = clip_curve(points, *limits[row, :2])[:, 0]
+                limits[row, :2] = corners_mw[np.searchsorted(corners_mw[1:-1], p_mw) + np.arange(2)]
+                q_min, q_max, curve = inscribe_capability_curve(points, *limits[row, :2])
+        limits[row, 2:], curves[row] = (max(q_min, limits[row, 2]), min(q_max, limits[row, 3])), curve
+    generators = replace(generators, p_min_mw=limits[:, 0], p_max_mw=limits[:, 1], curve_points=None)
+    return replace(generators, q_min_mvar=limits[:, 2], q_max_mvar=limits[:, 3], capability_curve=curves)

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray
+from tdopf.model.capability import extend_reactive_ranges
 from tdopf.model.circuit import INTERVAL_HOURS, Loads
 from tdopf.model.conditions import compute_device_bounds
 from tdopf.model.converter_limits import apply_converter_current_limits
@@ -18,12 +19,7 @@ from tdopf.model.islands import shut_down_unloaded_islands
 from tdopf.model.packed_arrays import PackedArrays, pack_slices
 from tdopf.model.secondary_costs import add_feeder_costs, add_generator_costs
 from tdopf.model.transmission import Generators, Statuses, TransmissionNetwork, get_statuses
-from tdopf.model.unit_limits import (
-    apply_unit_limits,
-    compute_share_multiplier,
-    record_undivided_ranges,
-    restore_unit_minima,
-)
+from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
 _DER_BOUND_FIELDS = ("der_p_min_kw", "der_p_max_kw", "der_q_min_kvar", "der_q_max_kvar")
 
@@ -117,8 +113,9 @@ class Forecast:
 
 def create_empty_forecast(header: GridHeader) -> Forecast:
     """Return the forecast that keeps all of the grid's own values."""
-    generators = record_undivided_ranges(header.transmission.generators, header.transmission.generators)
-    network, limit_warnings = apply_unit_limits(replace(header.transmission, generators=generators))
+    model = header.transmission.generators
+    generators, limit_warnings = apply_unit_limits(extend_reactive_ranges(model, resolve_units(model, {})))
+    network = replace(header.transmission, generators=generators)
     network, warnings = shut_down_unloaded_islands(network, header.name, header.feeder_bus_numbers)
     network, converter_warnings = apply_converter_current_limits(network)
     warnings += converter_warnings
@@ -220,7 +217,6 @@ def apply_transmission_overrides(network: TransmissionNetwork, columns: dict[str
     """Apply ``columns``, which list the buses, the generators, then the branches. Islands are left to the caller."""
     if "in_service" in columns:
         network = _override_statuses(network, columns["in_service"])
-        network = replace(network, generators=_redistribute_unit_shares(network.generators))
     buses, branches = network.buses, network.branches
     bus_count, generator_count = len(buses.number), len(network.generators.bus_index)
     bus_columns = _slice_columns(columns, 0, bus_count)
@@ -269,27 +265,12 @@ def _override_statuses(network: TransmissionNetwork, in_service: FloatArray) -> 
     )
 
 
-def _redistribute_unit_shares(generators: Generators) -> Generators:
-    """Give the shares of a unit's machines that are out of service to the others."""
-    if (units := generators.unit_shares) is None:
-        return generators
-    is_running = generators.in_service[units.generator_index]
-    p_min_mw, p_max_mw = generators.p_min_mw.copy(), generators.p_max_mw.copy()
-    for unit in np.intersect1d(units.unit_index[is_running], units.unit_index[~is_running]):
-        is_member = units.unit_index == unit
-        shares, limits_mw = units.share[is_member & is_running], units.machine_limits_mw[is_member & is_running]
-        for bound_mw in (p_min_mw, p_max_mw):
-            multiplier = compute_share_multiplier(bound_mw[units.generator_index[is_member]].sum(), shares, limits_mw)
-            bound_mw[units.generator_index[is_member & is_running]] = np.clip(multiplier * shares, *limits_mw.T)
-    return replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw)
-
-
 def _override_generators(generators: Generators, columns: dict[str, FloatArray]) -> Generators:
     p_max_mw = _override_power(generators.p_max_mw, columns, "p_mw")
     p_min_mw = np.minimum(generators.p_min_mw, p_max_mw)
     if generators.is_scheduled is not None:
         p_min_mw = np.where(generators.is_scheduled, p_max_mw, p_min_mw)
-    generators = restore_unit_minima(replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw), generators.p_min_mw)
+    generators = resolve_units(replace(generators, p_min_mw=p_min_mw, p_max_mw=p_max_mw), columns)
     if "cost_per_mwh" not in columns:
         return generators
     # An offer replaces the whole cost curve except the polynomial's constant term.

@@ -7,8 +7,9 @@ from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
 from tdopf.model.arrays import BoolArray, ComplexArray, FloatArray
-from tdopf.model.capability import compute_capability_lines
+from tdopf.model.capability import compute_capability_lines, compute_curve_slopes, interpolate_curve
 from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.unit_ranges import list_unit_ranges
 
 _TOLERANCE_PU = 1e-7  # Of the sum of all violations. It is the solver's primal tolerance.
 _ITERATION_COUNT_MAX = 300
@@ -89,6 +90,16 @@ class _BalanceProblem:
             (q_pu - _scale_rows(np.nan_to_num(q_per_p), p_pu), [-ratio_bound, ratio_bound]),
             ((from_bus - far_bus) @ variables[count : 2 * count], angle_limits),
         ]
+        for unit in list_unit_ranges(generators, is_selected[generators.bus_index]):
+            members = sparse.csr_array(np.isin(units, unit.generator_index)[None].astype(float))
+            linear_rows.append((members @ p_pu, np.array([[unit.p_min_mw], [unit.p_max_mw]]) / base_mva))
+        curves = generators.curve_points or {}
+        # The variables P and Q of each generator with a polygon, and its points.
+        self._curves = [
+            (index, index + len(units), curves[row] / base_mva)
+            for index, row in enumerate(units.tolist(), 2 * count)
+            if row in curves
+        ]
         self._linear = sparse.vstack([rows for rows, _ in linear_rows], format="csr")
         rating_pu = np.tile(branches.rating_mva[links], 2) / base_mva
         limits = [np.zeros((2, 2 * count)), np.array([-rating_pu, rating_pu])]
@@ -111,7 +122,13 @@ class _BalanceProblem:
         values = np.concatenate([mismatch.real, mismatch.imag, abs(flow), self._linear @ x])
         jacobian = sparse.vstack([d_mismatch.real, d_mismatch.imag, d_loading, self._linear], format="csr")
         is_active = ~((self._lower < values) & (values < self._upper))
-        return (values - values.clip(self._lower, self._upper))[is_active], jacobian[is_active]
+        excess, jacobian = (values - values.clip(self._lower, self._upper))[is_active], jacobian[is_active]
+        for p_index, q_index, points in self._curves:
+            if q_excess := x[q_index] - np.clip(x[q_index], *interpolate_curve(points, x[p_index])):
+                slope = compute_curve_slopes(points, x[p_index])[int(q_excess > 0)]
+                gradient = sparse.csr_array(([-slope, 1.0], ([0, 0], [p_index, q_index])), (1, len(x)))
+                excess, jacobian = np.append(excess, q_excess), sparse.vstack([jacobian, gradient], format="csr")
+        return excess, jacobian
 
 
 def _scale_rows(factors: np.ndarray, matrix: sparse.sparray) -> sparse.csr_array:

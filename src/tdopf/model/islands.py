@@ -11,6 +11,7 @@ from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.errors import InputError
 from tdopf.model.island_balance import has_feasible_power_flow
 from tdopf.model.transmission import Buses, Generators, TransmissionNetwork, compute_consumer_load, get_statuses
+from tdopf.model.unit_ranges import assign_required_outputs
 
 _LISTED_BUS_COUNT = 8
 _SHUNT_LOAD_MIN_MW = 1.0  # An island's smaller shunt conductance is a no-load loss, and a larger one a consumer.
@@ -133,7 +134,8 @@ def _select_shutdowns(network: TransmissionNetwork, feeder_bus_numbers: Sequence
     is_served |= abs(np.bincount(ac_island, buses.shunt_mw))[ac_island] >= _SHUNT_LOAD_MIN_MW
     can_absorb = generators.in_service & (generators.p_min_mw < 0) & ~is_idle[generators.bus_index]
     is_served[generators.bus_index[can_absorb]] = True
-    cannot_idle = generators.in_service & ((generators.p_min_mw > 0) | (generators.p_max_mw < 0))
+    required = assign_required_outputs(generators, ac_island)
+    cannot_idle = generators.in_service & ((required.p_min_mw > 0) | (required.p_max_mw < 0))
     is_shut_down = np.zeros(len(generators.bus_index), bool)
     for label in np.unique(group[is_idle & np.isin(island, island[is_served])]):
         is_member = group == label
@@ -199,7 +201,7 @@ def _find_idle_buses(network: TransmissionNetwork, feeder_bus_numbers: Sequence[
 
 def _list_injection_ranges(network: TransmissionNetwork, island: IntegerArray) -> tuple[np.ndarray, ...]:
     """Return the AC island and the least and most MW of each generator, shunt load, exchange and tie converter."""
-    buses, generators, lines = network.buses, network.generators, network.dc_lines
+    buses, generators, lines = network.buses, assign_required_outputs(network.generators, island), network.dc_lines
     shunt_mw = np.bincount(island, buses.shunt_mw)
     lowest_mw, highest_mw = (np.bincount(island, power) for power in _compute_shunt_range(buses, buses.shunt_mw))
     exchange_mw = compute_consumer_load(buses).real - buses.load_mw
@@ -223,7 +225,9 @@ def shut_down_surplus_islands(
     buses, generators, island = network.buses, network.generators, label_islands(network)
     can_consume = _find_loaded_buses(network, feeder_bus_numbers) | (buses.shunt_mw != 0)
     can_consume[generators.bus_index[generators.in_service & (generators.p_min_mw < 0)]] = True
-    must_run_bus = generators.bus_index[generators.in_service & (generators.p_min_mw > 0)]
+    must_run_bus = generators.bus_index[
+        generators.in_service & (assign_required_outputs(generators, island).p_min_mw > 0)
+    ]
     is_idle = np.isin(island, island[must_run_bus]) & ~np.isin(island, island[can_consume])
     if buses.is_reference.sum() == 1 or not is_idle.any():
         return network, []

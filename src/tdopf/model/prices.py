@@ -14,9 +14,10 @@ class TransmissionPrices:
 
     price_per_mvarh: FloatArray  # Per bus.
     voltage_price: FloatArray  # Per bus and pu; signed.
-    # [generator, (MW, Mvar)]: the bus price less the marginal cost. The from ends of all DC lines follow the
-    # generators, and then their to ends.
+    # [generator, (MW, Mvar)]: the bus price less the marginal cost and unit_price. The from ends of all DC lines
+    # follow the generators, and then their to ends.
     generator_margin: FloatArray
+    unit_price: FloatArray  # Per row of generator_margin and MW; signed. That of the range of its generating unit.
     rating_price: FloatArray  # Per branch and MVA.
     angle_price: FloatArray  # Per branch and degree; signed.
     is_feeder_determined: BoolArray  # Whether the marginal values at a feeder's boundary are unique.

@@ -5,14 +5,13 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
-from tdopf.model.capability import compute_active_power_range, compute_capability_lines
-from tdopf.model.curve_fitting import fit_capability_lines, list_moved_generators, restore_withheld_power
+from tdopf.model.capability import compute_active_power_range
 from tdopf.model.errors import InputError
 from tdopf.model.forecast import Forecast, list_connected_buses, override_values
 from tdopf.model.grid import GridHeader
 from tdopf.model.islands import find_unbalanced_generators
 from tdopf.model.transmission import Generators, TransmissionNetwork
-from tdopf.model.unit_limits import divide_within_windows
+from tdopf.model.unit_ranges import limit_sum, list_unit_ranges
 
 _LISTED_GENERATOR_COUNT = 8
 
@@ -42,20 +41,12 @@ def apply_ramp_limits(
             f"the ramp origin of {_format_generator_names(rows)} is unknown, because the last result is of a model "
             "version in which no single generator matches: submit a forecast with the measured_p_mw of each"
         )
-    model, window_mw = header.transmission.generators, np.array([origin_mw - reach_mw, origin_mw + reach_mw])
-    generators = restore_withheld_power(generators, np.where(np.isfinite(reach_mw), origin_mw, np.nan))
-    generators = _fit_lines_to_window(model, divide_within_windows(generators, window_mw), window_mw)
-    power_range = compute_active_power_range(generators)
-    own = replace(
-        generators,
-        p_min_mw=np.fmin(own.p_min_mw, generators.p_min_mw),
-        p_max_mw=np.fmax(own.p_max_mw, generators.p_max_mw),
-    )
     ramped = replace(
         generators,
         p_min_mw=override_values(generators.p_min_mw, np.clip(origin_mw - reach_mw, *power_range)),
         p_max_mw=override_values(generators.p_max_mw, np.clip(origin_mw + reach_mw, *power_range)),
     )
+    ramped = _move_to_unit_ranges(ramped, generators)
     feeder_buses = list_connected_buses(header, forecast.feeders)
     step_mw = header.settings.generator_ramp_mw * np.minimum(interval_count, 1)
     lowest_mw, highest_mw = np.clip([-step_mw, step_mw], *compute_active_power_range(own))
@@ -71,21 +62,24 @@ def apply_ramp_limits(
         p_min_mw=np.where(is_exempt, dropped.p_min_mw, ramped.p_min_mw),
         p_max_mw=np.where(is_exempt, dropped.p_max_mw, ramped.p_max_mw),
     )
-    if is_exempt.any():
-        ramped = _fit_lines_to_window(model, ramped, np.full_like(window_mw, np.nan))
     return replace(forecast, transmission=replace(network, generators=ramped), generators_without_ramps=own)
 
 
-def _fit_lines_to_window(model: Generators, generators: Generators, window_mw: FloatArray) -> Generators:
-    """Fit the lines to the part of each range in ``window_mw``, NaN if unknown, unless those of ``model`` apply."""
-    if not model.curve_points:
-        return generators
-    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
-    range_mw = override_values(range_mw, np.clip(window_mw, *range_mw))
-    rows = set(list_moved_generators(model, generators.in_service, range_mw))
-    is_refitted = np.not_equal(compute_capability_lines(model), compute_capability_lines(generators))
-    rows.update(row for row in model.curve_points if is_refitted[:, row].any())
-    return fit_capability_lines(generators, sorted(rows), range_mw)
+def _move_to_unit_ranges(ramped: Generators, generators: Generators) -> Generators:
+    """Fix each unit whose range is out of reach at its nearer end. ``generators`` has the ranges without the windows.
+
+    Each machine exceeds its window by the same fraction of its remaining range.
+    """
+    range_mw = np.array([ramped.p_min_mw, ramped.p_max_mw])
+    for unit in list_unit_ranges(generators):
+        lowest_mw, highest_mw = range_mw[:, rows := unit.generator_index]
+        if highest_mw.sum() < unit.p_min_mw:
+            excess_mw = limit_sum(generators.p_max_mw[rows] - highest_mw, unit.p_min_mw - highest_mw.sum())
+            range_mw[:, rows] = highest_mw + excess_mw
+        elif lowest_mw.sum() > unit.p_max_mw:
+            excess_mw = limit_sum(lowest_mw - generators.p_min_mw[rows], lowest_mw.sum() - unit.p_max_mw)
+            range_mw[:, rows] = lowest_mw - excess_mw
+    return replace(ramped, p_min_mw=range_mw[0], p_max_mw=range_mw[1])
 
 
 def _format_generator_names(rows: IntegerArray) -> str:
@@ -126,7 +120,11 @@ def describe_ramp_limits(forecast: Forecast) -> str | None:
     if not len(rows):
         return None
     subject = f"gen.{rows[0] + 1}" if len(rows) == 1 else f"{len(rows)} generators"
-    return (
-        f"they limit {subject} to {ramped.p_min_mw[rows].sum():.6g} to {ramped.p_max_mw[rows].sum():.6g} MW, "
-        f"out of {own.p_min_mw[rows].sum():.6g} to {own.p_max_mw[rows].sum():.6g} MW"
-    )
+    return f"they limit {subject} to {_format_total_range(ramped, rows)}, out of {_format_total_range(own, rows)}"
+
+
+def _format_total_range(generators: Generators, rows: IntegerArray) -> str:
+    range_mw = np.array([generators.p_min_mw, generators.p_max_mw])
+    for unit in list_unit_ranges(generators, np.isin(np.arange(range_mw.shape[1]), rows)):
+        range_mw[:, unit.generator_index] = np.array([[unit.p_min_mw], [unit.p_max_mw]]) / len(unit.generator_index)
+    return f"{range_mw[0, rows].sum():.6g} to {range_mw[1, rows].sum():.6g} MW"

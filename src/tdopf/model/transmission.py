@@ -45,13 +45,20 @@ class CostCurves:
 
 
 @dataclass(frozen=True, slots=True)
-class UnitShares:
-    """The machines that divide a generating unit's limits of active power."""
+class UnitRange:
+    """The bounds on the total active power of several generators."""
 
     generator_index: IndexArray
-    unit_index: IndexArray
-    share: FloatArray
-    machine_limits_mw: FloatArray  # [machine, (minimum, maximum)]: its own, when it takes over another's share.
+    p_min_mw: float
+    p_max_mw: float
+
+
+@dataclass(frozen=True, slots=True)
+class GeneratingUnit(UnitRange):
+    """A unit with several dispatched machines, as its model states it."""
+
+    share: FloatArray  # Of the unit's range. A forecast's ``scale`` multiplies a machine's share.
+    machine_limits_mw: FloatArray  # [(minimum, maximum), machine]: its own, from its rating and its capability curve.
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,16 +93,13 @@ class Generators:
     is_scheduled: BoolArray | None = None  # Its active power is fixed, so p_min_mw equals p_max_mw.
     is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
     terminal_limit_mw: FloatArray | None = None  # The largest |P| at which its terminal allows its whole range of Q.
-    unit_shares: UnitShares | None = None
+    # In a model, their machines' ranges are their shares. A forecast has their own ranges, and unit_ranges.
+    units: tuple[GeneratingUnit, ...] | None = None
     unit_limits: tuple[UnitLimit, ...] | None = None
-    # By generator index, [point, (P, Qmin, Qmax)]: the polygon in which its reactive limits are inscribed.
+    # By generator index, [point, (P, Qmin, Qmax)]: a polygon that also limits Q. It is flat beyond its ends.
     curve_points: dict[int, FloatArray] | None = None
     q_voltage_exponent: FloatArray | None = None  # A compensator's range follows this power of voltage_min_pu.
-    # [(minimum, maximum), generator]: its range if its unit's other machines yield theirs. Only a forecast has it.
-    undivided_range_mw: FloatArray | None = None
-    unit_range_mw: FloatArray | None = None  # Likewise, the range of its whole unit; NaN unless it shares one.
-    # [(minimum, maximum), generator]: what ``limit_to_capability_lines`` subtracted. Only a forecast has it.
-    withheld_mw: FloatArray | None = None
+    unit_ranges: tuple[UnitRange, ...] | None = None  # Disjoint. Only a forecast has them.
 
     @property
     def active_cost(self) -> CostCurves:

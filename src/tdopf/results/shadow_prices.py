@@ -3,14 +3,16 @@
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
-from tdopf.model.capability import compute_capability_lines
+from tdopf.model.capability import compute_capability_lines, compute_curve_slopes
 from tdopf.model.circuit import Circuit
 from tdopf.model.prices import UNIQUE_PRICE_FRACTION, FeederPrices, LimitPrice, TransmissionPrices
 from tdopf.model.ratings import get_rated_element
 from tdopf.model.result import LIMIT_PRICE_SCHEMA, Columns
 from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork, find_bus_indices
+from tdopf.model.unit_ranges import list_unit_ranges
 from tdopf.verification.findings import Elements
 
+_EDGE_OFFSET_MW = 1e-6  # At a bound of P on a corner of a polygon, it selects the edge within the range.
 _UNIQUE_PRICE_PER_PU = 0.1  # A limit's price is also unique if it is determined to within this many $/h per pu.
 
 
@@ -60,8 +62,11 @@ def price_transmission_limits(
         own[rows] = prices.rating_price[index[rows]]
         rows = quantity == b"angle_difference"
         own[rows] = prices.angle_price[index[rows]]
-        rows, margin = kind == b"gen", prices.generator_margin
-        own[rows] = _divide_generator_margins(network.generators, margin, index[rows], quantity[rows], sign[rows])
+        rows, margin = quantity == b"unit_p", prices.generator_margin.copy()
+        own[rows] = _price_units(network.generators, prices.unit_price, margin, index[rows], index[quantity == b"p"])
+        rows = (kind == b"gen") & ~rows
+        arguments = index[rows], quantity[rows], sign[rows], limits["bound"][rows]
+        own[rows] = _divide_generator_margins(network.generators, margin, *arguments)
         if network.dc_lines is not None:
             rows, margin = kind == b"dcline", margin[len(network.generators.bus_index) :]
             own[rows] = _select_dc_line_margins(network.dc_lines, margin, index[rows], quantity[rows])
@@ -77,8 +82,29 @@ def split_element_names(elements: np.ndarray) -> tuple[np.ndarray, IntegerArray]
     return kind, number.astype(np.int64)
 
 
+def _price_units(
+    generators: Generators, unit_price: FloatArray, margin: FloatArray, index: IntegerArray, bounded: IntegerArray
+) -> FloatArray:
+    """Return the signed price of the unit of each generator ``index``, and subtract it from its fixed machines' margin.
+
+    It is not unique, nor are those margins, if all of the unit's machines are among the ``bounded`` generators.
+    """
+    price = np.full(len(index), np.nan)
+    for unit in list_unit_ranges(generators):
+        rows = unit.generator_index
+        if (is_own := index == rows[0]).any():
+            price[is_own] = value = next(iter(unit_price[np.setdiff1d(rows, bounded)]), np.nan)
+            margin[rows, 0] += unit_price[rows] - value
+    return price
+
+
 def _divide_generator_margins(
-    generators: Generators, margin: FloatArray, index: IntegerArray, quantity: np.ndarray, sign: FloatArray
+    generators: Generators,
+    margin: FloatArray,
+    index: IntegerArray,
+    quantity: np.ndarray,
+    sign: FloatArray,
+    bound: FloatArray,
 ) -> FloatArray:
     """Return signed prices. A generator's margin is the sum of its binding limits' gradients times their prices."""
     price = margin[index, (quantity != b"p").astype(int)]
@@ -86,7 +112,10 @@ def _divide_generator_margins(
     coupled = np.unique(index[(quantity == b"capability") | ~np.isnan(q_per_p[index])])
     if not len(coupled):
         return price
-    slope = compute_capability_lines(generators)[0][index, (sign > 0).astype(int)]
+    slopes, curves = compute_capability_lines(generators)[0], generators.curve_points or {}
+    for row in np.flatnonzero((quantity == b"p") & np.isin(index, list(curves))):
+        slopes[index[row]] = compute_curve_slopes(curves[index[row]], bound[row] - sign[row] * _EDGE_OFFSET_MW)
+    slope = slopes[index, (sign > 0).astype(int)]
     gradient = np.column_stack([np.where(quantity == b"capability", -slope, quantity == b"p"), quantity != b"p"])
     for generator in coupled:
         rows, ratio = index == generator, q_per_p[generator]

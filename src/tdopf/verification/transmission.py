@@ -62,6 +62,7 @@ def check_transmission(
     _check_buses(findings, network, solution, feeder_bus, flows)
     _check_generators(findings, network, solution)
     _check_reactive_capability(findings, network.generators, solution, network.base_mva)
+    _check_units(findings, network.generators, solution.generator_p_mw, network.base_mva)
     _check_branches(findings, network.branches, solution.angle_deg, flows, network.base_mva)
     if network.dc_lines is not None:
         _check_dc_lines(findings, network.dc_lines, _get_dc_line_power(solution), network.base_mva)
@@ -100,12 +101,41 @@ def _check_buses(
 def _check_generators(findings: Findings, network: TransmissionNetwork, solution: TransmissionSolution) -> None:
     generators, active, base = network.generators, network.generators.in_service, network.base_mva
     names, inactive_names = Elements(np.flatnonzero(active) + 1, "gen."), Elements(np.flatnonzero(~active) + 1, "gen.")
+    # A limit of Q that the polygon implies is omitted, so that only one of the two is listed as binding.
+    lowest, highest = _evaluate_polygons(generators, solution.generator_p_mw)
+    q_min_mvar = np.where(lowest >= generators.q_min_mvar, -np.inf, generators.q_min_mvar)
+    q_max_mvar = np.where(highest <= generators.q_max_mvar, np.inf, generators.q_max_mvar)
+    if generators.curve_points:
+        bounds = (lowest[active], highest[active])
+        findings.check_bounds(names, "capability", solution.generator_q_mvar[active], bounds, "Mvar", base=base)
     for quantity, value, lower, upper, unit in (
         ("p", solution.generator_p_mw, generators.p_min_mw, generators.p_max_mw, "MW"),
-        ("q", solution.generator_q_mvar, generators.q_min_mvar, generators.q_max_mvar, "Mvar"),
+        ("q", solution.generator_q_mvar, q_min_mvar, q_max_mvar, "Mvar"),
     ):
         findings.check_bounds(names, quantity, value[active], (lower[active], upper[active]), unit, base=base)
         findings.check_errors(inactive_names, "out_of_service", value[~active], TOLERANCE_PU * base, unit)
+
+
+def _evaluate_polygons(generators: Generators, p_mw: FloatArray) -> FloatArray:
+    """Return [(minimum, maximum), generator]: the Mvar that ``curve_points`` allow at ``p_mw``."""
+    limits = np.outer([-np.inf, np.inf], np.ones(len(p_mw)))
+    for row, points in (generators.curve_points or {}).items():
+        limits[:, row] = [np.interp(p_mw[row], points[:, 0], side) for side in points.T[1:]]
+    return limits
+
+
+def _check_units(findings: Findings, generators: Generators, p_mw: FloatArray, base_mva: float) -> None:
+    """A unit has the name of its first machine in service. Its range yields only to the sum of the machines' own."""
+    table = []
+    for unit in generators.unit_ranges or ():
+        if len(rows := unit.generator_index[generators.in_service[unit.generator_index]]):
+            lower, upper = unit.p_min_mw, unit.p_max_mw
+            if len(rows) < len(unit.generator_index):  # An island was shut down.
+                lower, upper = min(lower, generators.p_max_mw[rows].sum()), max(upper, generators.p_min_mw[rows].sum())
+            table.append((rows[0] + 1, p_mw[rows].sum(), lower, upper))
+    number, total_mw, lowest_mw, highest_mw = np.reshape(table, (-1, 4)).T
+    names = Elements(number.astype(np.int64), "gen.")
+    findings.check_bounds(names, "unit_p", total_mw, (lowest_mw, highest_mw), "MW", base=base_mva)
 
 
 def _check_reactive_capability(

@@ -7,12 +7,13 @@ import pytest
 
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
-from tdopf.model.capability import compute_capability_lines
 from tdopf.model.element_index import index_grid
 from tdopf.model.ramps import apply_ramp_limits
 from tests.formats.powsybl.test_cgmes_generators import create_model_with_curve
 from tests.formats.powsybl.test_cgmes_terminal_limits import compute_ramped_ranges
+from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.formats.powsybl.test_powsybl import write_grid
+from tests.support.generator_ranges import compute_reactive_maximum
 
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
 
@@ -39,10 +40,10 @@ def test_share_beyond_a_curve_goes_to_the_other_machine(tmp_path):
         ((0, 200), "gen.G4,0", (50, np.nan), (40, 60)),
         ((-200, 200), "", (-150, 0), (-160, -140)),
         ((0, 200), "gen.G4,,false", (150, 0), (140, 160)),
-        ((0, 200), "gen.G4,,false", (np.nan, np.nan), (0, 100)),
+        ((0, 200), "gen.G4,,false", (np.nan, np.nan), (0, 200)),
         ((120, 200), "gen.G4,,false", (np.nan, np.nan), (120, 200)),
         ((0, 100), "gen.G3,,,190", (150,), (140, 160)),
-        ((0, 100), "gen.G3,,,190", (95,), (85, 100)),
+        ((0, 100), "gen.G3,,,190", (95,), (85, 105)),
     ],
 )
 def test_reactive_limits_follow_the_curve_in_the_ramp_window(tmp_path, unit_mw, rows, origins_mw, expected_mw):
@@ -57,6 +58,17 @@ def test_reactive_limits_follow_the_curve_in_the_ramp_window(tmp_path, unit_mw, 
     forecast = parse_forecast(f"element,measured_p_mw,in_service,p_mw\n{rows}\n".encode(), index_grid(grid))
     generators = apply_ramp_limits(forecast, grid.header, origin_mw).transmission.generators
     assert (generators.p_min_mw[2], generators.p_max_mw[2]) == pytest.approx(expected_mw)
-    slope, intercept = (values[2, 1] for values in compute_capability_lines(generators))
-    q_max_mvar = np.minimum(generators.q_max_mvar[2], intercept + slope * np.array(expected_mw))
+    q_max_mvar = compute_reactive_maximum(generators, 2, expected_mw)
     assert q_max_mvar == pytest.approx(np.interp(expected_mw, *np.transpose(POINTS)))
+
+
+def test_available_power_above_the_model_follows_a_corner_of_the_curve(tmp_path):
+    model = create_model_with_curve((0, 160), [(0, 150), (160, 120), (190, 60), (200, 0)])
+    assert apply_forecast(model, tmp_path, "element,p_mw\ngen.G3,190\n").generators.p_max_mw[2] == 190
+
+
+def test_machine_with_a_nonconvex_curve_keeps_its_ramp_limit(tmp_path):
+    model = create_model_with_curve((0, 160), [(-150, 40), (0, 100), (100, 20), (200, 20)])
+    model.add_machine("G4", "B")
+    p_min_mw, *_ = compute_ramped_ranges(tmp_path, model, "gen.G3,155,,")
+    assert p_min_mw >= 145 - 1e-6

@@ -5,10 +5,10 @@ import io
 import numpy as np
 import pytest
 
-from tdopf.model.capability import compute_capability_lines
 from tdopf.model.errors import InputError
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.support.cgmes_files import CgmesModel, find_row
+from tests.support.generator_ranges import compute_reactive_maximum
 
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
 
@@ -86,10 +86,9 @@ def test_capability_curve_that_lowers_the_maximum_output_is_reported():
         create_model_with_curve((20, 200), [(0, 80), (10, 50)]).convert()
 
 
-def test_capability_curve_without_a_range_at_both_ends_is_refused():
+def test_capability_curve_without_a_range_at_both_ends_is_kept():
     points = [(0, 0), (50, 87), (100, 100), (150, 87), (200, 0)]
-    with pytest.raises(InputError, match="'G3': two straight lines from 0 to 200 MW enclose less than"):
-        create_model_with_curve((0, 200), points).convert()
+    assert get_limits(create_model_with_curve((0, 200), points)) == (0, 200, -100, 100)
     assert get_limits(create_model_with_curve((50, 150), points))[:2] == (50, 150)
 
 
@@ -121,16 +120,15 @@ PUMP_STATE = {"operatingMode": ":SynchronousMachineOperatingMode.motor", "Rotati
         ((-200, 200), PUMP_POINTS, PUMP_STATE, 0, (0, 150)),
         ((20, 100), [(0, 0), (20, 33), (100, 33)], {}, 2, (2, 3.3)),
         ((0, 200), [(0, 100), (150, 60)], {}, 190, (150, 60)),
-        ((0, 100), [(0, 100), (100, 90), (150, 10)], {}, 150, (100, 90)),
-        ((0, 100), [(0, 100), (150, 85), (160, 0)], {}, 160, (150, 85)),
+        ((0, 100), [(0, 100), (100, 90), (150, 10)], {}, 150, (150, 10)),
+        ((0, 100), [(0, 100), (150, 85), (160, 0)], {}, 160, (160, 0)),
     ],
 )
 def test_forecast_outside_the_range_of_the_model_keeps_the_curve(tmp_path, limits_mw, points, state, p_mw, expected):
     model = create_model_with_curve(limits_mw, points)
     model.update("G3", state)
     generators = apply_forecast(model, tmp_path, f"element,p_mw\ngen.G3,{p_mw}\n").generators
-    slope, intercept = (values[2, 1] for values in compute_capability_lines(generators))
-    q_max_mvar = min(generators.q_max_mvar[2], intercept + slope * generators.p_max_mw[2])
+    q_max_mvar = compute_reactive_maximum(generators, 2, generators.p_max_mw[2])
     assert (generators.p_max_mw[2], q_max_mvar) == pytest.approx(expected)
 
 

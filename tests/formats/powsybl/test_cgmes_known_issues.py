@@ -8,9 +8,6 @@ from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.grid.model_blobs import decode_header, encode_header
 from tdopf.model.element_index import index_grid
-from tests.formats.powsybl.test_cgmes_generators import create_model_with_curve
-from tests.formats.powsybl.test_cgmes_terminal_limits import compute_ramped_ranges
-from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.formats.powsybl.test_powsybl import write_grid
 from tests.support.cgmes_files import CgmesModel
 
@@ -28,17 +25,3 @@ def test_version_3_model_keeps_the_schedule_of_an_equivalent(tmp_path):
     blob = encode_header(replace(grid.header, transmission=network))
     index = index_grid(replace(grid, header=decode_header(blob[:8] + bytes([3]) + blob[9:])))
     assert parse_forecast(b"element,scale\ngen.*,0.8\n", index).transmission.generators.p_max_mw[0] == 40
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a curve has only one line for each side")
-def test_available_power_above_the_model_follows_a_corner_of_the_curve(tmp_path):
-    model = create_model_with_curve((0, 160), [(0, 150), (160, 120), (190, 60), (200, 0)])
-    assert apply_forecast(model, tmp_path, "element,p_mw\ngen.G3,190\n").generators.p_max_mw[2] == 190
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range ends where the inscribed lines cross")
-def test_machine_with_a_nonconvex_curve_keeps_its_ramp_limit(tmp_path):
-    model = create_model_with_curve((0, 160), [(-150, 40), (0, 100), (100, 20), (200, 20)])
-    model.add_machine("G4", "B")
-    p_min_mw, *_ = compute_ramped_ranges(tmp_path, model, "gen.G3,155,,")
-    assert p_min_mw >= 145 - 1e-6

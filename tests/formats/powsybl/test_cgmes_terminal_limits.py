@@ -17,6 +17,7 @@ from tdopf.model.forecast import create_empty_forecast
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.formats.powsybl.test_powsybl import build_archive, format_object, write_grid
 from tests.support.cgmes_files import CgmesModel
+from tests.support.generator_ranges import compute_total_range
 
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
 
@@ -121,11 +122,11 @@ def test_returning_element_lowers_the_limit_of_a_load_behind_its_breaker(tmp_pat
 @pytest.mark.parametrize(
     ("rated_mva", "rows", "expected_mw"),
     [
-        (None, "gen.G5,false,", [15, 60]),
-        (None, "gen.G4,false,\ngen.G5,false,", [30, 120]),
-        (None, "gen.G5,false,\ngen.G3,,0.5", [15, 30]),
-        (None, "gen.G1,false,", [10, 40]),
-        (50, "gen.G5,false,", [15, 50]),
+        (None, "gen.G5,false,", [30, 120, 120]),
+        (None, "gen.G4,false,\ngen.G5,false,", [30, 120, 120]),
+        (None, "gen.G5,false,\ngen.G3,,0.5", [30, 120, 30]),
+        (None, "gen.G1,false,", [30, 120, 120]),
+        (50, "gen.G5,false,", [30, 100, 50]),
     ],
 )
 def test_machine_gets_the_share_of_one_that_a_forecast_stops(tmp_path, rated_mva, rows, expected_mw):
@@ -135,7 +136,7 @@ def test_machine_gets_the_share_of_one_that_a_forecast_stops(tmp_path, rated_mva
         if rated_mva:
             model.update(identifier, {"RotatingMachine.ratedS": rated_mva}, "EQ")
     generators = apply_forecast(model, tmp_path, f"element,in_service,scale\n{rows}\n").generators
-    assert [generators.p_min_mw[2], generators.p_max_mw[2]] == pytest.approx(expected_mw)
+    assert [*compute_total_range(generators, [2, 3, 4]), generators.p_max_mw[2]] == pytest.approx(expected_mw)
 
 
 def create_limited_unit(limit, class_name="ActivePowerLimit", limits_mw=(0, 200)):
@@ -150,18 +151,18 @@ def create_limited_unit(limit, class_name="ActivePowerLimit", limits_mw=(0, 200)
 @pytest.mark.parametrize(
     ("limit", "class_name", "rows", "expected_mw"),
     [
-        (220, "ActivePowerLimit", "gen.*,,2", [110, 110]),
-        (150, "ActivePowerLimit", "gen.*,,1", [75, 75]),
-        (150, "ActivePowerLimit", "gen.G4,,0.3", [100, 30]),
-        (150, "ActivePowerLimit", "gen.G4,false,", [150]),
-        (250, "ApparentPowerLimit", "gen.*,,1", [75, 75]),
-        (260, "ApparentPowerLimit", "gen.G4,false,\ngen.G3,,2", [240]),
+        (220, "ActivePowerLimit", "gen.*,,2", 220),
+        (150, "ActivePowerLimit", "gen.*,,1", 150),
+        (150, "ActivePowerLimit", "gen.G4,,0.3", 150),
+        (150, "ActivePowerLimit", "gen.G4,false,", 150),
+        (250, "ApparentPowerLimit", "gen.*,,1", 150),
+        (260, "ApparentPowerLimit", "gen.G4,false,\ngen.G3,,2", 240),
     ],
 )
 def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path, limit, class_name, rows, expected_mw):
     model = create_limited_unit(limit, class_name)
     generators = apply_forecast(model, tmp_path, f"element,in_service,scale\n{rows}\n").generators
-    assert generators.p_max_mw[generators.in_service][2:] == pytest.approx(expected_mw)
+    assert compute_total_range(generators, [2, 3])[1] == pytest.approx(expected_mw)
 
 
 @pytest.mark.parametrize(
@@ -169,10 +170,10 @@ def test_permanent_limit_of_a_unit_bounds_the_sum_of_its_machines(tmp_path, limi
     [
         (150, "gen.G3,100,\ngen.G4,0,", [90, 0, 110, 10]),
         (500, "gen.G3,150,\ngen.G4,0,", [140, 0, 160, 10]),
-        (150, "gen.G3,150,\ngen.G4,0,", [140, 0, 140 + 20 / 3, 10 / 3]),
+        (150, "gen.G3,150,\ngen.G4,0,", [140, 0, 150, 10]),
         (150, "gen.G3,100,\ngen.G4,100,", [75, 75, 75, 75]),
         (500, "gen.G3,150,60\ngen.G4,0,", [60, 0, 60, 10]),
-        (500, "gen.G3,160,\ngen.G4,20,\ngen.*,,,0.98", [150, 10, 168, 28]),
+        (500, "gen.G3,160,\ngen.G4,20,\ngen.*,,,0.98", [150, 10, 170, 30]),
         (500, "gen.G3,160,,0.5\ngen.G4,20,", [50, 10, 50, 30]),
     ],
 )
@@ -180,7 +181,7 @@ def test_division_of_a_unit_keeps_its_machines_within_their_ramp_limits(tmp_path
     assert compute_ramped_ranges(tmp_path, create_limited_unit(limit_mw), rows) == pytest.approx(expected_mw)
 
 
-@pytest.mark.parametrize(("measured_mw", "expected_mw"), [(150, [140, 0, 140 + 20 / 3, 10 / 3]), (0, [30, 30, 30, 30])])
+@pytest.mark.parametrize(("measured_mw", "expected_mw"), [(150, [140, 0, 150, 10]), (0, [30, 30, 30, 30])])
 def test_running_machine_supplies_the_minimum_of_its_unit(tmp_path, measured_mw, expected_mw):
     model = create_limited_unit(150, limits_mw=(60, 200))
     assert compute_ramped_ranges(tmp_path, model, f"gen.G3,{measured_mw}\ngen.G4,0") == pytest.approx(expected_mw)
@@ -200,14 +201,22 @@ def test_derated_machine_yields_its_share_to_the_ramp_window_of_another(tmp_path
     assert compute_ramped_ranges(tmp_path, create_limited_unit(limit), rows) == pytest.approx(expected_mw)
 
 
-def compute_ramped_ranges(tmp_path, model, rows):
-    """Return the minima and then the maxima of G3 and G4, with ramp limits of 10 MW."""
+@pytest.mark.parametrize(
+    ("limit_mw", "rows", "expected_mw"),
+    [(150, "gen.G3,150\ngen.G4,0", [140, 150]), (500, "gen.G3,160\ngen.G4,20\ngen.*,,,0.98", [160, 196])],
+)
+def test_sum_of_the_ramp_windows_ends_at_the_maximum_of_the_unit(tmp_path, limit_mw, rows, expected_mw):
+    assert compute_ramped_ranges(tmp_path, create_limited_unit(limit_mw), rows, [[2, 3]]) == pytest.approx(expected_mw)
+
+
+def compute_ramped_ranges(tmp_path, model, rows, groups=([2], [3])):
+    """Return the minima and then the maxima of ``groups``, by default G3 and G4, with ramp limits of 10 MW."""
     (tmp_path / "model.zip").write_bytes(model.build_archive())
     grid = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1)
     header = replace(grid.header, settings=replace(grid.header.settings, generator_ramp_mw=np.full(4, 10.0)))
     table = f"element,measured_p_mw,p_mw,scale\n{rows}\n".encode()
     generators = parse_forecast(table, index_grid(replace(grid, header=header))).transmission.generators
-    return [*generators.p_min_mw[2:], *generators.p_max_mw[2:]]
+    return np.ravel([compute_total_range(generators, group) for group in groups], "F").tolist()
 
 
 def test_stored_limit_of_a_unit_bounds_both_directions_without_a_forecast(tmp_path):
@@ -215,7 +224,7 @@ def test_stored_limit_of_a_unit_bounds_both_directions_without_a_forecast(tmp_pa
     header = read_grid_directory(write_grid(tmp_path, "model.zip"), process_count=1).header
     forecast = create_empty_forecast(decode_header(encode_header(header)))
     generators = forecast.transmission.generators
-    assert [generators.p_min_mw[2:].sum(), generators.p_max_mw[2:].sum()] == pytest.approx([-150, 150])
+    assert compute_total_range(generators, [2, 3]) == pytest.approx([-150, 150])
     assert forecast.warnings == (
         "the permanent limit of GeneratingUnit 'PLANT' limits the sum of gen.3, gen.4 to 150 MW",
     )

@@ -12,7 +12,7 @@ from tdopf.formats.grid.definition import list_element_names, read_grid_definiti
 from tdopf.formats.powsybl import reader
 from tdopf.formats.powsybl.archive import Archive
 from tdopf.formats.powsybl.conversion import convert_model, convert_network
-from tdopf.model.capability import inscribe_capability_curve
+from tdopf.model.curve_fitting import inscribe_capability_curve
 from tdopf.model.errors import InputError
 from tdopf.model.islands import resolve_islands
 from testbed.grids import RAW_TRANSMISSION, SMALL_TRANSMISSION, write_grid_directory

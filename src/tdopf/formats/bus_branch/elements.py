@@ -65,6 +65,7 @@ class Generator(Element):
     terminal_limit_mw: float = math.inf
     unit_id: str = ""  # If it shares a unit's limits with other machines.
     unit_share: float = 1.0
+    unit_limits_mw: Interval = (-math.inf, math.inf)
     machine_limits_mw: Interval = (-math.inf, math.inf)
     can_close: bool = True  # False for a generator out of service that would be misrepresented in service.
 

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -27,14 +28,14 @@ from tdopf.model.transmission import (
     Buses,
     CostCurves,
     DcLines,
+    GeneratingUnit,
     Generators,
     SharedLimits,
     Statuses,
     TransmissionNetwork,
     UnitLimit,
-    UnitShares,
 )
-from tdopf.model.unit_limits import apply_unit_limits
+from tdopf.model.unit_limits import apply_unit_limits, resolve_units
 
 _SMALLEST_REACTANCE_PU = 1e-5  # Replaces a zero impedance.
 _ZERO_IMPEDANCE_PU = 1e-7  # A winding of a star equivalent can cancel to a rounding error.
@@ -89,7 +90,7 @@ def convert_elements(elements: Elements, bus_numbers: dict[str, int]) -> Convert
         statuses=statuses,
         shared_limits=_build_shared_limits(elements, bus_index),
     )
-    apply_unit_limits(network)  # Only to validate: a forecast scales the ranges before a limit narrows them.
+    apply_unit_limits(resolve_units(network.generators, {}))  # Only to validate: a forecast scales the ranges first.
     names = [
         ElementName(f"bus.{number}", identifier.strip(), name.strip())
         for bus, number in numbers.items()
@@ -217,16 +218,16 @@ def _build_shared_limits(elements: Elements, bus_index: dict[Bus, int]) -> Share
     return SharedLimits(np.array(returning_index, np.int32), np.array(limited_index, np.int32), np.array(limits))
 
 
-def _build_unit_shares(items: list[Generator]) -> UnitShares | None:
-    if not (rows := [row for row, item in enumerate(items) if item.unit_id]):
-        return None
-    machines = [items[row] for row in rows]
-    return UnitShares(
-        generator_index=np.array(rows, np.int32),
-        unit_index=np.unique([item.unit_id for item in machines], return_inverse=True)[1].astype(np.int32),
-        share=_collect_field(machines, "unit_share"),
-        machine_limits_mw=_collect_field(machines, "machine_limits_mw"),
-    )
+def _list_units(items: list[Generator]) -> Iterator[GeneratingUnit]:
+    rows_by_unit = defaultdict(list)
+    for row, item in enumerate(items):
+        if item.unit_id:
+            rows_by_unit[item.unit_id].append(row)
+    for rows in rows_by_unit.values():
+        machines = [items[row] for row in rows]
+        terminal_mw, share = _collect_field(machines, "terminal_limit_mw"), _collect_field(machines, "unit_share")
+        limits_mw = _collect_field(machines, "machine_limits_mw").T.clip(-terminal_mw, terminal_mw)
+        yield GeneratingUnit(np.array(rows, np.int32), *machines[0].unit_limits_mw, share, limits_mw)
 
 
 def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_limits: list[UnitLimit]) -> Generators:
@@ -254,7 +255,7 @@ def _build_generators(items: list[Generator], bus_index: dict[Bus, int], unit_li
         is_scheduled=_omit_if_all_false(_collect_field(items, "is_scheduled", bool)),
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
         terminal_limit_mw=terminal_limit_mw if np.isfinite(terminal_limit_mw).any() else None,
-        unit_shares=_build_unit_shares(items),
+        units=tuple(_list_units(items)) or None,
         unit_limits=tuple(unit_limits) or None,
         curve_points=curve_points or None,
         q_voltage_exponent=exponent if exponent.any() else None,

@@ -5,22 +5,21 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.formats.tables.problems import ProblemList
-from tdopf.model.capability import compute_curve_range
-from tdopf.model.curve_fitting import fit_capability_lines, list_moved_generators
+from tdopf.model.capability import compute_curve_range, extend_reactive_ranges, list_moved_curves
 from tdopf.model.transmission import Buses, Generators, TransmissionNetwork
 
 _LISTED_GENERATOR_COUNT = 8
 
 
-def refit_capability_curves(
+def limit_to_capability_curves(
     own: Generators, generators: Generators, problems: ProblemList
 ) -> tuple[Generators, list[str]]:
-    """End each range with its curve, and fit the lines of one that is disjoint from ``own``'s; also return warnings."""
+    """End each range of P with its curve, and give it the curve's range of Q; also return warnings."""
     if not own.curve_points:
         return generators, []
-    p_mw, disjoint_rows, warnings = np.array([generators.p_min_mw, generators.p_max_mw]), [], []
-    for row in list_moved_generators(own, generators.in_service, p_mw):
-        lowest, highest = compute_curve_range(own.curve_points[row])
+    p_mw, warnings = np.array([generators.p_min_mw, generators.p_max_mw]), []
+    for row, points in list_moved_curves(own, generators).items():
+        lowest, highest = compute_curve_range(points)
         lowest, highest = min(lowest, own.p_min_mw[row]), max(highest, own.p_max_mw[row])
         if not lowest <= p_mw[0, row] <= highest:
             problems.add(
@@ -31,11 +30,9 @@ def refit_capability_curves(
         if p_mw[1, row] > highest:
             p_mw[1, row] = highest
             warnings.append(f"gen.{row + 1} is limited to {highest:g} MW, where its capability curve ends")
-        if p_mw[0, row] >= own.p_max_mw[row] or p_mw[1, row] <= own.p_min_mw[row]:
-            disjoint_rows.append(row)
     if (omitted_count := len(warnings) - _LISTED_GENERATOR_COUNT) > 0:
         warnings[_LISTED_GENERATOR_COUNT:] = [f"{omitted_count} more generators are limited where their curves end"]
-    return fit_capability_lines(replace(generators, p_max_mw=p_mw[1]), disjoint_rows, p_mw), warnings
+    return extend_reactive_ranges(own, replace(generators, p_max_mw=p_mw[1])), warnings
 
 
 def narrow_compensator_ranges(own: Buses, network: TransmissionNetwork) -> TransmissionNetwork:

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from tdopf.formats.forecast.capability_curves import narrow_compensator_ranges, refit_capability_curves
+from tdopf.formats.forecast.capability_curves import limit_to_capability_curves, narrow_compensator_ranges
 from tdopf.formats.forecast.joined_buses import merge_joined_rows
 from tdopf.formats.forecast.limit_rows import (
     check_limit_rows,
@@ -45,7 +45,6 @@ from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
 from tdopf.model.converter_limits import apply_converter_current_limits
-from tdopf.model.curve_fitting import limit_to_capability_lines
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import (
     Forecast,
@@ -61,7 +60,7 @@ from tdopf.model.packed_arrays import PackedArrays, concatenate_packed, load_pac
 from tdopf.model.ramps import apply_ramp_limits
 from tdopf.model.secondary_costs import add_generator_costs
 from tdopf.model.transmission import TransmissionNetwork
-from tdopf.model.unit_limits import apply_unit_limits, record_undivided_ranges
+from tdopf.model.unit_limits import apply_unit_limits
 
 _LISTED_NAME_COUNT = 8
 _NAME_COLUMNS = (Column("feeder"), Column("element", required=True))
@@ -203,14 +202,10 @@ def _override_network(
     network = apply_shared_limits(apply_transmission_overrides(own, values))
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
-    generators, curve_warnings = refit_capability_curves(own.generators, generators, problems)
-    rows = len(own.buses.number) + np.arange(len(generators.bus_index))
-    p_mw, scale = (values[name][rows] if name in values else np.nan for name in ("p_mw", "scale"))
-    generators = record_undivided_ranges(own.generators, generators, p_mw, scale)
-    network, unit_warnings = apply_unit_limits(replace(network, generators=generators))
-    generators, line_warnings = limit_to_capability_lines(own.generators, network.generators)
+    generators, curve_warnings = limit_to_capability_curves(own.generators, generators, problems)
+    generators, unit_warnings = apply_unit_limits(generators)
     network = replace(network, generators=generators)
-    warnings += [*limit_warnings, *curve_warnings, *unit_warnings, *line_warnings]
+    warnings += [*limit_warnings, *curve_warnings, *unit_warnings]
     check_generator_capability(network.generators, problems)
     if "voltage_min_pu" in values or "voltage_max_pu" in values:
         check_bus_voltage_limits(network.buses, problems)

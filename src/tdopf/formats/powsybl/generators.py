@@ -10,12 +10,8 @@ from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.injections import convert_limits
 from tdopf.model.arrays import FloatArray
-from tdopf.model.capability import compute_curve_range, inscribe_capability_curve
+from tdopf.model.capability import compute_curve_range, compute_reactive_extent
 from tdopf.model.errors import InputError
-from tdopf.model.unit_limits import compute_share_multiplier
-
-_SMALLEST_CURVE_FRACTION = 0.25  # Of a capability curve's area, which its two straight lines must enclose.
-_AREA_SAMPLE_COUNT = 101
 
 
 def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Generator]:
@@ -36,7 +32,7 @@ def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Gen
         if not generator.is_scheduled and (unit_id := item.properties.get("RotatingMachine.GeneratingUnit")):
             units[unit_id].append(generator)
     for machines in units.values():
-        _divide_unit_limits(machines, curves, archive)
+        _assign_unit_shares(machines, curves, archive)
     for generator in generators:
         item = archive.get_object(generator.id)
         problem = _describe_reversed_range(item, archive) or _describe_mode_conflict(generator, item)
@@ -96,11 +92,8 @@ def _describe_mode_conflict(generator: Generator, item: CimObject) -> str:
     return ""
 
 
-def _divide_unit_limits(machines: list[Generator], curves: dict[str, FloatArray], archive: Archive) -> None:
-    """Divide a GeneratingUnit's limits, which pypowsybl copies to each machine, by ratedS or else equally.
-
-    The part of a share that is beyond the machine's curve goes to the other machines.
-    """
+def _assign_unit_shares(machines: list[Generator], curves: dict[str, FloatArray], archive: Archive) -> None:
+    """Record a GeneratingUnit's limits, which pypowsybl copies to each machine, and shares by ratedS or else equal."""
     sharing = [machine for machine in machines if machine.in_service] or machines
     items = [archive.get_object(machine.id) for machine in sharing]
     rated_mva = np.array([item.parse_number("RotatingMachine.ratedS") for item in items])
@@ -108,24 +101,25 @@ def _divide_unit_limits(machines: list[Generator], curves: dict[str, FloatArray]
     shares, ratings = weights / weights.sum(), np.where(rated_mva > 0, rated_mva, np.inf)
     unit_mw = sharing[0].p_limits_mw
     limits_mw = np.column_stack([np.minimum(shares * unit_mw[0], -ratings), np.maximum(shares * unit_mw[1], ratings)])
-    for index, machine in enumerate(sharing):
-        if machine.id in curves:
-            limits_mw[index] = limits_mw[index].clip(*compute_curve_range(curves[machine.id]))
-    lowest, highest = (compute_share_multiplier(total_mw, shares, limits_mw) for total_mw in unit_mw)
-    for machine, share, machine_mw in zip(sharing, shares.tolist(), limits_mw.tolist(), strict=True):
-        machine.p_limits_mw = (share * lowest, share * highest)
-        if len(sharing) > 1:
-            machine.unit_id, machine.unit_share = items[0].properties["RotatingMachine.GeneratingUnit"], share
-            machine.machine_limits_mw = tuple(machine_mw)
+    for machine, share, machine_mw in zip(sharing, shares.tolist(), limits_mw, strict=True) if len(sharing) > 1 else ():
+        if (points := curves.get(machine.id)) is not None:
+            np.clip(
+                machine_mw,
+                *np.where(np.isinf(unit_mw), points[[0, -1], 0], compute_curve_range(points)),
+                out=machine_mw,
+            )
+        machine.unit_id, machine.unit_share = items[0].properties["RotatingMachine.GeneratingUnit"], share
+        machine.unit_limits_mw, machine.machine_limits_mw = unit_mw, tuple(machine_mw)
+        machine.p_limits_mw = tuple(np.clip(share * np.array(unit_mw), *machine_mw))
     for machine in machines:
-        machine.can_close &= machine in sharing  # Otherwise the others already have all of the unit's limits.
+        machine.can_close &= machine in sharing  # Otherwise it has no share.
 
 
 def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: list[str]) -> str:
     """Apply ``points`` [point, (P, Qmin, Qmax)]; return the problem if they cannot be represented."""
     (lowest, highest), generator.curve_points = generator.p_limits_mw, points
     if generator.is_scheduled:
-        generator.q_limits_mvar = inscribe_capability_curve(points, lowest, highest)[:2]
+        generator.q_limits_mvar = compute_reactive_extent(points, lowest, highest)
         return ""
     first_mw, last_mw = compute_curve_range(points)
     p_min = points[0, 0] if np.isinf(lowest) else max(lowest, first_mw)
@@ -135,15 +129,5 @@ def _apply_capability_curve(generator: Generator, points: FloatArray, warnings: 
         return f"{curve_range}, but its limits are {lowest:g} to {highest:g} MW"
     if generator.in_service and (-np.inf < lowest < p_min or p_max < highest < np.inf):
         warnings.append(generator.format_problem(f"{curve_range}, which narrows its {lowest:g} to {highest:g} MW"))
-    q_min, q_max, curve = inscribe_capability_curve(points, p_min, p_max)
-    generator.p_limits_mw, generator.q_limits_mvar = (p_min, p_max), (q_min, q_max)
-    generator.capability_curve = tuple(curve)
-    power = np.linspace(p_min, p_max, _AREA_SAMPLE_COUNT)
-    stated_mvar = np.interp(power, points[:, 0], points[:, 2] - points[:, 1]).mean()
-    widths_mvar = (curve[3] - curve[2], curve[5] - curve[4]) if any(curve) else (q_max - q_min,) * 2
-    if np.interp(power, (p_min, p_max), widths_mvar).clip(0).mean() < _SMALLEST_CURVE_FRACTION * stated_mvar:
-        return (
-            f"two straight lines from {p_min:g} to {p_max:g} MW enclose less than {_SMALLEST_CURVE_FRACTION:.0%} of "
-            "its capability curve; narrow its limits of active power to where the curve has a reactive range"
-        )
+    generator.p_limits_mw, generator.q_limits_mvar = (p_min, p_max), compute_reactive_extent(points, p_min, p_max)
     return ""

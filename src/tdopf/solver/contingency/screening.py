@@ -6,11 +6,12 @@ import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
+from tdopf.model.islands import label_islands
 from tdopf.model.minimal import build_minimal_network
 from tdopf.model.transmission import compute_consumer_load
 from tdopf.solver.contingency.jacobian import compute_branch_flows
 from tdopf.solver.contingency.power_flow import PowerFlowCase, PowerFlowSolution, PowerFlowSolver
-from tdopf.solver.contingency.sources import list_sources
+from tdopf.solver.contingency.sources import UnitReserves, list_sources
 from tdopf.solver.contingency.topology import AffectedIsland, Topology
 from tdopf.solver.linalg.tasks import TaskRunner
 from tdopf.solver.options import DEFAULT_CONTINGENCY_OPTIONS, ContingencyOptions
@@ -24,6 +25,7 @@ class OutageScreener:
         self._network, self._options = replace(point.network, dc_lines=None), options
         self._sources = list_sources(point)
         self._topology = Topology(self._network, self._sources)
+        self._reserves = UnitReserves(self._network.generators, self._sources, label_islands(self._network))
         model = build_formulation(self._network)
         self._model = model._replace(generator_bus=model.generator_bus[:0])
         self._base_voltage_pu = point.solution.voltage_pu
@@ -45,18 +47,21 @@ class OutageScreener:
         for island in islands:
             if not island.is_energised.any():
                 continue
-            if (solution := self._solve_island(outage, island)) is None:
+            reserves_mw = self._reserves.compute_reserves(island.is_running, island.is_stopped)
+            if (solution := self._solve_island(outage, island, reserves_mw)) is None:
                 return OutageResult(outage.name, OutageStatus.NOT_CONVERGED, *losses, 0, ())
-            count, listed = self._find_violations(solution, island.is_energised, island.is_running)
+            count, listed = self._find_violations(solution, island.is_energised, island.is_running, reserves_mw)
             violation_count, violations = violation_count + count, violations + listed
         violations.sort(key=lambda violation: -violation.severity)
         del violations[self._options.max_listed_violations :]
         status = OutageStatus.ISLANDING if is_lost.any() else OutageStatus.SOLVED
         return OutageResult(outage.name, status, *losses, violation_count, tuple(violations))
 
-    def _solve_island(self, outage: Outage, island: AffectedIsland) -> PowerFlowSolution | None:
+    def _solve_island(
+        self, outage: Outage, island: AffectedIsland, reserves_mw: FloatArray
+    ) -> PowerFlowSolution | None:
         has_surplus = self._sources.p_mw[island.is_stopped].sum() < self._network.buses.load_mw[island.is_lost].sum()
-        reserve_mw = self._sources.reserve_mw[int(has_surplus)] * island.is_running
+        reserve_mw = reserves_mw[int(has_surplus)] * island.is_running
         if not reserve_mw.any():  # Only loads and condensers remain, so any slack is reported as a shortage.
             reserve_mw = island.is_running.astype(float)
         return self._solver.solve_case(self._build_case(outage, island.is_energised, island.is_running, reserve_mw))
@@ -79,7 +84,7 @@ class OutageScreener:
         return PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)
 
     def _find_violations(
-        self, solution: PowerFlowSolution, is_energised: BoolArray, is_running: BoolArray
+        self, solution: PowerFlowSolution, is_energised: BoolArray, is_running: BoolArray, reserves_mw: FloatArray
     ) -> tuple[int, list[OutageViolation]]:
         """Return the count of violations, and the most severe of each limit."""
         options, buses, branches = self._options, self._network.buses, self._network.branches
@@ -104,13 +109,15 @@ class OutageScreener:
         for limit, sign, bound in (("voltage_min", -1, buses.voltage_min_pu), ("voltage_max", 1, buses.voltage_max_pu)):
             severity = np.where(is_energised, sign * (voltage - bound), 0) / options.reported_voltage_excess_pu
             add_violations("bus", buses.number, limit, "pu", severity, voltage, bound, self._base_voltage_pu)
-        shortage = self._find_reserve_shortage(solution.slack_pu * self._network.base_mva, is_running)
+        shortage = self._find_reserve_shortage(solution.slack_pu * self._network.base_mva, is_running, reserves_mw)
         return total_count + len(shortage), [*violations, *shortage]
 
-    def _find_reserve_shortage(self, slack_mw: float, is_running: BoolArray) -> list[OutageViolation]:
+    def _find_reserve_shortage(
+        self, slack_mw: float, is_running: BoolArray, reserves_mw: FloatArray
+    ) -> list[OutageViolation]:
         """Return a violation if the running sources together cannot change their output by ``slack_mw``."""
         sources, (limit, sign) = self._sources, ("p_max", 1) if slack_mw > 0 else ("p_min", -1)
-        reserve_mw = float(sources.reserve_mw[int(sign < 0), is_running].sum())
+        reserve_mw = float(reserves_mw[int(sign < 0), is_running].sum())
         severity = (abs(slack_mw) - reserve_mw) / self._options.reported_shortage_mw
         if severity <= 1:
             return []

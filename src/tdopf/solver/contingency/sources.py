@@ -5,7 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.capability import interpolate_curve
 from tdopf.model.contingency import OperatingPoint
+from tdopf.model.transmission import Generators
+from tdopf.model.unit_ranges import limit_unit_reserves, list_unit_ranges
 
 # Generators that are all at a limit share the slack equally, and converters take it only where there is no generator.
 _GENERATOR_WEIGHT_MIN_MW = 1e-9
@@ -29,6 +32,28 @@ class Sources:
         return self.other_end == np.arange(len(self.bus))
 
 
+class UnitReserves:
+    """The sources' reserves within the ranges of their generating units."""
+
+    def __init__(self, generators: Generators, sources: Sources, bus_island: IntegerArray) -> None:
+        self._sources, units = sources, list(list_unit_ranges(generators))
+        self._intact_mw = limit_unit_reserves(units, sources.p_mw, sources.reserve_mw, sources.in_service)
+        self._unit_by_source = {row: unit for unit in units for row in unit.generator_index.tolist()}
+        self._split_units = [unit for unit in units if np.ptp(bus_island[sources.bus[unit.generator_index]])]
+
+    def compute_reserves(self, is_running: BoolArray, is_stopped: BoolArray) -> FloatArray:
+        """Return ``Sources.reserve_mw`` for one island. A stopped machine leaves its output to the rest of its unit."""
+        own_mw, units = self._sources.reserve_mw, self._unit_by_source
+        if not units:
+            return own_mw
+        changed = self._split_units + [units[row] for row in np.flatnonzero(is_stopped).tolist() if row in units]
+        reserve_mw = self._intact_mw.copy()
+        for unit in changed:
+            reserve_mw[:, unit.generator_index] = own_mw[:, unit.generator_index]
+        reserve_mw = limit_unit_reserves(changed, self._sources.p_mw * ~is_stopped, reserve_mw, is_running)
+        return np.maximum(reserve_mw, own_mw.clip(max=_GENERATOR_WEIGHT_MIN_MW))
+
+
 def list_sources(point: OperatingPoint) -> Sources:
     network, generators = point.network, point.network.generators
     p_mw, q_mvar = point.solution.generator_p_mw, point.solution.generator_q_mvar
@@ -38,6 +63,8 @@ def list_sources(point: OperatingPoint) -> Sources:
         fraction = (p_mw[rows] - curve[rows, 0]) / (curve[rows, 1] - curve[rows, 0])
         lower, upper = curve[rows, 2:4].T + fraction * (curve[rows, 4:6] - curve[rows, 2:4]).T
         q_min[rows], q_max[rows] = np.maximum(q_min[rows], lower), np.minimum(q_max[rows], upper)
+    for row, points in (generators.curve_points or {}).items():
+        q_min[row], q_max[row] = np.clip([q_min[row], q_max[row]], *interpolate_curve(points, p_mw[row]))
     if generators.q_per_p is not None:
         q_min, q_max = np.where(np.isnan(generators.q_per_p), [q_min, q_max], q_mvar)
     reserve_mw = np.array([generators.p_max_mw - p_mw, p_mw - generators.p_min_mw])

@@ -40,6 +40,8 @@ def append_converters(generators: Generators, lines: DcLines) -> Generators:
         segment_intercept=np.append(generators.segment_intercept, lines.cost.segment_intercept),
         capability_curve=None if curve is None else pad_rows(curve),
         q_per_p=None if q_per_p is None else pad_rows(q_per_p, np.nan),
+        curve_points=generators.curve_points,
+        unit_ranges=generators.unit_ranges,
         reactive_cost=reactive and replace(reactive, polynomial=pad_rows(reactive.polynomial)),
     )
 

@@ -45,6 +45,14 @@ def _multiply_segment(model: Formulation, row: int, generation: FloatArray) -> f
     return model.segment_is_cost[row] * generation[start + 2] - power_part
 
 
+@compile_inline
+def _sum_unit_power(model: Formulation, unit: int, generation: FloatArray) -> float:
+    total = 0.0
+    for entry in range(model.member_start[unit], model.member_start[unit + 1]):
+        total += generation[3 * model.unit_members[entry]]
+    return total
+
+
 @compile_kernel
 def evaluate_costs(polynomial: FloatArray, generation: FloatArray, axis: int) -> FloatArray:
     """Return [(value, first derivative, second derivative), generator] of polynomials in P (``axis`` 0) or Q (1)."""
@@ -160,6 +168,9 @@ def evaluate_inequalities(
     generation = x[2 * len(model.load) :]
     for row in select_range(task, len(model.segment_generator)):
         values[model.segment_start + row] = _multiply_segment(model, row, generation) - model.segment_intercept[row]
+    for row in select_range(task, len(model.unit_index)):
+        total = _sum_unit_power(model, model.unit_index[row], generation)
+        values[model.unit_start + row] = model.unit_sign[row] * (total - model.unit_limit[row])
     for row in select_range(task, len(model.angle_terminal)):
         terminal = model.angle_terminal[row]
         difference = x[2 * model.terminal_bus[terminal]] - x[2 * model.terminal_bus[terminal ^ 1]]
@@ -237,6 +248,9 @@ def subtract_inequality_gradient(
         generation[3 * generator] += model.segment_slope[row, 0] * weight
         generation[3 * generator + 1] += model.segment_slope[row, 1] * weight
         generation[3 * generator + 2] -= model.segment_is_cost[row] * weight
+    for row, unit in enumerate(model.unit_index):
+        for entry in range(model.member_start[unit], model.member_start[unit + 1]):
+            generation[3 * model.unit_members[entry]] -= model.unit_sign[row] * weights[model.unit_start + row]
     for row, terminal in enumerate(model.angle_terminal):
         weight = weights[model.angle_start + row]
         result[2 * model.terminal_bus[terminal]] += weight
@@ -261,6 +275,9 @@ def multiply_inequality_jacobian(
     generation = dx[2 * len(model.load) :]
     for row in select_range(task, len(model.segment_generator)):
         result[model.segment_start + row] = _multiply_segment(model, row, generation)
+    for row in select_range(task, len(model.unit_index)):
+        total = _sum_unit_power(model, model.unit_index[row], generation)
+        result[model.unit_start + row] = model.unit_sign[row] * total
     for row in select_range(task, len(model.angle_terminal)):
         terminal = model.angle_terminal[row]
         near, far = 2 * model.terminal_bus[terminal], 2 * model.terminal_bus[terminal ^ 1]

@@ -8,14 +8,16 @@ A generator injects ``P + j (Q + q_per_p * P)``; at a fixed power factor its Q v
 generator rows, as ``converters.py`` describes.
 
 A *terminal* is one end of a branch: ``2 * branch`` at the from bus and ``2 * branch + 1`` at the to bus, so that
-``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in four groups:
+``terminal ^ 1`` is the opposite end. ``g`` holds the finite limits of in-service elements, in five groups:
 
     bound     sign * (x[variable] - limit)
     segment   is_cost * epigraph - slope . (P, Q) - intercept, for cost curves and capability curves
+    unit      sign * (sum of P over the machines of a generating unit - limit)
     angle     limit - (angle at the terminal - angle at the opposite terminal)
     flow      1 - |power into the terminal|^2 / rating^2
 """
 
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -60,11 +62,20 @@ class Formulation(NamedTuple):
     segment_is_cost: FloatArray
     segment_slope: FloatArray  # [segment, (P, Q)]
     segment_intercept: FloatArray
+    piece_segment: IntegerArray  # As in ``GeneratorModel``; see ``select_segment_pieces``.
+    piece_line: FloatArray
+    unit_members: IntegerArray  # The generators of all units, by unit.
+    member_start: IntegerArray  # Each unit's first index in ``unit_members``.
+    member_pairs: IntegerArray  # [pair, (unit, generator, generator)]: any two machines of a unit.
+    unit_index: IntegerArray  # Per unit row.
+    unit_sign: FloatArray
+    unit_limit: FloatArray
     angle_terminal: UnsignedArray
     angle_limit: FloatArray
     flow_terminal: UnsignedArray
     flow_weight: FloatArray  # 1 / rating^2
     segment_start: int  # Index in g of each group's first row.
+    unit_start: int
     angle_start: int
     flow_start: int
     inequality_count: int
@@ -94,7 +105,13 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
     entries = (np.ones(len(terminal_bus), np.bool_), terminal_bus, np.arange(len(terminal_bus) + 1))
     incidence = sparse.csc_array(entries, (len(buses.number), len(terminal_bus))).tocsr()
 
-    group_ends = np.cumsum([len(bounds), len(segments.generator), len(angle_terminal), len(flow_terminal)]).tolist()
+    units = generators.units
+    unit_limits = np.array([(unit.lower, unit.upper) for unit in units]).ravel()
+    unit_rows = np.flatnonzero(np.isfinite(unit_limits))
+    pairs = [(index, *pair) for index, unit in enumerate(units) for pair in combinations(unit.members, 2)]
+
+    groups = (bounds, segments.generator, unit_rows, angle_terminal, flow_terminal)
+    group_ends = np.cumsum([len(group) for group in groups]).tolist()
     return Formulation(
         lower=lower,
         upper=upper,
@@ -121,14 +138,23 @@ def build_formulation(network: TransmissionNetwork) -> Formulation:
         segment_is_cost=segments.is_cost,
         segment_slope=np.ascontiguousarray(segments.slope),
         segment_intercept=segments.intercept,
+        piece_segment=generators.piece_segment,
+        piece_line=generators.piece_line,
+        unit_members=np.array([member for unit in units for member in unit.members], np.int64),
+        member_start=np.cumsum([0, *(len(unit.members) for unit in units)]),
+        member_pairs=np.array(pairs, np.int64).reshape(-1, 3),
+        unit_index=unit_rows >> 1,
+        unit_sign=1.0 - 2.0 * (unit_rows & 1),
+        unit_limit=unit_limits[unit_rows],
         angle_terminal=angle_terminal.astype(np.uint32),
         angle_limit=angle_limit[angle_terminal],
         flow_terminal=flow_terminal.astype(np.uint32),
         flow_weight=1 / rating[flow_terminal] ** 2,
         segment_start=group_ends[0],
-        angle_start=group_ends[1],
-        flow_start=group_ends[2],
-        inequality_count=group_ends[3],
+        unit_start=group_ends[1],
+        angle_start=group_ends[2],
+        flow_start=group_ends[3],
+        inequality_count=group_ends[4],
     )
 
 
@@ -146,10 +172,22 @@ def select_branch_limits(model: Formulation, is_selected: BoolArray) -> Formulat
     )
 
 
+def select_segment_pieces(model: Formulation, generation: FloatArray) -> Formulation:
+    """Return ``model`` with the piece of each segment that applies at ``generation`` [generator, (P, Q, epigraph)]."""
+    if not len(rows := model.piece_segment):
+        return model
+    excess = (model.piece_line[:, :2] * generation[model.segment_generator[rows], :2]).sum(1) + model.piece_line[:, 2]
+    selected = np.lexsort((excess, rows))[np.diff(rows, prepend=-1) > 0]
+    slope, intercept = model.segment_slope.copy(), model.segment_intercept.copy()
+    slope[rows[selected]], intercept[rows[selected]] = model.piece_line[selected, :2], model.piece_line[selected, 2]
+    return model._replace(segment_slope=slope, segment_intercept=intercept)
+
+
 def list_edges(model: Formulation) -> UnsignedArray:
-    """Return the pairs of buses that the KKT matrix couples: of each branch, then of each DC line."""
+    """Return the pairs of buses that the KKT matrix couples: of each branch, each DC line, then within the units."""
     dc_ends = np.column_stack([model.generator_bus[model.dc_generator], model.dc_to_bus])
-    return np.concatenate([model.terminal_bus.reshape(-1, 2), dc_ends])
+    unit_ends = model.generator_bus[model.member_pairs[:, 1:]]
+    return np.concatenate([model.terminal_bus.reshape(-1, 2), dc_ends, unit_ends[unit_ends[:, 0] != unit_ends[:, 1]]])
 
 
 def _interleave_columns(*columns: np.ndarray) -> np.ndarray:

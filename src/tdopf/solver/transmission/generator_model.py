@@ -6,10 +6,18 @@ from typing import NamedTuple
 import numpy as np
 
 from tdopf.model.arrays import FloatArray, IntegerArray
-from tdopf.model.capability import compute_active_power_range, compute_capability_lines
+from tdopf.model.capability import (
+    clip_curve,
+    compute_active_power_range,
+    compute_capability_lines,
+    compute_curve_slopes,
+)
 from tdopf.model.transmission import CostCurves, Generators
+from tdopf.model.unit_ranges import list_unit_ranges
+from tdopf.solver.transmission.polygons import list_side_inequalities
 
 FIXED_WIDTH_PU = 1e-8  # A variable whose bounds are closer than this is fixed at their midpoint.
+_INTERIOR_WIDTH_PU = 1e-7  # Two opposite inequalities that are closer than this are moved apart.
 
 
 class Segments(NamedTuple):
@@ -21,6 +29,14 @@ class Segments(NamedTuple):
     intercept: FloatArray
 
 
+class Unit(NamedTuple):
+    """The bounds on the sum of some free variables P. A bound that theirs imply is infinite."""
+
+    members: IntegerArray
+    lower: float
+    upper: float
+
+
 class GeneratorModel(NamedTuple):
     lower: FloatArray  # [generator, (P, Q, epigraph)]
     upper: FloatArray
@@ -29,6 +45,9 @@ class GeneratorModel(NamedTuple):
     reactive_cost_polynomial: FloatArray
     epigraph_cost: FloatArray
     segments: Segments  # In ascending order of generator.
+    piece_segment: IntegerArray  # Ascending. Such a segment is the least restrictive of its pieces.
+    piece_line: FloatArray  # [piece, (P slope, Q slope, intercept)]
+    units: list[Unit]
 
 
 def build_generator_model(generators: Generators, base_mva: float) -> GeneratorModel:
@@ -46,7 +65,9 @@ def build_generator_model(generators: Generators, base_mva: float) -> GeneratorM
     costs = costs._replace(slope=costs.slope / scale[:, None], intercept=costs.intercept / scale)
 
     p_range = np.column_stack(compute_active_power_range(generators)) / base_mva
+    units = _build_units(generators, base_mva, p_range)
     q_range, capability = _build_reactive_limits(generators, base_mva, p_range, in_service & ~is_tied)
+    polygons, pieces = _build_polygons(generators, base_mva, p_range, q_range)
     epigraph_range = np.where(epigraph_cost[:, None] > 0, [-np.inf, np.inf], 0.0)
     ranges = np.where(in_service[:, None, None], np.stack([p_range, q_range, epigraph_range], axis=1), 0.0)
 
@@ -58,9 +79,67 @@ def build_generator_model(generators: Generators, base_mva: float) -> GeneratorM
         active = np.pad(active, ((0, 0), (0, max(0, reactive.shape[1] - active.shape[1]))))
         active[:, degrees] += reactive[:, degrees] * q_per_p[:, None] ** degrees
 
-    order = np.argsort(np.append(costs.generator, capability.generator), kind="stable")
-    segments = Segments(*(np.concatenate(columns)[order] for columns in zip(costs, capability, strict=True)))
-    return GeneratorModel(ranges[:, :, 0], ranges[:, :, 1], q_per_p, active, reactive, epigraph_cost, segments)
+    order = np.argsort(np.concatenate([polygons.generator, costs.generator, capability.generator]), kind="stable")
+    segments = Segments(*(np.concatenate(columns)[order] for columns in zip(polygons, costs, capability, strict=True)))
+    piece_segment = np.argsort(order)[[row for row, lines in pieces.items() for _ in lines]]
+    piece_line = np.vstack([np.empty((0, 3)), *pieces.values()])
+    return GeneratorModel(
+        ranges[:, :, 0],
+        ranges[:, :, 1],
+        q_per_p,
+        active,
+        reactive,
+        epigraph_cost,
+        segments,
+        piece_segment,
+        piece_line,
+        units,
+    )
+
+
+def _build_units(generators: Generators, base_mva: float, p_range: FloatArray) -> list[Unit]:
+    """Return the units that can bind. In ``p_range``, fix the machines of one that needs all of them at a bound."""
+    units = []
+    for unit in list_unit_ranges(generators):
+        rows, limits = unit.generator_index, np.array([unit.p_min_mw, unit.p_max_mw]) / base_mva
+        lowest, highest = p_range[rows].sum(axis=0)
+        is_free = p_range[rows, 1] - p_range[rows, 0] > FIXED_WIDTH_PU
+        can_bind = np.array([limits[0] > lowest + FIXED_WIDTH_PU, limits[1] < highest - FIXED_WIDTH_PU])
+        if limits[0] >= highest - _INTERIOR_WIDTH_PU:
+            p_range[rows, 0] = p_range[rows, 1]
+        elif limits[1] <= lowest + _INTERIOR_WIDTH_PU:
+            p_range[rows, 1] = p_range[rows, 0]
+        elif can_bind.any() and is_free.any():
+            limits += np.array([-0.5, 0.5]) * max(_INTERIOR_WIDTH_PU - (limits[1] - limits[0]), 0.0)
+            limits = np.where(can_bind, limits - p_range[rows[~is_free]].sum() / 2, [-np.inf, np.inf])
+            units.append(Unit(rows[is_free].astype(np.int64), *limits))
+    return units
+
+
+def _build_polygons(
+    generators: Generators, base_mva: float, p_range: FloatArray, q_range: FloatArray
+) -> tuple[Segments, dict[int, FloatArray]]:
+    """Narrow ``q_range`` to the polygons. Return their segments, and by index the lines of each that has several."""
+    owners, segments, sign = [], [], np.array([-1.0, 1.0])
+    for row, points in sorted((generators.curve_points or {}).items()):
+        if not generators.in_service[row]:
+            continue
+        corners = clip_curve(points / base_mva, *p_range[row])
+        power, limits = corners[:, 0], sign * corners[:, 1:]  # Signed so that both sides are upper limits.
+        bounds = np.minimum(sign * q_range[row], limits.max(axis=0))
+        q_range[row] = sign * bounds
+        if min(bounds.sum(), power[-1] - power[0]) <= FIXED_WIDTH_PU:
+            continue
+        slopes = sign[:, None] * compute_curve_slopes(points / base_mva, (power[:-1] + power[1:]) / 2)
+        widening = max(_INTERIOR_WIDTH_PU - limits.sum(axis=1).clip(0).min(), 0.0) / 2
+        for side in range(2):
+            for lines in list_side_inequalities(power, limits[:, side], slopes[side], bounds[side] - FIXED_WIDTH_PU):
+                columns = [-lines[:, 0], np.full(len(lines), sign[side]), -lines[:, 1] - widening]
+                segments.append(np.column_stack(columns) / np.hypot(1.0, np.abs(lines[:, 0]).min()))
+                owners.append(row)
+    first = np.array([lines[0] for lines in segments]).reshape(-1, 3)
+    pieces = {index: lines for index, lines in enumerate(segments) if len(lines) > 1}
+    return Segments(np.array(owners, np.int64), np.zeros(len(owners)), first[:, :2], first[:, 2]), pieces
 
 
 def _scale_polynomial(polynomial: FloatArray, generators: Generators, base_mva: float) -> FloatArray:
