@@ -15,5 +15,6 @@ one host by 2 h: batches missed their deadlines for good, and health named the h
 
 **Cost.** Until a majority agrees, timestamps and `stale` follow the monotonic clock that is furthest ahead. A peer's jump gives the same readings
 as the host's own suspension, which is the more common fault; 09ab128 was right for the first and wrong for the second. That has a strict expected failure.
+A 503 in place of the flag would send clients to the host that jumped. Using the smaller age would show an old result as fresh after a suspension.
 
 **Test.** `test_two_of_three_hosts_keep_one_time_after_both_clocks_of_one_have_stopped_or_drifted` in `tests/cluster/runtime/test_clock.py`.

@@ -3,6 +3,7 @@
 import itertools
 import socket
 
+import psutil
 import pytest
 
 from tdopf.client import Client
@@ -96,3 +97,12 @@ def test_parser_pool_does_not_blame_a_table_for_the_exit_of_its_launcher():
     job = ParseJob(b"feeder,element\n", "forecast", None, "key", returns_forecast=False)
     with node_end, pytest.raises(ChildProcessError):
         _Partition(node_end, niceness=0)._run_job(job)
+
+
+def test_paused_parser_costs_no_forecast(cluster, client, leader, run_with_fault):
+    assert run_with_fault("no fault", EVERY_PROCESS).status == "published"
+    _launcher, *parsers = psutil.Process(cluster.get_pid(leader)).children(recursive=True)
+    for parser in parsers:
+        parser.suspend()
+    case = run_forecast(client, "grid", next(INTERVAL_INDICES), b"feeder,element,scale\n,bus.*,0.987\n", deadline=90)
+    assert case.status == "published", case.reason

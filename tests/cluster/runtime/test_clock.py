@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from tdopf.cluster.catalog.batches import is_past_deadline
 from tdopf.cluster.catalog.case_sweep import expire_case
+from tdopf.cluster.catalog.catalog import apply_current_retention
 from tdopf.cluster.catalog.records import BatchRecord, CaseRecord, GridPolicy, GridRecord
 from tdopf.cluster.catalog.study_queue import is_overdue
 from tdopf.cluster.catalog.transitions import Change, apply_retention, get_stale_reason, record_finish_bound
+from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.clock import (
     CLUSTER_CLOCK,
     ClockSample,
@@ -257,7 +259,6 @@ def test_upper_bound_of_a_resumed_host_holds_while_the_only_other_host_remembers
     assert get_cluster_bounds(update_clock_state(states["a"], samples, 3)).latest >= DAY
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lower bound does not follow a single peer")
 def test_resumed_host_beside_a_dead_one_serves_no_expired_result():
     states = dict.fromkeys("abc")
     exchange_clocks(states, dict.fromkeys("abc", 0.0))
@@ -266,4 +267,9 @@ def test_resumed_host_beside_a_dead_one_serves_no_expired_result():
     exchange_clocks(states, {"a": 0.0, "b": DAY, "c": DAY})  # Both clocks of host a stood still for a day.
     if not apply_retention(GRID, case, START + DAY).result_expired:
         pytest.fail("the result must have expired at the true time")
-    assert apply_retention(GRID, case, START + get_cluster_bounds(states["a"]).earliest).result_expired
+    with patch.object(CLUSTER_CLOCK, "state", states["a"]), patch("time.monotonic", return_value=START):
+        with pytest.raises(EtcdUnavailableError, match="retention period"):
+            apply_current_retention(GRID, case)
+        for age_days, is_expired in ((28, False), (31, True)):
+            case = create_finished_case(START - age_days * DAY)
+            assert apply_current_retention(GRID, case).result_expired == is_expired

@@ -17,6 +17,7 @@ from tdopf.cluster.inputs.parser_process import (
     receive_frame,
     send_frame,
 )
+from tdopf.cluster.inputs.parser_socket import ParserSocket
 from tdopf.formats.codec import decode_value, encode_value
 from tdopf.formats.forecast.versions import TABLE_VERSION
 from tdopf.model.element_index import GridIndex
@@ -47,12 +48,15 @@ class _Parser:
     """The node's end of one parser process. Its methods block."""
 
     def __init__(self, launcher: socket.socket) -> None:
-        self.connection, parser_end = socket.socketpair()
+        node_end, parser_end = socket.socketpair()
+        self.connection = ParserSocket(node_end)
         self._index_keys: list[str] = []  # The least recently used is first.
         with parser_end:
             socket.send_fds(launcher, [b"\0"], [parser_end.fileno()])
 
     def run_job(self, job: ParseJob, niceness: int) -> ParseReply:
+        if self.connection.parser_pid is None:
+            self.connection.parser_pid = int(receive_frame(self.connection))
         has_index = job.index_key not in self._index_keys
         self._index_keys = [*(key for key in self._index_keys if key != job.index_key), job.index_key]
         evicted_key = self._index_keys.pop(0) if len(self._index_keys) > _INDEXES_PER_PARSER else None

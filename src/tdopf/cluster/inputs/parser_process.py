@@ -125,6 +125,7 @@ def _serve_launches(control: socket.socket) -> None:
 
 def _serve_parses(connection: socket.socket) -> None:
     indexes: dict[str, GridIndex] = {}
+    send_frame(connection, b"%d" % os.getpid())
     while True:
         request = decode_value(receive_frame(connection), ParseRequest)
         os.setpriority(os.PRIO_PROCESS, 0, max(request.niceness, os.getpriority(os.PRIO_PROCESS, 0)))

@@ -118,6 +118,11 @@ class ClusterClock:
             await self.confirm_state()
         return self.get_time() - (time.monotonic() - start_time)
 
+    async def confirm_initial_time(self) -> None:
+        """Call ``confirm_time`` if no majority has agreed on this host's time since it booted."""
+        if self.is_unconfirmed():
+            await self.confirm_time()
+
     def is_unconfirmed(self) -> bool:
         return self.state is not None and not self.state.is_confirmed
 

@@ -17,6 +17,7 @@ from tdopf.cluster.config.certificates import require_authority
 from tdopf.cluster.config.directory import Tokens
 from tdopf.cluster.config.provisioning import get_host_directory, provision_host
 from tdopf.cluster.config.schema import ClusterConfig, HostConfig, NodeConfig, Role, is_loopback
+from tdopf.cluster.etcd.membership import get_peer_urls
 from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
@@ -84,6 +85,8 @@ async def apply_edited_config(context: ClusterContext) -> list[str]:
     if len(current.hosts) == 1 and get_supervisor_pid(directory) is None:
         updated = replace(rebase_edit(directory, edited, current), revision=current.revision + 1)
         await validate_successor(current, updated)
+        if get_peer_urls(updated) != get_peer_urls(current):
+            raise InputError("an etcd member's hostname or peer_port changes only while etcd runs: run `cluster up`")
         directory.write_config(updated)
         return []
     current = await pull_config(context)

@@ -83,6 +83,7 @@ class StudyCoordinator:
 
     async def _solve_under_new_lease(self) -> None:
         """The revocation also ends a claim whose creation or release had an unknown outcome."""
+        await CLUSTER_CLOCK.confirm_initial_time()
         lease = await self._etcd.grant_lease(_LEASE_SECONDS)
         try:
             await run_until_first_completes(

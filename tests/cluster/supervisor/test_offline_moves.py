@@ -1,0 +1,20 @@
+from contextlib import suppress
+
+from tdopf.cluster.config.schema import Role
+from tdopf.cluster.supervisor import operations
+from tdopf.cluster.supervisor.messages import ClusterError
+from tdopf.model.errors import InputError
+from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
+
+
+def test_stopped_cluster_starts_after_each_accepted_change_of_a_peer_port(tmp_path):
+    with start_cluster(tmp_path, worker_count=0, roles=INFRASTRUCTURE_ROLES) as cluster:
+        cluster.stop()
+        path = cluster.directory.config_path
+        for member in cluster.config.get_nodes(Role.ETCD):
+            port = member.peer_port
+            path.write_text(path.read_text().replace(f"peer_port = {port}", f"peer_port = {port + 100}"))
+            with suppress(ClusterError, InputError):
+                cluster.run(operations.apply_edited_config)
+            path.write_bytes(cluster.directory.adopted_config_path.read_bytes())
+        cluster.start(timeout=120)
