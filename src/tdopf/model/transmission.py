@@ -124,6 +124,9 @@ class Branches:
     end_shunt_pu: ComplexArray | None = None
     is_locked_out: BoolArray | None = None  # Out of service, and it would be misrepresented in service.
     max_rating_mva: FloatArray | None = None  # Its part of a shared switch's limit, which no forecast raises.
+    # [branch, (from, to)]: the part of each bus's shunt that ends with an outage of the branch, but is not in its flow:
+    # a reactor on its side of the breaker, or its own admittance if only that end is connected.
+    bus_shunt_mva: ComplexArray | None = None
 
 
 @dataclass(frozen=True, slots=True)

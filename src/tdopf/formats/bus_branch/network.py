@@ -277,6 +277,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
         )
     rating, end_shunts = _collect_field(items, "rating_mva"), _collect_field(items, "end_shunts_pu", complex)
     max_rating_mva = _collect_field(items, "max_rating_mva")
+    bus_shunts = _collect_field(items, "bus_shunts_mva", complex)
     return Branches(
         from_index=_find_end_indices(items, 0, bus_index),
         to_index=_find_end_indices(items, 1, bus_index),
@@ -290,6 +291,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
         angle_min_deg=np.full(len(items), -np.inf),
         angle_max_deg=np.full(len(items), np.inf),
         end_shunt_pu=end_shunts if end_shunts.any() else None,
+        bus_shunt_mva=bus_shunts if bus_shunts.any() else None,
         max_rating_mva=max_rating_mva if np.isfinite(max_rating_mva).any() else None,
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
     )

@@ -44,6 +44,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_fi
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
+from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.converter_limits import apply_converter_current_limits
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
 from tdopf.model.forecast import (
@@ -52,6 +53,7 @@ from tdopf.model.forecast import (
     apply_transmission_overrides,
     list_connected_buses,
     override_values,
+    split_status_column,
 )
 from tdopf.model.grid import Grid
 from tdopf.model.islands import resolve_islands, shut_down_surplus_islands, shut_down_unloaded_islands
@@ -211,7 +213,9 @@ def _override_network(
         check_bus_voltage_limits(network.buses, problems)
         network = narrow_compensator_ranges(own.buses, network)
     if "in_service" in values:
-        check_restored_elements(own, network, problems)
+        check_restored_elements(own, network, values["in_service"], problems)
+        _, branch_values = split_status_column(own, values["in_service"])
+        network = remove_branch_shunts(network, np.flatnonzero(branch_values == 0))
     problems.raise_if_any()
     return network
 

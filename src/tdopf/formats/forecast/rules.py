@@ -302,7 +302,9 @@ def check_generator_capability(generators: Generators, problems: ProblemList) ->
     )
 
 
-def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwork, problems: ProblemList) -> None:
+def check_restored_elements(
+    own: TransmissionNetwork, network: TransmissionNetwork, in_service: FloatArray, problems: ProblemList
+) -> None:
     """Check the elements that a forecast returns to service; the case reader accepts any data in an unused row."""
     buses, generators, branches = network.buses, network.generators, network.branches
     impedance = np.hypot(branches.resistance_pu, branches.reactance_pu)
@@ -316,9 +318,13 @@ def check_restored_elements(own: TransmissionNetwork, network: TransmissionNetwo
         is_valid_generator &= np.isfinite(generators.capability_curve).all(axis=1)
     is_valid_bus = (buses.voltage_min_pu <= buses.voltage_max_pu) & (buses.voltage_max_pu > 0)
     template = "{} cannot return to service: its {} in the transmission case are invalid"
-    for class_name, elements in (("gen", generators), ("branch", branches)):
+    generator_values, branch_values = split_status_column(own, in_service)
+    for class_name, elements, is_returned in (  # An element behind its open breaker can be in service in the model.
+        ("gen", generators, ~own.generators.in_service | (generator_values > 0)),
+        ("branch", branches, ~own.branches.in_service | (branch_values > 0)),
+    ):
         if elements.is_locked_out is not None:
-            for row in np.flatnonzero(elements.in_service & elements.is_locked_out):
+            for row in np.flatnonzero(elements.in_service & elements.is_locked_out & is_returned):
                 problems.add(
                     f"{class_name}.{row + 1} cannot return to service: the transmission model does not determine its "
                     "connection, admittance, limits or cost in service; connect it in the model, and run grid add"

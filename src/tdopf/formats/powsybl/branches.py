@@ -22,16 +22,23 @@ class TwoPort:
     ratio: float = 1.0  # The voltage at the pi section over that at the first end.
     angle_deg: float = 0.0
 
-    def convert_to_branch(self, can_close: bool) -> Branch:
-        """Return the branch, unrated. If only one end is connected, its bus gets the admittance instead."""
+    def convert_to_branch(self, can_close: bool, reactor_siemens: list[complex]) -> Branch:
+        """Return the branch, unrated. If only one end is connected, its bus gets the admittance instead.
+
+        ``reactor_siemens`` is, by end, the admittance of the bus's shunts that the branch's switches disconnect.
+        """
         first, second = self.ends
         in_service, base_ohms = all(self.is_connected) and first is not second, second.base_kv**2 / BASE_MVA
         mva_per_siemens = ((self.ratio * first.base_kv) ** 2, second.base_kv**2)
         can_close &= first is not second
+        bus_shunts_mva = []
         for end, bus in enumerate(self.ends):
             near, far = self.shunts[end], self.shunts[1 - end]
+            bus_shunts_mva.append(self.is_connected[end] * reactor_siemens[end] * bus.base_kv**2)
             if self.is_connected[end] and not in_service and (near or far):
-                bus.shunt_mva += mva_per_siemens[end] * (near + far / (1 + far * self.impedance))
+                own_mva = mva_per_siemens[end] * (near + far / (1 + far * self.impedance))
+                bus.shunt_mva += own_mva
+                bus_shunts_mva[end] += own_mva
                 can_close = False  # Its admittance would count twice.
         charging = max(min(shunt.imag for shunt in self.shunts), 0.0)
         from_shunt, to_shunt = ((self.shunts[end] - 1j * charging) * mva_per_siemens[end] / BASE_MVA for end in (0, 1))
@@ -44,6 +51,7 @@ class TwoPort:
             rating_mva=0.0,
             charging_pu=2 * charging * base_ohms,
             end_shunts_pu=(from_shunt, to_shunt),
+            bus_shunts_mva=(bus_shunts_mva[0], bus_shunts_mva[1]),
             tap_ratio=second.base_kv / (self.ratio * first.base_kv),
             shift_deg=0.0 - self.angle_deg,
             can_close=can_close,
@@ -52,7 +60,16 @@ class TwoPort:
 
 def list_branches(network: Any, buses: BusTable, archive: Archive) -> list[Branch]:
     two_ports = [*_list_two_ports(network, buses), *_list_boundary_two_ports(network, buses, archive)]
-    return [two_port.convert_to_branch(buses.can_close(two_port.element)) for two_port in two_ports]
+    shunts = filter(buses.is_connected, network.get_shunt_compensators(all_attributes=True).itertuples())
+    siemens = {shunt.Index: complex(shunt.g, shunt.b) for shunt in shunts}
+
+    def sum_reactors(element: Any, side: str) -> complex:
+        return sum(siemens.get(key, 0j) for key in buses.list_shunt_ids(buses.get_terminal(element, side)))
+
+    return [
+        item.convert_to_branch(buses.can_close(item.element), [sum_reactors(item.element, side) for side in "12"])
+        for item in two_ports
+    ]
 
 
 def _list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:

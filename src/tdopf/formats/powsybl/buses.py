@@ -12,6 +12,8 @@ from tdopf.formats.powsybl.topology import SwitchGraph
 from tdopf.model.identifiers import normalize_name
 
 _BRANCH_TABLES = ("lines", "2_windings_transformers")
+_SHUNT_CLASSES = ("LinearShuntCompensator", "NonlinearShuntCompensator")
+_AUXILIARY_CLASSES = (*_SHUNT_CLASSES, "StationSupply")
 _INJECTION_TABLES = (
     "busbar_sections",
     "boundary_lines",
@@ -98,6 +100,8 @@ class BusTable:
             is_alone = len(graph.section_terminals[section]) == 1 and not (is_connected and self.is_listed(bus))
             if is_alone and (adjacent := graph.list_adjacent_sections(terminal)):
                 bays[section] = terminal, table, adjacent, is_connected
+            elif self._shares_open_bay(terminal) and not self.is_listed(bus):
+                self._locked_out_ids.add(terminal.id)
         for section, (terminal, table, adjacent, is_connected) in list(bays.items()):
             # A step-up transformer stays in service behind an open generator breaker, so that the generator can return.
             tables = {bays[other][1] if other in bays else "" for other in adjacent}
@@ -112,6 +116,30 @@ class BusTable:
                 self._locked_out_ids.add(terminal.id)
                 targets = {self._by_section[section]}
             self._connections[terminal.id] = targets.pop(), False
+
+    def _shares_open_bay(self, terminal: CimObject) -> bool:
+        """Return whether ``terminal`` is behind open switches together with only its reactors or station supply."""
+        others = [
+            item for item in self._graph.section_terminals[self._graph.get_section(terminal)] if item is not terminal
+        ]
+        is_shared = all(self._archive.get_equipment(item).class_name in _AUXILIARY_CLASSES for item in others)
+        return bool(others and is_shared and self._graph.list_adjacent_sections(terminal))
+
+    def list_shunt_ids(self, terminal: CimObject | None) -> list[str]:
+        """Return the shunt compensators that no switch separates from ``terminal`` without disconnecting them."""
+
+        def is_shunt(item: CimObject) -> bool:
+            return self._archive.get_equipment(item).class_name in _SHUNT_CLASSES
+
+        graph = self._graph
+        # A TopologicalNode hides its switches.
+        if not terminal or (node := graph.get_node(terminal)) != terminal.properties.get("Terminal.ConnectivityNode"):
+            return []
+        nodes = {node, *graph.list_spur_nodes(node, is_shunt)}
+        others = [item for item in graph.list_node_terminals(nodes) if item is not terminal]
+        if not all(map(is_shunt, others)) or any(map(self.is_node_listed, nodes)):
+            return []
+        return sorted(self._archive.get_equipment(item).id for item in others)
 
     def get_terminal(self, element: Any, side: str = "") -> CimObject | None:
         return self.terminals.get((element.Index, side or "1"))

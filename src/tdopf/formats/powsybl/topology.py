@@ -70,6 +70,20 @@ class SwitchGraph:
         switch_id = terminal.properties["Terminal.ConductingEquipment"]
         return self._traverse(self.get_node(terminal), lambda _, other: other != switch_id and self.is_closed[other])
 
+    def list_spur_nodes(self, node: str, is_member: Callable[[CimObject], bool]) -> Iterator[str]:
+        """Yield the nodes behind each closed switch at ``node`` that leads only to terminals that ``is_member``."""
+
+        def has_only_members(other: str) -> bool:
+            return all(map(is_member, self._terminals.get(other, ())))
+
+        def can_cross(other: str, switch_id: str) -> bool:
+            return other != node and self.is_closed[switch_id] and has_only_members(other)
+
+        for switch_id, start_node in self._edges.get(node, ()):
+            nodes = set(self._traverse(start_node, can_cross)) - {node}
+            if self.is_closed[switch_id] and all(map(has_only_members, nodes)):
+                yield from nodes
+
     def list_node_terminals(self, nodes: Iterable[str]) -> Iterator[CimObject]:
         return (terminal for node in nodes for terminal in self._terminals.get(node, ()))
 

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from tdopf.model.arrays import BoolArray, FloatArray, IntegerArray
+from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.contingency import OperatingPoint, Outage, OutageResult, OutageStatus, OutageViolation
 from tdopf.model.islands import label_islands
 from tdopf.model.minimal import build_minimal_network
@@ -79,6 +80,8 @@ class OutageScreener:
             admittances = np.array([model.self_admittance, model.mutual_admittance])
             admittances[:, 2 * outage.row : 2 * outage.row + 2] = 0
             model = model._replace(self_admittance=admittances[0], mutual_admittance=admittances[1])
+            if (buses := remove_branch_shunts(self._network, np.array([outage.row])).buses) is not self._network.buses:
+                model = model._replace(shunt=build_formulation(replace(self._network, buses=buses)).shunt)
         weight = sum_by_bus(reserve_mw)
         limits = (sum_by_bus(sources.q_min_mvar), sum_by_bus(sources.q_max_mvar))
         return PowerFlowCase(model, is_energised, int(weight.argmax()), weight / weight.sum(), *limits)

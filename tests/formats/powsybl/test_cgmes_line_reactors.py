@@ -1,0 +1,74 @@
+"""Equipment between a line or generator and its breaker."""
+
+from dataclasses import replace
+
+import pytest
+
+from tdopf.model.contingency import OperatingPoint, Outage
+from tdopf.model.errors import InputError
+from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.transmission_only import solve_transmission
+from tests.formats.powsybl.test_cgmes_topology import apply_forecast
+from tests.support.cgmes_files import CgmesModel
+
+pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
+
+
+def create_model_with_line_reactor(*, is_open, switched_node=None):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_line("L2", "A1", "B1", bch=1e-3)
+    model.add_breaker("CB_A", "A", "A1")
+    model.add_breaker("CB_B", "B", "B1", is_open=is_open)
+    properties = {
+        "bPerSection": -1e-3,
+        "gPerSection": 0,
+        "ShuntCompensator.maximumSections": 1,
+        "ShuntCompensator.normalSections": 1,
+        "ShuntCompensator.nomU": 220,
+    }
+    state = {"ShuntCompensator.sections": 1, "RegulatingCondEq.controlEnabled": False}
+    model.add_equipment("LinearShuntCompensator", "REACTOR", ["B2" if switched_node else "B1"], properties, state)
+    if switched_node:
+        model.add_breaker("CB_REACTOR", switched_node, "B2")
+    return model
+
+
+@pytest.mark.parametrize(("switched_node", "remaining_mvar"), [(None, 0), ("B1", 0), ("B", -48.4)])
+def test_line_outage_disconnects_only_its_own_reactor(tmp_path, switched_node, remaining_mvar):
+    model = create_model_with_line_reactor(is_open=False, switched_node=switched_node)
+    for line, expected_mvar in (("L1", -48.4), ("L2", remaining_mvar)):
+        network = apply_forecast(model, tmp_path, f"element,in_service\nbranch.{line},false\n")
+        assert network.buses.shunt_mvar.sum() == pytest.approx(expected_mvar)
+
+
+def test_screened_outage_disconnects_the_reactor(tmp_path):
+    model = create_model_with_line_reactor(is_open=False)
+    network = apply_forecast(model, tmp_path, "element,in_service\ngen.G2,false\n")
+    solution, buses = solve_transmission(network).solution, network.buses
+    network = replace(network, buses=replace(buses, voltage_min_pu=buses.voltage_max_pu))  # Reports each voltage.
+    without_reactor = replace(
+        network,
+        buses=replace(network.buses, shunt_mvar=0 * buses.shunt_mvar),
+        branches=replace(network.branches, bus_shunt_mva=None),
+    )
+    actual, expected = (
+        OutageScreener(OperatingPoint(each, solution)).screen_outage(Outage(False, 1)).violations[0].value
+        for each in (network, without_reactor)
+    )
+    assert actual == pytest.approx(expected)
+
+
+def test_return_of_a_line_with_a_reactor_is_refused(tmp_path):
+    model = create_model_with_line_reactor(is_open=True)
+    assert apply_forecast(model, tmp_path, "element,in_service\nbranch.L1,true\n").branches.in_service.all()
+    with pytest.raises(InputError, match=r"branch\.2 cannot return to service"):
+        apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,true\n")
+
+
+def test_return_of_a_generator_with_its_station_supply_is_refused(tmp_path):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_machine("G3", "B1")
+    model.add_equipment("StationSupply", "SUPPLY", ["B1"], {}, {"EnergyConsumer.p": 0, "EnergyConsumer.q": 0})
+    model.add_breaker("CB", "B", "B1", is_open=True)
+    with pytest.raises(InputError, match=r"gen\.3 cannot return to service"):
+        apply_forecast(model, tmp_path, "element,in_service\ngen.G3,true\n")
