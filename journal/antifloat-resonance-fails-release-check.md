@@ -6,9 +6,9 @@
 17 of 20 forecasts end as `release check failed`, with a `power_flow_voltage` error of up to 1.2·10⁻⁵ pu. At 1.65 and 1.72 nF the import refuses the model.
 At 1.6 nF, or with `ppm_antifloat=2`, all are published. Nothing wrong is published.
 
-**Cause,** inferred from those controls. The two admittances cancel, so the section's voltage to ground is almost singular and amplifies the solver's residual.
+**Cause.** The two admittances cancel, so the section is at 18 pu to ground, and that voltage is almost singular. The error is rounding: the solver's residual is 1e-15,
+and the release check's own estimate of what rounding leaves undetermined is 4.4·10⁻⁶ pu.
 
-**Not fixed.** The release check could compare only the voltages between the nodes of a floating section. That would publish voltages to ground that
-it has not checked, and it was not tried.
+**Not fixed.** Three further Newton steps left errors of 5.8 to 8.3·10⁻⁶ pu. Only a wider tolerance would pass, and it would publish voltages that are not right to 10⁻⁶ pu.
 
 **Test.** A strict expected failure in `tests/solver/test_known_convergence.py`.

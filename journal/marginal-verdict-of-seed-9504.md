@@ -39,6 +39,10 @@ It tests the search's convergence, and does not exclude another local minimum.
 
 **At full scale,** `real_day --local --as-found --feeders 2400 --seed 9977 --hours 19-19.5` publishes 6 of 6 with the fix.
 
+**A later attempt.** After all stages, the [search with backtracking](displaced-neutral-without-verdict.md) finds a point within 10⁻⁶ pu of all limits with fractional devices, and the reason
+now says so. That agrees with Ipopt. Two runs from that point, with costs weighted by 10⁻³ and 10⁻⁵, failed after 178 and 104 iterations. As the first diagnosis, on the unshifted
+network, the same search stays at a violation of 1.5·10⁻⁶ pu for 200 iterations. The runs come within 1 to 5·10⁻⁵ pu, at a fifth more cost than 01:15.
+
 **Still open.** 01:20 is not published. It has no expected failure of its own: all its stages take 90 s, and its right outcome with whole positions is unknown.
 `tests/solver/test_known_convergence.py` has small cases without an outcome near a threshold.
 

@@ -21,7 +21,7 @@ With one feeder's defect and one of the transmission network, 12 generated grids
 
 **Cost.** A verdict on the transmission network takes about ten more iterations: 37 instead of 25 for a branch. Only three further searches are made.
 
-**Still open.** A deficit of 0.1 MW beside one of 100 MW is omitted; one of 0.3 MW is listed. The first search ends at a barrier that alone causes 0.3 MW there,
-so the sizes of the two searches disagree. It has a strict expected failure in `tests/solver/test_known_verdicts.py`.
+**A far smaller cause.** A deficit of 0.1 MW beside one of 100 MW was still omitted. The first search ends at a barrier that alone causes 0.3 MW there,
+so the sizes of the two searches disagreed. The first one's may now be larger by any factor if its penalty is within the barrier's. A deficit of 0.01 MW is listed.
 
 **Test.** `tests/solver/test_verdicts.py`.

@@ -14,6 +14,7 @@ the iteration, which must be compared at full scale first. The reruns used 09ab1
 | The real day at `secondary_cost_scale = 0`, seed 41, until 03:00 | No run fails to converge. 02:00 and 02:05 are `infeasible` by their ramp limits, as on [other nights](false-verdicts.md) |
 | The optimality test's missing seed 4 | It matches Ipopt, and is in the test now |
 | Feeders take the diagnosis's proximal weight as a sign of a stationary grid | Without that inference, 15 feasible cases and 15 infeasible ones have the same outcomes, and one takes one iteration less. The weight rises only while no violation remains |
+| `--coupling exact` and `single-step` at full scale | At seed 28402, both publish a cold forecast and two more. `exact` takes 17, 15 and 11 iterations. `single-step` takes 76, 58 and 68, and abandons each warm start |
 | The price that differed with emergency limits | It is null now, and the test has that limit too |
 
 ## Reproduced
@@ -24,17 +25,14 @@ Each has a strict expected failure in `tests/solver/test_known_*.py`.
 |---|---|
 | The edge of feasibility | [Mostly fixed](edge-of-feasibility.md). A generated grid of two feeders, seed 5, still fails at a feeder's threshold |
 | Whole tap positions | 6 of 28 regulator chains fail, each only in the last 0.002 pu before fractional taps are infeasible. A beam 100 times as wide does not help seed 13. Whether positions exist there is unknown, so the test accepts a result or a verdict |
-| IEEE's neutral-to-earth voltage feeder can get no verdict | A displaced neutral puts one leg below and the other above the limits. Of 328 runs with various networks, loads and limits, only those at 70% load and limits of 0.9 and 1.1 pu failed. Between 68% and 72%, 15 of 40 loads fail. The diagnosis takes full steps in a cycle, with a boundary mismatch of 0.03 pu. Over 500 cases on small feeders with a displaced neutral all had a result or a verdict, so the test needs the public model: `IEEETestCases/NEVTestCase` of dss-extensions/electricdss-tst, in `feeders/ieee` |
-| A rated branch of less than 1e-6 pu | On a network of 12 buses, 2 of 8 such branches fail at 1e-7 pu and 7 at 1e-9 pu. None fails at 1e-6 pu, or without its rating. With several ties, failures began at 4e-7 pu. The cause is not traced |
-| A cause far smaller than another | It is [omitted](omitted-causes.md) at a thousandth of the largest |
-| A feeder without a power flow | The reason names it, but is no verdict. Its Newton iteration diverges in the diagnosis too, since only limits are soft there, so no multipliers exist. Divergence is no evidence; a certificate needs a load scale as a variable of the feeder's kernels, which was not built |
-| An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept |
+| A rated branch of less than 1e-6 pu | On a network of 12 buses, 2 of 8 such branches fail at 1e-7 pu and 7 at 1e-9 pu. None fails at 1e-6 pu, or without its rating. With several ties, failures began at 4e-7 pu. A branch limit's dual regularization grows with the square of its admittance, to about 100 at 1e-9 pu. Capping it at 1e-4 or 1e-6 lowered the failures on 112 PGLib networks with such ties from 27 only to 20, so it was not kept. A fix probably needs the tie's flow as a variable |
+| A feeder without a power flow, with emergency limits | The reason names it, but is [no verdict](collapsed-feeder-without-verdict.md) |
+| An emergency excess is cheap | An overload beyond its emergency limit rises from 8.45 to 9.07 A to hold a normal voltage limit. That is the minimum of the documented cost. A gross emergency excess at ten times its price changes nothing. At 100 times, the current stays at 8.45 A; at 1,000 times, 84 MW of peaking plant runs for a 25 kVA transformer. Four times the price of a gross overload [tripled the iterations](degraded-results.md#the-price-of-a-gross-overload) with 400 feeders, so the prices were kept. A discount of the emergency tier that is up to 128 times smaller changes nothing |
 
 ## Without a small reproduction
 
 | Defect | Attempt |
 |---|---|
-| `--coupling exact` and `single-step` fail | Neither failed on 120 small random grids or with 60 feeders. At full scale, seed 301, both publish the cold forecast: `exact` in 21 iterations, and `single-step` in 77, after its first run fails. Warm forecasts were not rerun |
 | The as-found peak of seed 9211; the failures and dear cold starts on `case1803_snem`; slow intervals on `case4661_sdet`; five solves of the ablation | Not rerun: they need full scale, or grids and seeds that were not kept |
 | `case_SyntheticUSA` is called infeasible | Still so, by 513 MW. No outside check exists |
 | A saddle point or false convergence passes the release check | Reasoned only; no input is known |
@@ -52,4 +50,4 @@ These runs of 995c268 cover 4655823, ca83ab2, ce6560a and 7f9fbdb, on unseen see
 
 After the [change to the strict diagnosis](marginal-verdict-of-seed-9504.md), Ipopt disproves none of the 64 verdicts of `verdicts --max-buses 200`.
 `infeasible --buses 300 --feeders 60 --seed 27106` names the planted cause in 9 of 10 cases. At the threshold of `f0007` it names only the transmission
-network, as 09ab128 does. It reports a reactive deficit up to 2e-4 pu beyond the threshold, and the feeder from 4e-4 pu. `tests/solver/test_known_verdicts.py` has the expected failure.
+network, as 09ab128 does. That is [fixed](marginal-feeder-omitted.md).

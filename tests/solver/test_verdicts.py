@@ -9,7 +9,9 @@ from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
 from tdopf.local.solve import solve_grid
 from tdopf.solver.interface import ConvergenceError, InfeasibleError
+from tdopf.solver.master import diagnosis, two_stage
 from tdopf.solver.options import SolverOptions
+from tdopf.solver.serial_pool import SerialPool
 from tdopf.solver.transmission.power_base import convert_to_base
 from tdopf.solver.transmission_only import solve_transmission
 from tdopf.synthetic.generate import generate_grid
@@ -355,3 +357,16 @@ def test_collapsed_feeder_is_the_cause(tmp_path, properties):
         with pytest.raises(InfeasibleError) as raised:
             solve_table(grid, f"feeder,element,scale\nf1,load.town,{scale}\n")
         assert raised.value.violations.keys() - {""} == {"f1"}
+
+
+@pytest.mark.parametrize(("load_mw", "expected_reason"), [(40, "the limits can hold"), (60, r"^infeasible: bus\.2")])
+def test_search_with_backtracking_gives_the_reason_if_the_others_fail(tmp_path, monkeypatch, load_mw, expected_reason):
+    def fail_without_backtracking(iterate, *arguments):
+        if not iterate.options.search_rejection_limit:
+            raise ConvergenceError("did not converge")
+        return diagnosis.diagnose_case(iterate, *arguments)
+
+    monkeypatch.setattr(two_stage, "diagnose_case", fail_without_backtracking)
+    network = create_radial_network(tmp_path, 50, load_mw)
+    with pytest.raises((ConvergenceError, InfeasibleError), match=expected_reason):
+        two_stage.solve_two_stage(network, (), (), SerialPool(()), options=SolverOptions(iteration_limit=1))

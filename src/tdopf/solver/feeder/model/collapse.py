@@ -10,7 +10,7 @@ from tdopf.model.arrays import FloatArray, IndexArray
 from tdopf.model.circuit import Loads
 from tdopf.solver.feeder.kernels.loads import BELOW_VMIN, EDGES, IN_BAND
 
-COLLAPSE_VOLTAGE_PU = 0.5**0.5  # A constant power behind an impedance collapses between 0.5 pu and this voltage.
+COLLAPSE_VOLTAGE_PU = 0.5**0.5  # A lagging constant power behind an impedance collapses below this voltage.
 
 
 def _compute_collapse_voltages(loads: Loads) -> FloatArray:
