@@ -4,7 +4,7 @@
 
 **Symptom.** With `Switch.open` = `1`, the line behind the breaker was in service, so 301.6 MW were dispatched over the only closed line, of 200 MVA.
 
-**Cause.** `xsd:boolean` allows `1`, `0` and surrounding white space. pypowsybl reads any text but `true` as false, and the import compared with `false`.
+**Cause.** `xsd:boolean` allows `1` and `0`. pypowsybl reads `1` as false, and the import compared with `false`.
 
 **Fix.** Both get `true` for each such spelling of the Boolean properties that have an effect, and the import reads `0` as false.
 
