@@ -21,7 +21,7 @@ def inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) ->
     lower_line, upper_line = (np.interp(power, power[[0, -1]], side[[0, -1]]) for side in (lower, upper))
     lower_line += (lower - lower_line).max()
     upper_line += (upper - upper_line).min()
-    if len(power) == 1 or (upper_line < lower_line).all():
+    if len(power) == 1 or (upper_line <= lower_line).all():
         return lower.max(), upper.min(), [0.0] * 6
     return lower.min(), upper.max(), [p_min, p_max, lower_line[0], upper_line[0], lower_line[-1], upper_line[-1]]
 
@@ -29,7 +29,8 @@ def inscribe_capability_curve(points: FloatArray, p_min: float, p_max: float) ->
 def fit_capability_lines(generators: Generators, solution: TransmissionSolution | None) -> Generators:
     """Replace each polygon by two lines inside it.
 
-    If those exclude the generator's setpoint in ``solution``, its range of P ends at the corners on either side.
+    If those exclude the generator's setpoint in ``solution``, its range of P ends at the corners on either side,
+    or at the setpoint if the polygon has no width there.
     """
     if not generators.curve_points:
         return generators
@@ -38,15 +39,22 @@ def fit_capability_lines(generators: Generators, solution: TransmissionSolution 
     for row, points in generators.curve_points.items():
         if not np.isfinite(limits[row]).all():  # The import has locked it out.
             continue
-        q_min, q_max, curve = inscribe_capability_curve(points, *limits[row, :2])
         if solution is not None and generators.in_service[row] and limits[row, 0] < limits[row, 1]:
-            p_mw, q_mvar = solution.generator_p_mw[row], solution.generator_q_mvar[row]
-            ends = np.column_stack([curve[:2], curve[2::2], curve[3::2]])
-            lowest, highest = interpolate_curve(ends, p_mw) if any(curve) else (q_min, q_max)
-            if not lowest - _TOLERANCE_MVAR <= q_mvar <= highest + _TOLERANCE_MVAR:
-                corners_mw = clip_curve(points, *limits[row, :2])[:, 0]
-                limits[row, :2] = corners_mw[np.searchsorted(corners_mw[1:-1], p_mw) + np.arange(2)]
-                q_min, q_max, curve = inscribe_capability_curve(points, *limits[row, :2])
+            setpoint = solution.generator_p_mw[row], solution.generator_q_mvar[row]
+            limits[row, :2] = _select_range(clip_curve(points, *limits[row, :2]), *setpoint)
+        q_min, q_max, curve = inscribe_capability_curve(points, *limits[row, :2])
         limits[row, 2:], curves[row] = (max(q_min, limits[row, 2]), min(q_max, limits[row, 3])), curve
     generators = replace(generators, p_min_mw=limits[:, 0], p_max_mw=limits[:, 1], curve_points=None)
     return replace(generators, q_min_mvar=limits[:, 2], q_max_mvar=limits[:, 3], capability_curve=curves)
+
+
+def _select_range(points: FloatArray, p_mw: float, q_mvar: float) -> FloatArray:
+    """Return the range of P for which the lines inside ``points`` contain the setpoint."""
+    corners_mw = points[:, 0]
+    for range_mw in (corners_mw[[0, -1]], corners_mw[np.searchsorted(corners_mw[1:-1], p_mw) + np.arange(2)]):
+        lowest, highest, curve = inscribe_capability_curve(points, *range_mw)
+        if any(curve):
+            lowest, highest = interpolate_curve(np.column_stack([curve[:2], curve[2::2], curve[3::2]]), p_mw)
+        if lowest <= highest and lowest - _TOLERANCE_MVAR <= q_mvar <= highest + _TOLERANCE_MVAR:
+            return range_mw
+    return np.full(2, p_mw)

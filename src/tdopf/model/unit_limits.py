@@ -24,15 +24,20 @@ def resolve_units(generators: Generators, columns: dict[str, FloatArray]) -> Gen
             continue
         rows, share = unit.generator_index[is_running], unit.share[is_running]
         running = replace(unit, share=share / share.sum(), machine_limits_mw=unit.machine_limits_mw[:, is_running])
-        highest_mw, total_mw = _compute_available_power(running, p_mw[rows], np.nan_to_num(scale[rows], nan=1.0))
-        range_mw[:, rows] = np.minimum(running.machine_limits_mw[0].clip(min(unit.p_min_mw, 0)), highest_mw), highest_mw
+        terminal_mw = np.inf if generators.terminal_limit_mw is None else generators.terminal_limit_mw[rows]
+        factor = np.nan_to_num(scale[rows], nan=1.0)
+        highest_mw, total_mw = _compute_available_power(running, p_mw[rows], factor, terminal_mw)
+        least_mw = np.maximum(running.machine_limits_mw[0].clip(min(unit.p_min_mw, 0)), -terminal_mw)
+        range_mw[:, rows] = np.minimum(least_mw, highest_mw), highest_mw
         # A unit that can stop does not have to generate for a machine that the forecast makes consume.
         lowest_mw = unit.p_min_mw if unit.p_min_mw > 0 else min(unit.p_min_mw, highest_mw.clip(max=0).sum())
         unit_ranges.append(UnitRange(rows, float(min(lowest_mw, total_mw)), total_mw))
     return replace(generators, p_min_mw=range_mw[0], p_max_mw=range_mw[1], unit_ranges=tuple(unit_ranges))
 
 
-def _compute_available_power(unit: GeneratingUnit, p_mw: FloatArray, scale: FloatArray) -> tuple[FloatArray, float]:
+def _compute_available_power(
+    unit: GeneratingUnit, p_mw: FloatArray, scale: FloatArray, terminal_mw: FloatArray | float
+) -> tuple[FloatArray, float]:
     """Return the maximum of each machine, and that of their sum. ``p_mw`` is NaN where the forecast has none.
 
     The unit has the largest ``scale`` of its machines, up to 1. A machine with less, or with a ``p_mw``, has that as
@@ -47,7 +52,7 @@ def _compute_available_power(unit: GeneratingUnit, p_mw: FloatArray, scale: Floa
     is_shared = ~is_stated & (scale >= unit_scale)
     own_mw = np.where(is_stated, p_mw, scale_maximum(scale, np.minimum(share_mw, rating_mw)))
     scaled_mw = scale_maximum(np.where(is_shared, scale, unit_scale), share_mw).sum()
-    widest_mw = np.minimum(scale_maximum(scale.clip(max=1), rating_mw), max(scaled_mw, 0.0))
+    widest_mw = np.minimum(scale_maximum(scale.clip(max=1), rating_mw), np.clip(scaled_mw, 0.0, terminal_mw))
     total_mw = max(scaled_mw, min(own_mw.sum(), max(unit.p_max_mw, p_mw[is_stated].sum())))
     return np.where(is_shared, np.maximum(own_mw, widest_mw), own_mw), float(total_mw)
 

@@ -17,3 +17,11 @@ def test_remaining_machine_gets_the_maximum_of_its_unit(tmp_path, points, cells)
     model.add_machine("G4", "B", unit="UNIT_G3")
     generators = apply_forecast(model, tmp_path, f"element,in_service,p_mw\ngen.G4,{cells}\n").generators
     assert compute_total_range(generators, [2])[1] == pytest.approx(200)
+
+
+def test_scale_does_not_multiply_the_limit_of_a_terminal(tmp_path):
+    model = create_model_with_curve((0, 200), [(0, 100), (200, 100)])
+    model.add_machine("G4", "B", unit="UNIT_G3")
+    model.add_limit("G4_T1", 110, "ActivePowerLimit")
+    generators = apply_forecast(model, tmp_path, "element,scale\ngen.*,0.8\n").generators
+    assert compute_total_range(generators, [3]) == pytest.approx([0, 110])

@@ -8,6 +8,7 @@ import pytest
 from tdopf.formats.forecast.reader import parse_forecast
 from tdopf.formats.grid.directory import read_grid_directory
 from tdopf.formats.matpower.reader import read_matpower
+from tdopf.formats.matpower.writer import format_matpower
 from tdopf.formats.result.decoding import decode_transmission_solution
 from tdopf.local.export import export_matpower
 from tdopf.local.solve import solve_grid
@@ -16,11 +17,11 @@ from tdopf.model.element_index import index_grid
 from tdopf.model.ramps import remove_ramp_limits
 from tdopf.solver.contingency.screening import OutageScreener
 from tdopf.solver.transmission_only import solve_transmission
-from tdopf.verification.findings import Findings
-from tdopf.verification.transmission import check_transmission
 from tests.formats.powsybl.test_cgmes_generators import create_model_with_curve
 from tests.formats.powsybl.test_cgmes_terminal_limits import create_limited_unit
 from tests.formats.powsybl.test_powsybl import write_grid
+from tests.support.transmission_networks import create_network, replace_generator_fields
+from tests.verification.test_transmission_check import check_solution
 
 pytestmark = [pytest.mark.filterwarnings("ignore::DeprecationWarning:pypowsybl"), pytest.mark.usefixtures("powsybl")]
 
@@ -52,10 +53,19 @@ def test_export_contains_the_setpoints_within_the_unit_and_the_curve(tmp_path):
     forecast = parse_forecast(b"element,cost_per_mwh,p_mw\ngen.G3,1,130\n", index_grid(grid))
     files = solve_grid(grid, forecast, process_count=1)
     (tmp_path / "case.m").write_text(export_matpower(grid.header, forecast.transmission, files))
-    network, findings = read_matpower(tmp_path / "case.m"), Findings(None)
-    check_transmission(findings, network, decode_transmission_solution(grid.header, files), np.empty(0, int))
-    assert findings.violations == []
+    network = read_matpower(tmp_path / "case.m")
+    assert check_solution(network, decode_transmission_solution(grid.header, files)).violations == []
     generators = network.generators
     assert generators.p_min_mw[2:].sum() >= 60 - 1e-9 and generators.p_max_mw[2:].sum() == pytest.approx(200)
     p_mw, curve = np.linspace(generators.p_min_mw[2], generators.p_max_mw[2]), generators.capability_curve[2]
     assert (np.interp(p_mw, curve[:2], curve[3::2]) <= np.interp(p_mw, *np.transpose(points)) + 1e-9).all()
+
+
+@pytest.mark.parametrize("q_mvar", [0, 16])
+def test_export_of_a_curve_without_a_reactive_range_contains_the_setpoint(tmp_path, q_mvar):
+    network = replace_generator_fields(
+        create_network(), curve_points={2: np.array([[0.0, 0, 0], [160, q_mvar, q_mvar]])}
+    )
+    solution = solve_transmission(network).solution
+    (tmp_path / "case.m").write_text(format_matpower(network, "case", solution))
+    assert check_solution(read_matpower(tmp_path / "case.m"), solution).violations == []

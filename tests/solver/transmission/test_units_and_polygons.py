@@ -102,3 +102,19 @@ def test_slack_follows_its_segment_across_a_reflex_corner():
     end.generation[0, 0] += 0.15
     end.s[rows] -= 0.15 * point.formulation.segment_slope[:, 0]
     np.testing.assert_allclose(reset_piece_slacks(problem.evaluate_point(end)).slack_residual[rows], [0, 0], atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    "range_mw",
+    [
+        (118, 122),
+        pytest.param((10, 160), marks=pytest.mark.xfail(strict=True, raises=InfeasibleError, reason="local verdict")),
+    ],
+)
+def test_reactive_power_at_a_second_peak_of_a_polygon_is_found(range_mw):
+    network = NETWORK_VARIANTS["unlimited_branches"](create_network())
+    network = update_rows(network, "generators", slice(1, None), q_max_mvar=0)
+    network = update_rows(network, "generators", 0, p_min_mw=range_mw[0], p_max_mw=range_mw[1], q_max_mvar=150)
+    points = np.array([[0, -9, 9], [80, -9, 12], [115, -9, 5], [120, -9, 150], [125, -9, 5], [160, -9, 9]], float)
+    network = replace_generator_fields(network, curve_points={0: points})
+    assert check_solution(network, solve_transmission(network).solution).violations == []

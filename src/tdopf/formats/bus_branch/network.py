@@ -225,8 +225,7 @@ def _list_units(items: list[Generator]) -> Iterator[GeneratingUnit]:
             rows_by_unit[item.unit_id].append(row)
     for rows in rows_by_unit.values():
         machines = [items[row] for row in rows]
-        terminal_mw, share = _collect_field(machines, "terminal_limit_mw"), _collect_field(machines, "unit_share")
-        limits_mw = _collect_field(machines, "machine_limits_mw").T.clip(-terminal_mw, terminal_mw)
+        share, limits_mw = _collect_field(machines, "unit_share"), _collect_field(machines, "machine_limits_mw").T
         yield GeneratingUnit(np.array(rows, np.int32), *machines[0].unit_limits_mw, share, limits_mw)
 
 
