@@ -8,7 +8,8 @@
 **Cause.** The import kept only the lowest number.
 
 **Fix.** The model stores the joined numbers. Feeders attach to the joined bus, and a forecast's rows are combined. Rows that do not
-determine the total are refused, naming the buses.
+determine the total are refused, naming the buses. A second test found that one bus's voltage limit hid that of `bus.*` for the other;
+now a bus without its own limit contributes that one, or the model's.
 
 **Rejected.** Keeping each busbar's share of the load: in a ring or breaker-and-a-half station, a load belongs to neither. Reading the
 lowest number alone as the total, with a warning: that still dropped 100 MW.

@@ -8,6 +8,7 @@ a power factor of 0.8 instead of 0.6. A line of 80 MW under the control of its c
 **Cause.** pypowsybl [skips an SSH entry](cgmes-incomplete-steady-state.md) that lacks either target, and takes the schedule only from `targetPpcc`.
 
 **Fix.** It gets 0 for an omitted target, as CGMES 2.4 writes, and the stated `p` of a converter that controls the current.
+A second test showed that this `p` can be a starting value, so one that contradicts `targetIdc` is refused.
 Any other line that delivers power although neither end has a target of power is refused by name.
 
 **Cost.** Such a line needs its `targetPpcc`. A stored model does not show the misreading, and needs `grid add`.

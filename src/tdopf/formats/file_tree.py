@@ -68,9 +68,13 @@ class FileTree:
 
     def _check_parent_links(self, path: Path) -> None:
         """Refuse ``path`` if ``..`` after a symbolic link selects another file. A bundle has no links."""
-        if self.root != "/" or ".." not in path.parts or not path.exists():
+        if self.root != "/" or ".." not in path.parts or "\0" in str(path):
             return
-        if (target := path.resolve()) != Path(os.path.normpath(path)).resolve():
+        if (target := os.path.realpath(path)) != os.path.realpath(os.path.normpath(path)):
+            try:
+                target = self._match_letter_case(target)
+            except (OSError, MissingFileError):
+                return
             raise InputError(
                 f"{path}: '..' follows a symbolic link, so it means {target}, not {os.path.normpath(path)}; refer to "
                 "the link's target instead of the link"

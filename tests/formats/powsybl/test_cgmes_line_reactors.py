@@ -72,3 +72,12 @@ def test_return_of_a_generator_with_its_station_supply_is_refused(tmp_path):
     model.add_breaker("CB", "B", "B1", is_open=True)
     with pytest.raises(InputError, match=r"gen\.3 cannot return to service"):
         apply_forecast(model, tmp_path, "element,in_service\ngen.G3,true\n")
+
+
+def test_open_breaker_of_a_station_supply_leaves_its_transformer_in_service(tmp_path):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_transformer("T", "B", "C1")
+    for node in ("C2", "C3"):
+        model.add_equipment("StationSupply", f"S{node}", [node], {}, {"EnergyConsumer.p": 0, "EnergyConsumer.q": 0})
+        model.add_breaker(f"CB{node}", "C1", node, is_open=node == "C3")
+    assert apply_forecast(model, tmp_path, "element,in_service\nbranch.T,true\n").branches.in_service.all()

@@ -40,6 +40,9 @@ def test_feeder_attaches_to_the_joined_bus(index):
         ("BUS.3,110,,1.02 bus.2,310,,1.04", 420, 1.02),
         ("bus.2,,1.5 bus.3,,1.5", 600, 1.1),
         ("bus.3,,,1.02 bus.*,,0.5", 200, 1.02),
+        ("bus.3,,,1.08 bus.*,,,1.0", 400, 1.0),
+        ("bus.3,,,1.15", 400, 1.1),
+        ("bus.3,,,1.15 bus.2,,,1.2", 400, 1.15),
     ],
 )
 def test_rows_of_joined_buses_are_combined(index, rows, load_mw, voltage_max_pu):

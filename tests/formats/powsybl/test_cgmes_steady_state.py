@@ -65,3 +65,10 @@ def test_dc_line_that_delivers_power_needs_a_target_of_power(powsybl):
     ):
         with pytest.raises(InputError, match=r"'LCC2': ACDCConverter.p is -78.2"):
             convert_dc_lines(powsybl, replacements)
+
+
+def test_current_control_ignores_the_target_of_power_and_checks_the_stated_power(powsybl):
+    control = {"Kind.activePower": "Kind.dcCurrent", "targetIdc>0<": "targetIdc>200<", "Ppcc>80<": "Ppcc>50<"}
+    assert convert_dc_lines(powsybl, control).p_max_mw[1] == 80
+    with pytest.raises(InputError, match=r"200 A means 79\.9\d* MW, but ACDCConverter.p is 0"):
+        convert_dc_lines(powsybl, control | {r"Converter\.p>[-\d.]+<": "Converter.p>0<"})

@@ -43,6 +43,14 @@ def merge_joined_rows(
                 f"{rows.describe_row(members[-1])}: closed switches join {', '.join(elements)}; give each of them the "
                 "same columns of power and the same scale, or list only one of them in bus_numbers"
             )
+        for column, name in enumerate(names):
+            stated_count = np.count_nonzero(~np.isnan(cells[members, column]))
+            if name in ("voltage_min_pu", "voltage_max_pu") and 0 < stated_count < len(numbers):
+                # The other buses have the limit of bus.*, or else that of the model.
+                own_limit = getattr(index.header.transmission.buses, name)[target - index.transmission_start]
+                defaults = np.append(cells[rows_by_element["bus.*"], column], own_limit)
+                limits = np.append(cells[members, column], defaults[~np.isnan(defaults)][0])
+                cells[members[0], column] = _combine_cells(name, limits)
         cells[members[0]] = list(map(_combine_cells, names, cells[members].T))
         cells[members[1:]], rows.target[members] = np.nan, NOT_FOUND
         rows.target[members[0]], rows.own_row[target] = target, members[0]

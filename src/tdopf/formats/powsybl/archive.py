@@ -28,7 +28,7 @@ _TRUE_PROPERTY = re.compile(rf"({_BOOLEAN_NAME.pattern}[^<>]*>)\s*(?:1|(?i:true)
 _LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad")
 _BRANCH_CLASSES = ("ACLineSegment", "PowerTransformer")
 _CONVERTER_TAG = re.compile(rb"(</?[\w.-]+:)PowerElectronicsConnection\b")
-_ZERO_POWER_TARGET = re.compile(rb"(\.targetPpcc[^<>]*>)\s*[+-]?[0.]+(?:[eE][+-]?\d+)?\s*(?=<)")
+_POWER_TARGET = re.compile(rb"(<[\w.-]+:ACDCConverter\.targetPpcc[^<>]*>)[^<]*")
 _DC_CONVERTER_ENTRY = re.compile(rb"<([\w.-]+:)((?:Cs|Vs|ACDC)Converter)\s[^>]*(?<!/)>.*?(?=</\1\2\s*>)", re.DOTALL)
 
 
@@ -185,7 +185,7 @@ def _add_converter_targets(entry: re.Match[bytes]) -> bytes:
     missing_tags = [prefix + name for name in (b"targetPpcc", b"targetUdc") if name not in values]
     text += b"".join(b"<%b>0</%b>" % (tag, tag) for tag in missing_tags)
     if b"CsPpccControlKind.dcCurrent" in text:  # pypowsybl takes a line's schedule only from targetPpcc.
-        text = _ZERO_POWER_TARGET.sub(lambda match: match[1] + values[b"p"], text)
+        text = _POWER_TARGET.sub(lambda match: match[1] + values[b"p"], text)
     return text
 
 

@@ -14,6 +14,7 @@ from tdopf.model.identifiers import normalize_name
 _BRANCH_TABLES = ("lines", "2_windings_transformers")
 _SHUNT_CLASSES = ("LinearShuntCompensator", "NonlinearShuntCompensator")
 _AUXILIARY_CLASSES = (*_SHUNT_CLASSES, "StationSupply")
+_NETWORK_CLASSES = ("BusbarSection", "ACLineSegment", "PowerTransformer", "SeriesCompensator", "EquivalentBranch")
 _INJECTION_TABLES = (
     "busbar_sections",
     "boundary_lines",
@@ -123,7 +124,11 @@ class BusTable:
             item for item in self._graph.section_terminals[self._graph.get_section(terminal)] if item is not terminal
         ]
         is_shared = all(self._archive.get_equipment(item).class_name in _AUXILIARY_CLASSES for item in others)
-        return bool(others and is_shared and self._graph.list_adjacent_sections(terminal))
+        return bool(others and is_shared) and any(
+            self._archive.get_equipment(item).class_name in _NETWORK_CLASSES
+            for section in self._graph.list_adjacent_sections(terminal)
+            for item in self._graph.section_terminals[section]
+        )
 
     def list_shunt_ids(self, terminal: CimObject | None) -> list[str]:
         """Return the shunt compensators that no switch separates from ``terminal`` without disconnecting them."""

@@ -42,6 +42,7 @@ _NORMAL_PROPERTIES = {
     "TapChanger.step": "TapChanger.normalStep",
 }
 _CONTROLS_WITHOUT_POWER_TARGET = ("dcCurrent", "dcVoltage", "udc", "phasePcc")
+_DC_POWER_TOLERANCE = 0.02  # Relative. It covers a converter's losses.
 _EXPONENTS = ("pVoltageExponent", "qVoltageExponent")
 _VOLTAGE_DEPENDENT_SHARES = ("pConstantCurrent", "qConstantCurrent", "pConstantImpedance", "qConstantImpedance")
 _CLASSES_WITHOUT_EFFECT = ("BusbarSection", "Junction")
@@ -152,10 +153,11 @@ def check_steady_state(archive: Archive, dispatched_ids: set[str]) -> None:
 
 
 def check_dc_schedules(archive: Archive, dc_lines: list[DcLine]) -> None:
-    """Raise ``InputError`` for each line that delivers power without a target of power; pypowsybl gives it 0 MW."""
-    problems = []
+    """Raise ``InputError`` for each line whose schedule in pypowsybl contradicts its stated power or current."""
+    problems: list[str] = []
     for line in dc_lines:
         ends = list(map(archive.get_object, line.converter_ids))
+        problems += _find_current_mismatches(line, ends) if line.in_service else ()
         if line.in_service and not line.taken_mw and not any(map(_has_power_target, ends)):
             problems += [
                 f"{end.format_label()}: ACDCConverter.p is {power_mw:g}, but neither end of its line has an "
@@ -165,6 +167,21 @@ def check_dc_schedules(archive: Archive, dc_lines: list[DcLine]) -> None:
             ]
     if problems:
         raise InputError(*problems)
+
+
+def _find_current_mismatches(line: DcLine, ends: list[CimObject]) -> Iterator[str]:
+    """Under current control the schedule is ACDCConverter.p, which may be only a starting value."""
+    for end in ends:
+        amps = end.parse_number("CsConverter.targetIdc")
+        if end.get_literal("CsConverter.pPccControl") != "dcCurrent" or not amps > 0:
+            continue
+        target_kv = max(each.parse_number("ACDCConverter.targetUdc", 0.0) for each in ends)
+        target_mw = amps * (target_kv or end.parse_number("ACDCConverter.ratedUdc")) / 1e3
+        if min(abs(power_mw - target_mw) for power_mw in line.dc_mw) > _DC_POWER_TOLERANCE * target_mw:
+            yield (
+                f"{end.format_label()}: its targetIdc of {amps:g} A means {target_mw:g} MW, but ACDCConverter.p is "
+                f"{end.parse_number('ACDCConverter.p'):g}; state the line's schedule there"
+            )
 
 
 def _has_power_target(converter: CimObject) -> bool:
