@@ -2,6 +2,9 @@
 
 import pytest
 
+from tdopf.model.contingency import OperatingPoint, Outage
+from tdopf.solver.contingency.screening import OutageScreener
+from tdopf.solver.transmission_only import solve_transmission
 from tests.formats.powsybl.test_cgmes_topology import apply_forecast
 from tests.support.cgmes_files import CgmesModel
 
@@ -25,3 +28,13 @@ def test_energy_source_has_its_own_forecast(tmp_path):
     network = apply_forecast(model, tmp_path, "element,p_mw\nbus.1000002,310\ngen.E,60\n")
     assert network.buses.load_mw.sum() == 310
     assert network.generators.p_min_mw.tolist() == [0, 0, 60] and network.generators.q_max_mvar[-1] == -5
+
+
+@pytest.mark.parametrize("outage", [Outage(False, 0), Outage(True, 0)], ids=["line", "generator"])
+def test_fixed_source_does_not_keep_an_island_supplied_in_screening(tmp_path, outage):
+    model = CgmesModel()
+    model.add_line("L2", "B", "C", bch=2e-4)
+    model.add_equipment("EnergySource", "E", ["C"], {}, {"activePower": -1, "reactivePower": 0})
+    network = apply_forecast(model, tmp_path, "element,in_service\ngen.G2,false\n")
+    result = OutageScreener(OperatingPoint(network, solve_transmission(network).solution)).screen_outage(outage)
+    assert (result.status, result.lost_load_mw, result.violations) == ("islanding", 300, ())

@@ -64,7 +64,7 @@ class OutageScreener:
         has_surplus = self._sources.p_mw[island.is_stopped].sum() < self._network.buses.load_mw[island.is_lost].sum()
         reserve_mw = reserves_mw[int(has_surplus)] * island.is_running
         if not reserve_mw.any():  # Only loads and condensers remain, so any slack is reported as a shortage.
-            reserve_mw = island.is_running.astype(float)
+            reserve_mw = (island.is_running & ~self._sources.is_fixed).astype(float)
         return self._solver.solve_case(self._build_case(outage, island.is_energised, island.is_running, reserve_mw))
 
     def _build_case(

@@ -26,6 +26,7 @@ class Sources:
     q_max_mvar: FloatArray
     reserve_mw: FloatArray  # [(upward, downward), source]; positive for a source that can take the slack.
     other_end: IntegerArray  # The row of the same DC line's other converter; a generator's own row.
+    is_fixed: BoolArray  # Its P and Q are scheduled, so it counts as a negative load.
 
     @property
     def is_generator(self) -> BoolArray:
@@ -70,11 +71,15 @@ def list_sources(point: OperatingPoint) -> Sources:
     reserve_mw = np.array([generators.p_max_mw - p_mw, p_mw - generators.p_min_mw])
     reserve_mw = np.where(np.isinf(reserve_mw), np.abs(p_mw).sum(), reserve_mw).clip(_GENERATOR_WEIGHT_MIN_MW)
     reserve_mw *= generators.p_max_mw > 0  # Excludes dispatchable loads and synchronous condensers.
-    columns = [(generators.bus_index, generators.in_service, p_mw, q_min, q_max, reserve_mw, np.arange(len(p_mw)))]
+    is_fixed = generators.q_min_mvar == generators.q_max_mvar
+    is_fixed &= False if generators.is_scheduled is None else generators.is_scheduled
+    reserve_mw *= ~is_fixed
+    own_row = np.arange(len(p_mw))
+    columns = [(generators.bus_index, generators.in_service, p_mw, q_min, q_max, reserve_mw, own_row, is_fixed)]
     if (lines := network.dc_lines) is not None and (power := point.solution.dc_line_power) is not None:
         weight = np.full((2, len(power)), _CONVERTER_WEIGHT_MW)
         for end, (bus, injection) in enumerate([(lines.from_index, -power[:, 0]), (lines.to_index, power[:, 1])]):
             limits = (lines.q_min_mvar[:, end], lines.q_max_mvar[:, end])
             other_end = len(p_mw) + (1 - end) * len(power) + np.arange(len(power))
-            columns.append((bus, lines.in_service, injection, *limits, weight, other_end))
+            columns.append((bus, lines.in_service, injection, *limits, weight, other_end, np.zeros(len(power), bool)))
     return Sources(*map(np.hstack, zip(*columns, strict=True)))

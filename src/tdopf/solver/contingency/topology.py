@@ -66,14 +66,15 @@ class Topology:
     def _find_supplied_buses(self, part: IntegerArray, is_available: BoolArray) -> BoolArray:
         """Return the buses whose ``part`` has a generator, or a converter that delivers from a supplied part.
 
-        A part whose loads are a net infeed supplies itself, if it has any source to take the slack.
+        A part whose loads and fixed sources are a net infeed supplies itself, if another source takes the slack.
         """
         sources = self._sources
         source_part, is_supplied = part[sources.bus], np.zeros(part.max() + 1, bool)
         is_inverter = ~sources.is_generator & (sources.p_mw >= 0) & is_available & is_available[sources.other_end]
-        has_infeed = np.bincount(part, self._network.buses.load_mw) < 0
+        fixed_mw = np.bincount(source_part, sources.p_mw * (sources.is_fixed & is_available), len(is_supplied))
+        has_infeed = np.bincount(part, self._network.buses.load_mw) < fixed_mw
         is_new = (sources.is_generator & (sources.reserve_mw[0] > 0)) | has_infeed[source_part]
-        is_new &= is_available & is_available[sources.other_end]
+        is_new &= ~sources.is_fixed & is_available & is_available[sources.other_end]
         while is_new.any():
             is_supplied[source_part[is_new]] = True
             is_new = is_inverter & is_supplied[source_part[sources.other_end]] & ~is_supplied[source_part]
