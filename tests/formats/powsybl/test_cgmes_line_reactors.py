@@ -81,3 +81,17 @@ def test_open_breaker_of_a_station_supply_leaves_its_transformer_in_service(tmp_
         model.add_equipment("StationSupply", f"S{node}", [node], {}, {"EnergyConsumer.p": 0, "EnergyConsumer.q": 0})
         model.add_breaker(f"CB{node}", "C1", node, is_open=node == "C3")
     assert apply_forecast(model, tmp_path, "element,in_service\nbranch.T,true\n").branches.in_service.all()
+
+
+def test_line_outage_disconnects_a_reactor_beside_a_station_supply(tmp_path):
+    model = create_model_with_line_reactor(is_open=False)
+    model.add_equipment("StationSupply", "SUPPLY", ["B1"], {}, {"EnergyConsumer.p": 0, "EnergyConsumer.q": 0})
+    network = apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,false\n")
+    assert network.buses.shunt_mvar.sum() == pytest.approx(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load on a line's side of its breaker is the bus's")
+def test_line_outage_disconnects_its_station_supply(tmp_path):
+    model = create_model_with_line_reactor(is_open=False)
+    model.add_equipment("StationSupply", "SUPPLY", ["B1"], {}, {"EnergyConsumer.p": 1, "EnergyConsumer.q": 0})
+    assert apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,false\n").buses.load_mw.sum() == 300

@@ -64,7 +64,7 @@ def list_branches(network: Any, buses: BusTable, archive: Archive) -> list[Branc
     siemens = {shunt.Index: complex(shunt.g, shunt.b) for shunt in shunts}
 
     def sum_reactors(element: Any, side: str) -> complex:
-        return sum(siemens.get(key, 0j) for key in buses.list_shunt_ids(buses.get_terminal(element, side)))
+        return sum(siemens.get(key, 0j) for key in buses.list_auxiliary_ids(buses.get_terminal(element, side)))
 
     return [
         item.convert_to_branch(buses.can_close(item.element), [sum_reactors(item.element, side) for side in "12"])

@@ -12,8 +12,7 @@ from tdopf.formats.powsybl.topology import SwitchGraph
 from tdopf.model.identifiers import normalize_name
 
 _BRANCH_TABLES = ("lines", "2_windings_transformers")
-_SHUNT_CLASSES = ("LinearShuntCompensator", "NonlinearShuntCompensator")
-_AUXILIARY_CLASSES = (*_SHUNT_CLASSES, "StationSupply")
+_AUXILIARY_CLASSES = ("LinearShuntCompensator", "NonlinearShuntCompensator", "StationSupply")
 _NETWORK_CLASSES = ("BusbarSection", "ACLineSegment", "PowerTransformer", "SeriesCompensator", "EquivalentBranch")
 _INJECTION_TABLES = (
     "busbar_sections",
@@ -130,19 +129,19 @@ class BusTable:
             for item in self._graph.section_terminals[section]
         )
 
-    def list_shunt_ids(self, terminal: CimObject | None) -> list[str]:
-        """Return the shunt compensators that no switch separates from ``terminal`` without disconnecting them."""
+    def list_auxiliary_ids(self, terminal: CimObject | None) -> list[str]:
+        """Return the shunts and station supplies that lose their voltage when ``terminal`` is switched off."""
 
-        def is_shunt(item: CimObject) -> bool:
-            return self._archive.get_equipment(item).class_name in _SHUNT_CLASSES
+        def is_auxiliary(item: CimObject) -> bool:
+            return self._archive.get_equipment(item).class_name in _AUXILIARY_CLASSES
 
         graph = self._graph
         # A TopologicalNode hides its switches.
         if not terminal or (node := graph.get_node(terminal)) != terminal.properties.get("Terminal.ConnectivityNode"):
             return []
-        nodes = {node, *graph.list_spur_nodes(node, is_shunt)}
+        nodes = {node, *graph.list_spur_nodes(node, is_auxiliary)}
         others = [item for item in graph.list_node_terminals(nodes) if item is not terminal]
-        if not all(map(is_shunt, others)) or any(map(self.is_node_listed, nodes)):
+        if not all(map(is_auxiliary, others)) or any(map(self.is_node_listed, nodes)):
             return []
         return sorted(self._archive.get_equipment(item).id for item in others)
 
