@@ -10,9 +10,10 @@ waited, but a gateway accepted the revoked token, and served the deleted grid an
 **Fix.** A storage node recognizes a copied directory as an etcd member does, and then needs as many peers as with an empty one. An etcd
 quorum ends that wait, because etcd is then the authority, and `cluster resume` must restore the service.
 
-**Limit.** A disk image [looks like a reboot](reboot-beside-a-dead-host.md), as does a copy from before the upgrade. That has a strict expected failure.
+**Limit.** A disk image [looks like a reboot](reboot-beside-a-dead-host.md), as do a restore that skips unchanged files, such as `rsync` in place, and a
+copy from before the upgrade. The first two have strict expected failures. Untried for the second: recording the marks file's own change time.
 Distrusting every restarted node would close it, but two restarted hosts of three would then serve no saved result.
 
 **Cost.** After a `chown` of its directory, a node gives no such evidence until the missing peer or etcd is back.
 
-**Tests.** The last two in `tests/cluster/storage/test_missed_marks.py`.
+**Tests.** The last three in `tests/cluster/storage/test_missed_marks.py`.

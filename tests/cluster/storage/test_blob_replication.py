@@ -256,6 +256,7 @@ async def test_collected_blob_that_is_written_again_reaches_the_replica_that_was
     await wait_for_replication(cluster, data)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blob with a tombstone needs a majority of holders")
 async def test_ready_replica_has_a_rewritten_blob_although_another_holder_is_down(cluster, context):
     data, _ = await put_everywhere(cluster, context, 100)
     await sweep_everything(context)
@@ -266,3 +267,18 @@ async def test_ready_replica_has_a_rewritten_blob_although_another_holder_is_dow
     holders = list_holders(cluster, data)
     await asyncio.to_thread(cluster.start_node, "storage-0")
     assert "storage-2" in holders
+
+
+async def test_restart_of_a_peer_does_not_undo_a_collection_that_one_replica_missed(cluster, context):
+    data, _ = await put_everywhere(cluster, context, 100)
+    await asyncio.to_thread(cluster.stop_node, "storage-2")
+    await sweep_everything(context)
+    await asyncio.to_thread(cluster.start_node, "storage-2")
+    await asyncio.to_thread(cluster.stop_node, "storage-0")
+    for marker in (os.urandom(100) for _ in range(2)):
+        request = WriteRequest(compute_blob_ref(marker), memoryview(marker))
+        await context.rpc.call(cluster.config.get_node("storage-2").address, WRITE_BLOB, request, timeout=30)
+        await wait_until_async(lambda marker=marker: "storage-1" in list_holders(cluster, marker))
+    await asyncio.to_thread(cluster.start_node, "storage-0")
+    await wait_for_repair_from(cluster, context, "storage-2")
+    assert list_holders(cluster, data) == ["storage-2"]

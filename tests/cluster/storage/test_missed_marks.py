@@ -71,3 +71,27 @@ def test_copied_replica_serves_beside_a_stopped_one_while_etcd_has_a_quorum(tmp_
         cluster.restore_disk("storage-1", copy)
         cluster.start_node("storage-1")
         assert cluster.run(lambda context: context.blobs.read_marks()) == {}
+
+
+@mark_known_failure("a restore that skips unchanged files keeps the origin's change time")
+def test_replica_that_is_restored_in_place_does_not_confirm_outdated_marks(tmp_path):
+    async def is_mark_missed(context):
+        for _ in range(30):
+            with suppress(StorageUnavailableError):
+                return "main" not in await context.blobs.read_marks_of_every_group()
+            await asyncio.sleep(0.2)
+        return False
+
+    with start_cluster(tmp_path, roles=[Role.STORAGE]) as cluster:
+        old_disk = cluster.copy_disk("storage-1")
+        cluster.stop_node("storage-2")
+        cluster.run(lambda context: context.blobs.advance_mark("main", 1))
+        for name in ("storage-0", "storage-1"):
+            cluster.stop_node(name)
+        for source in old_disk.iterdir():
+            target = cluster.directory.get_node_directory("storage-1") / source.name
+            if source.is_file() and source.read_bytes() != target.read_bytes():
+                source.replace(target)
+        for name in ("storage-1", "storage-2"):
+            cluster.start_node(name, wait=False)
+        assert not cluster.run(is_mark_missed)

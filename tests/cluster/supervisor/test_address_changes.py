@@ -4,7 +4,7 @@ from tdopf.cluster.config.certificates import is_certificate_issued_for
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.supervisor.operations import apply_edited_config
 from tdopf.model.errors import InputError
-from testbed.cluster import INFRASTRUCTURE_ROLES
+from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import create_loopback_host, start_deployment
 
 
@@ -39,3 +39,11 @@ def test_new_address_is_refused_without_the_authoritys_key(tmp_path):
         with pytest.raises(InputError, match=r"ca\.key is missing"):
             change_address(cluster.get_host("a"), "b")
         assert cluster.get_host("b").config == cluster.config
+
+
+def test_supervisor_that_does_not_answer_at_the_new_address_runs_no_etcd_member(tmp_path):
+    with start_deployment(tmp_path, "abc", workers_per_host=0, roles=INFRASTRUCTURE_ROLES) as cluster:
+        change_address(cluster, "c")
+        host, refusal = cluster.get_host("c"), "does not answer at"
+        wait_until(lambda: any(text in host.read_log("supervisor") for text in (refusal, "has a new identity")))
+        assert refusal in host.read_log("supervisor")

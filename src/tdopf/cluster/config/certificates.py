@@ -14,6 +14,7 @@ from tdopf.cluster.config.directory import ClusterDirectory
 from tdopf.filesystem.durability import write_durably
 from tdopf.model.errors import InputError
 
+_LOOPBACK_HOSTNAMES = ("localhost", "127.0.0.1")
 _VALIDITY = timedelta(days=3650)
 # A host whose clock has been reset must still connect, so that the others can give it the time.
 _VALIDITY_START = datetime.fromtimestamp(0, UTC)
@@ -52,7 +53,7 @@ def issue_certificate(
 ) -> None:
     """Write to ``target`` a new key, and a server and client certificate for ``hostnames`` and loopback."""
     key = ec.generate_private_key(ec.SECP256R1())
-    names = list(map(_build_alternative_name, sorted({*hostnames, "localhost", "127.0.0.1"})))
+    names = list(map(_build_alternative_name, sorted({*hostnames, *_LOOPBACK_HOSTNAMES})))
     certificate = _sign_certificate(authority, subject, key.public_key(), names)
     write_durably(target.authority_certificate_path, authority.authority_certificate_path.read_bytes())
     _write_key_pair(target.certificate_path, certificate, target.key_path, key)
@@ -72,6 +73,13 @@ def extend_certificate(authority: ClusterDirectory, pem: bytes, subject: str, ho
 def is_certificate_issued_for(directory: ClusterDirectory, hostname: str) -> bool:
     certificate = x509.load_pem_x509_certificate(directory.certificate_path.read_bytes())
     return _build_alternative_name(hostname) in _list_alternative_names(certificate)
+
+
+def has_other_hostnames(directory: ClusterDirectory, hostnames: Iterable[str]) -> bool:
+    """Return whether the certificate is valid for more than ``hostnames`` and loopback, as after an address change."""
+    certificate = x509.load_pem_x509_certificate(directory.certificate_path.read_bytes())
+    expected_names = list(map(_build_alternative_name, (*hostnames, *_LOOPBACK_HOSTNAMES)))
+    return any(name not in expected_names for name in _list_alternative_names(certificate))
 
 
 def _list_alternative_names(certificate: x509.Certificate) -> list[x509.GeneralName]:

@@ -146,28 +146,25 @@ class Repairer:
                 for peer, values in checksums.items()
                 if values[bucket] not in (0, summary.checksum)
             }
-            state = (summary.checksum, self._store.sweep_counts[bucket], differing, len(checksums))
+            state = (summary.checksum, self._store.sweep_counts[bucket], differing)
             if not differing or self._complete_buckets.get(bucket) == state:
                 continue
             listings = await self._rpc.gather_replies(list(differing), LIST_BUCKET, bucket, REQUEST_TIMEOUT_SECONDS)
             for peer in differing.keys() - listings.keys():
                 del checksums[peer]
-            min_count = compute_majority(len(peers) + 1) - (len(peers) - len(checksums))
-            missing = await asyncio.to_thread(self._select_missing_blobs, bucket, listings.values(), min_count)
+            majority = compute_majority(len(peers) + 1)
+            missing = await asyncio.to_thread(self._select_missing_blobs, bucket, listings.values(), majority)
             self.suspect_blobs.update(missing)
             if not missing and len(listings) == len(differing):
                 self._complete_buckets[bucket] = state
         return set(checksums)
 
-    def _select_missing_blobs(self, bucket: int, listings: Iterable[list[BlobRef]], min_count: int) -> list[BlobRef]:
-        """A blob with a tombstone is copied only if a majority may hold it, as after any acknowledged write.
-
-        With the peers that have not answered, ``min_count`` of the ``listings`` are a majority.
-        """
+    def _select_missing_blobs(self, bucket: int, listings: Iterable[list[BlobRef]], majority: int) -> list[BlobRef]:
+        """A blob with a tombstone is copied only if a majority holds it, as it does after any acknowledged write."""
         holder_counts = Counter(chain.from_iterable(listings))
         absent = holder_counts.keys() - self._store.log.index.list_bucket(bucket)
         tombstones = self._store.list_tombstones(bucket)
-        return [ref for ref in absent if ref.digest not in tombstones or holder_counts[ref] >= min_count]
+        return [ref for ref in absent if ref.digest not in tombstones or holder_counts[ref] >= majority]
 
     async def _fetch_blob(self, ref: BlobRef) -> bytes:
         """Fetch one part at a time, so that a pause takes effect within a large blob."""

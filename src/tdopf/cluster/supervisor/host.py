@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from tdopf.cluster.config.certificates import is_certificate_issued_for
+from tdopf.cluster.config.certificates import has_other_hostnames, is_certificate_issued_for
 from tdopf.cluster.config.directory import DIRECTORY_FORMAT_VERSION
 from tdopf.cluster.config.schema import Address, ClusterConfig, NodeConfig, Role
 from tdopf.cluster.etcd.recovery import CONFIRM_STOP, START_MEMBER, STOP_MEMBER
@@ -195,9 +195,10 @@ class Supervisor:
     async def _check_host_identity(self, node: NodeConfig) -> None:
         """Raise on a removed host, which would evict the etcd member of a later host with its name.
 
-        A host whose address has changed may lack a certificate for it, but is the one that answers there.
+        After an address change, two machines may have the certificate. The host is the one that answers there.
         """
-        if is_certificate_issued_for(self._directory, node.hostname):
+        has_moved = has_other_hostnames(self._directory, self._context.config.list_hostnames(self._host_name))
+        if is_certificate_issued_for(self._directory, node.hostname) and not has_moved:
             return
         address = self._context.config.get_host(self._host_name).address
         with suppress(RpcError):
