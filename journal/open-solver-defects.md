@@ -51,3 +51,20 @@ These runs of 995c268 cover 4655823, ca83ab2, ce6560a and 7f9fbdb, on unseen see
 After the [change to the strict diagnosis](marginal-verdict-of-seed-9504.md), Ipopt disproves none of the 64 verdicts of `verdicts --max-buses 200`.
 `infeasible --buses 300 --feeders 60 --seed 27106` names the planted cause in 9 of 10 cases. At the threshold of `f0007` it names only the transmission
 network, as 09ab128 does. That is [fixed](marginal-feeder-omitted.md).
+
+## Benchmarks after the confinement of loads
+
+These runs of f628c1b also cover the further searches of a verdict. Their seeds are unseen.
+
+| Benchmark | f628c1b | 09ab128 |
+|---|---|---|
+| `ablation` without variants, seed 28401 | None of 179 solves fails. Its real days take 890 iterations, and its as-found days 1,007 | None fails; 534 and 485 |
+| `real_day --local --as-found --feeders 200`, seed 28407 | 288 of 288, with a median of 27 warm iterations. 241 need `loads_confined`, for a median of 7 iterations and at most 80 | 288 of 288, with 11 |
+| The as-found day at full scale, seed 28301, four intervals each from 12:00 and 19:00 | 8 of 8, in 36 to 63 warm iterations and at most 144 cold. This ran before the release check became stricter | 8 of 8, in 14 to 34 and at most 50 |
+| The real day at full scale, seed 28408 | 6 of 6 from 15:00; `loads_confined` takes up to 48 iterations. Started cold at 18:30, all nine intervals are `infeasible` by their tap move limits | Only 18:30 was run, with the same verdict |
+| `convergence generated`, seed 28405, 40 and 420 feeders | 72 of 72 | The same |
+| `convergence pglib`, seed 28406, up to 2,000 buses | None of 90 is missed | The same |
+| `infeasible --buses 300 --feeders 60`, seed 28404 | Every cause and no bystander in all ten | The same in nine; `meshed` was not run |
+| `verdicts --max-buses 200 --scales 0.35 0.55 1.25` | Ipopt agrees with all 17 verdicts | The same |
+| `pglib` | 198 of 198 | Not run |
+| `optimality`, 16 grids from seed 28410 | All pass | Not run |
