@@ -23,5 +23,20 @@ contains 0 MW has no Q at all. The Sherman-Morrison formula for a unit: it cance
 the corner. One of 200 random networks took 164 iterations cold and 495 warm. Moving the rows' auxiliary kinks away from the convex corners did not
 help (166 and 499). Resetting that slack did: at most 37 and 25 in 300 networks.
 
+Also, one machine's `p_mw` of 150 MW raised a unit of 200 MW to 250 MW. Now only stated powers that add up to more than the unit raise it.
+
+| Check | Result |
+|---|---|
+| 124 networks without units or polygons, and two forecasts of the full-scale grid | Bit-identical before and after |
+| 2,200 random networks with units and convex curves, against Ipopt | 1,773 agree to 1e-6, 414 are solved by neither, 11 are cheaper or solved only here. One is 5e-5 dearer and one is called infeasible by 0.0004 MW; Ipopt's prices are negative in both |
+| 600 with jagged curves, against Ipopt on every convex part | 472 agree, 120 are solved by neither, 3 are cheaper, 4 are up to 0.3% dearer, and one is a false `infeasible` |
+| 3,192 chained intervals of random CGMES units with ramps, outages and deratings | No violation of a sum, ramp or curve, no wrong reserve or export, and no false verdict |
+| Full scale with 1,848 curves and 502 units of neighbouring buses, one run | 21.9 s cold and 6.4 s warm, against 20.4 and 5.4 s without them |
+
+**Cost.** Building the inequalities takes about 0.25 s per 1,000 curves. Hundreds of jagged curves took up to 111 iterations, against 21 to 33 with convex ones.
+With 616 units that each join three unrelated buses, fill-in made the full-scale solve take 90 to 116 s on a loaded machine.
+
+**Open.** The search is local, so it can miss the second peak of a curve. That is a strict expected failure.
+
 **Tests.** `tests/solver/transmission/test_units_and_polygons.py`, the variants with units and polygons in `tests/support/transmission_networks.py`,
 and `tests/formats/powsybl/test_cgmes_{unit_minimum,unit_reserve,remaining_machine,curve_fitting}.py`.
