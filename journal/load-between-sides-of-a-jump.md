@@ -26,7 +26,7 @@ A fourth made the export replace such a load by generators of its solved power. 
 **Fix.** The stage `loads_confined` follows a converged run. Each port that lacks its own side's power, or is within 1e-6 pu of a jump, gets one side's formula and a
 hard voltage bound 2e-6 pu inside that side. The run continues, and this repeats until no port is on a jump. The bounds are further voltage limits of a network that is
 compiled again, because a delta load's port need not have a limit, and a priced limit is soft. The warm start omits them, so its format is unchanged.
-The side toward the band is tried first, since it leads away from the voltage limits. Feeders that fail try the upper sides, then the lower ones.
+The side toward the band is tried first, since it leads away from the voltage limits. Feeders that fail try the lower sides, then the upper ones.
 
 The release check now requires each load's own formula. Its fit of the powers on an edge, and a feeder's range of draws, are deleted.
 

@@ -97,3 +97,35 @@ def test_lost_state_repeats_the_run_before_the_confinement():
     path = list(map(PathEntry, stages, (Outcome.NEGATIVE_PRICES, Outcome.REJECTED, Outcome.STATE_LOST)))
     flags = {"has_warm_start": False, "has_devices": False, "has_loads_on_jumps": True}
     assert [choose_next_stage(path[:length], **flags) for length in range(4)] == [*stages, Stage.COLD]
+
+
+# Its voltage minimum needs a bus voltage at which the other feeder's load is on its jump.
+NEIGHBOUR = """New Circuit.b basekv=12.47 mvasc3=1e5 mvasc1=1e5
+New Line.main bus1=sourcebus bus2=town r1=0.4115 x1=0.01 r0=0.4115 x0=0.01 c1=0 c0=0 length=1 normamps=9000
+New Load.town bus1=town kv=12.47 kw=20000 kvar=0 model=2
+New Load.near bus1=sourcebus kv=12.47 kw=40000 kvar=0 model=2
+Set VoltageBases=[12.47]
+CalcVoltageBases
+"""
+
+
+@pytest.mark.parametrize("has_emergency_limits", [False, True])
+def test_load_moves_to_the_side_that_meets_the_normal_limits(tmp_path, has_emergency_limits):
+    create_grid(tmp_path, (0.95, 1.05), 30)
+    (tmp_path / "b.dss").write_text(NEIGHBOUR)
+    feeders = [{"feeder": name, "bus": 1, "model": f"{name}.dss", "source_ratio": 1} for name in "fb"]
+    write_grid_directory(tmp_path, "case.m", feeders)
+    grid = read_grid_directory(tmp_path, process_count=1)
+    files = solve_grid(set_limits(grid) if has_emergency_limits else grid, None, process_count=1)
+    assert not json.loads(files["summary.json"])["degraded"]
+
+
+CAPACITOR = """New Capacitor.c bus1=town kv=12.47 kvar=150 states=[0]
+New CapControl.c capacitor=c element=line.main type=voltage ptratio=60 on=100 off=140"""
+
+
+def test_capacitor_closes_if_no_power_flow_exists_while_it_is_open(tmp_path):
+    create_grid(tmp_path, (1, 1), 30, CAPACITOR)
+    (path := tmp_path / "grid.toml").write_text(f"optimize_discrete_controls = true\n{path.read_text()}")
+    files = solve_grid(read_grid_directory(tmp_path, process_count=1), None, process_count=1)
+    assert decode_table(files["devices.parquet"])["setting"].to_pylist() == [1]

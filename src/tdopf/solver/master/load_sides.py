@@ -4,11 +4,15 @@ A run lets a load on a jump draw any power between the two sides, which its mode
 confined to one side by a voltage bound, and the run continues.
 """
 
+import math
+
 import numpy as np
 
+from tdopf.model.arrays import BoolArray, IntegerArray
 from tdopf.solver.interface import ConvergenceError
 from tdopf.solver.master.coupled import CoupledIterate
 from tdopf.solver.master.device_recovery import find_failing_feeders
+from tdopf.solver.master.holding import compute_total_cost
 from tdopf.solver.master.infeasibility_signs import InfeasibilityMonitor
 from tdopf.solver.master.loop import Observer, follow_central_path
 from tdopf.solver.options import SolverOptions
@@ -20,21 +24,55 @@ def has_loads_on_jumps(iterate: CoupledIterate) -> bool:
 
 
 def confine_loads(
-    iterate: CoupledIterate, options: SolverOptions, observe: Observer | None, monitor: InfeasibilityMonitor | None
+    iterate: CoupledIterate,
+    options: SolverOptions,
+    observe: Observer | None,
+    monitor: InfeasibilityMonitor | None,
+    *,
+    has_devices: bool,
 ) -> None:
-    """Move the converged ``iterate`` to an optimum with no load on a jump, or restore it if every side fails."""
-    saved, sides = iterate.save_solution(), np.full(len(iterate.replies), LoadSide.INNER)
-    while sides.max() < len(LoadSide):
-        is_confined = np.zeros(len(sides), bool)
-        try:
-            while has_loads_on_jumps(iterate):  # A confined port stays confined, so this ends.
-                is_confined |= iterate.replies[:, Reply.JUMP_PORT_COUNT] > 0
-                iterate.recenter(options.rounding_barrier, Action.CONFINE, sides)
-                follow_central_path(iterate, options, observe, monitor)
-        except ConvergenceError:
-            bus_index, voltage = iterate.attachment.bus_index, iterate.master.voltage
-            is_failing = is_confined & find_failing_feeders(iterate.replies, bus_index, voltage, iterate.options)
-            sides += is_failing if is_failing.any() else is_confined
-            iterate.restore_solution(saved)
-        else:
-            return
+    """Move the converged ``iterate`` to an optimum with no load on a jump, or restore it if every attempt fails.
+
+    A feeder tries each ``LoadSide``, then each again with device moves, until it converges without a new excess.
+    """
+    saved, arguments = iterate.save_solution(), np.full(len(iterate.replies), LoadSide.INNER)
+    best_cost, best_arguments = math.inf, arguments
+    while arguments.max() < len(LoadSide) * (1 + has_devices):
+        cost, needs_retry = _run_attempt(iterate, arguments, options, observe, monitor)
+        if cost < best_cost:
+            if not needs_retry.any():
+                return
+            best_cost, best_arguments = cost, arguments
+        iterate.restore_solution(saved)
+        if not needs_retry.any():
+            break
+        arguments = arguments + needs_retry
+    # A feeder cannot save a confined solution, so the cheapest attempt is repeated.
+    if best_cost < math.inf and _run_attempt(iterate, best_arguments, options, observe, monitor)[0] == math.inf:
+        iterate.restore_solution(saved)
+
+
+def _run_attempt(
+    iterate: CoupledIterate,
+    arguments: IntegerArray,
+    options: SolverOptions,
+    observe: Observer | None,
+    monitor: InfeasibilityMonitor | None,
+) -> tuple[float, BoolArray]:
+    """Return the total cost, which is infinite after a failure, and which feeders should try their next argument."""
+    bus_index, is_confined = iterate.attachment.bus_index, np.zeros(len(arguments), bool)
+    exceeded_counts = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT].copy()
+    try:
+        while has_loads_on_jumps(iterate):  # A confined port stays confined, so this ends.
+            is_confined |= iterate.replies[:, Reply.JUMP_PORT_COUNT] > 0
+            iterate.recenter(options.rounding_barrier, Action.CONFINE, arguments)
+            follow_central_path(iterate, options, observe, monitor)
+    except ConvergenceError:
+        is_failing = find_failing_feeders(iterate.replies, bus_index, iterate.master.voltage, iterate.options)
+        is_failing &= is_confined
+        return math.inf, is_failing if is_failing.any() else is_confined
+    has_new_excess = iterate.replies[:, Reply.EXCEEDED_GROUP_COUNT] > exceeded_counts
+    needs_retry = is_confined & np.isin(bus_index, bus_index[has_new_excess])
+    if has_new_excess.any() and not (needs_retry.any() or exceeded_counts.any()):  # The cause is on another bus.
+        needs_retry = is_confined
+    return compute_total_cost(iterate), needs_retry
