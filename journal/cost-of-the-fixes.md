@@ -32,3 +32,15 @@ A third comparison includes the [comparison of moves with holding](results-deare
 The idle cluster used more CPU time in each run. That figure is extrapolated from 2 s, so its size is uncertain, and its cause was not traced.
 
 The [changelog](../CHANGELOG.md) gives each fix's own cost. [Batches](batch-studies-start-cold.md) now start cold, which this job does not measure.
+
+## With a machine lost
+
+`python -m benchmarks.faults --faults machine-lost leader-machine-lost --repeats 2 --seed 28101`, at full scale with 200 readers, in three alternating
+runs on an otherwise idle machine with 32 cores. Every run exited with 0.
+
+| Measure | 09ab128 | 00eff3e |
+|---|---|---|
+| Latency without a fault, s | 1.55-2.07 | 1.71-2.26 |
+| Added by a lost machine, s | 0.05-0.31 | 0.03-0.26 |
+| Added by the leader's, s | 0.80-1.33 | 0.68-1.47 |
+| A read of `latest`, p50, ms | 4.4-5.1 | 10.8-11.4 |
