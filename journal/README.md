@@ -122,15 +122,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [feeder-warnings-reviewed](feeder-warnings-reviewed.md),
 [raw-stored-states](raw-stored-states.md),
 [reboot-beside-a-dead-host](reboot-beside-a-dead-host.md),
-[load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
 [pv-not-curtailed-below-var-threshold](pv-not-curtailed-below-var-threshold.md),
-[collection-after-a-restoration](collection-after-a-restoration.md),
 [sole-writer-conflict](sole-writer-conflict.md),
 [antifloat-resonance-fails-release-check](antifloat-resonance-fails-release-check.md),
 [marginal-verdict-of-seed-9504](marginal-verdict-of-seed-9504.md),
-[remaining-machine-keeps-its-share](remaining-machine-keeps-its-share.md),
-[screening-counts-reserve-twice](screening-counts-reserve-twice.md),
-[nonconvex-curve-breaks-ramp](nonconvex-curve-breaks-ramp.md)
+[ready-replica-lacks-restored-blobs](ready-replica-lacks-restored-blobs.md)
 
 ### etcd
 
@@ -308,34 +304,51 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 ### Found in the fixes
 
 [acknowledged-loss-serves-replaced-setpoints](acknowledged-loss-serves-replaced-setpoints.md),
+[address-change-breaks-quorum](address-change-breaks-quorum.md),
 [address-change-strands-etcd-member](address-change-strands-etcd-member.md),
 [arrow-thread-failure-fails-cases](arrow-thread-failure-fails-cases.md),
 [available-power-raises-minimum](available-power-raises-minimum.md),
 [batch-status-races](batch-status-races.md),
 [bus-tie](bus-tie.md),
 [calm-wind-stops-dc-line](calm-wind-stops-dc-line.md),
+[cgmes-closed-coupler-drops-bus-number](cgmes-closed-coupler-drops-bus-number.md),
 [cgmes-converter-limit](cgmes-converter-limit.md),
+[cgmes-converter-without-target](cgmes-converter-without-target.md),
+[cgmes-generation-treated-as-load](cgmes-generation-treated-as-load.md),
 [cgmes-incomplete-steady-state](cgmes-incomplete-steady-state.md),
+[cgmes-numeric-boolean](cgmes-numeric-boolean.md),
 [cgmes-open-switch-limit](cgmes-open-switch-limit.md),
+[cgmes-outage-keeps-shunts](cgmes-outage-keeps-shunts.md),
 [cgmes-shared-breaker-limit](cgmes-shared-breaker-limit.md),
 [cgmes-terminal-limit-exceeded](cgmes-terminal-limit-exceeded.md),
 [circulating-flow-reported-as-deficit](circulating-flow-reported-as-deficit.md),
 [circulating-flow-understated](circulating-flow-understated.md),
+[collapsed-feeder-without-verdict](collapsed-feeder-without-verdict.md),
+[collected-report-is-committed](collected-report-is-committed.md),
+[collection-after-a-restoration](collection-after-a-restoration.md),
 [collection-between-renewal-and-commit](collection-between-renewal-and-commit.md),
+[collection-drops-screening](collection-drops-screening.md),
 [comparison-after-bus-insert](comparison-after-bus-insert.md),
 [comparison-rematches-own-bus-numbers](comparison-rematches-own-bus-numbers.md),
 [compensator-range-at-lowered-voltage](compensator-range-at-lowered-voltage.md),
 [competing-recoveries-never-finish](competing-recoveries-never-finish.md),
+[concurrent-read-raises-key-error](concurrent-read-raises-key-error.md),
 [configuration-command-gaps](configuration-command-gaps.md),
+[confined-load-exceeds-limit](confined-load-exceeds-limit.md),
+[confined-load-ignores-devices](confined-load-ignores-devices.md),
 [continuation-after-like](continuation-after-like.md),
 [cut-link-refuses-absent-keys](cut-link-refuses-absent-keys.md),
 [cut-link-refuses-requests](cut-link-refuses-requests.md),
+[cut-link-stops-collections](cut-link-stops-collections.md),
 [default-voltage-base](default-voltage-base.md),
+[displaced-neutral-without-verdict](displaced-neutral-without-verdict.md),
+[eased-test-criteria](eased-test-criteria.md),
 [edge-of-feasibility](edge-of-feasibility.md),
 [excess-called-infeasible](excess-called-infeasible.md),
 [exchange-dropped-without-warning](exchange-dropped-without-warning.md),
 [expired-correction-applies-twice](expired-correction-applies-twice.md),
 [export-repeats-byte-order-mark](export-repeats-byte-order-mark.md),
+[feeder-hides-deficit](feeder-hides-deficit.md),
 [flipped-commit-index-blocks-recovery](flipped-commit-index-blocks-recovery.md),
 [flipped-entry-blocks-recovery](flipped-entry-blocks-recovery.md),
 [flipped-revision-loses-published-result](flipped-revision-loses-published-result.md),
@@ -344,10 +357,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [floating-neutral-not-reproduced](floating-neutral-not-reproduced.md),
 [floating-wye-load-does-not-converge](floating-wye-load-does-not-converge.md),
 [forecast-leaves-capability-curve](forecast-leaves-capability-curve.md),
+[full-disk-keeps-old-configuration](full-disk-keeps-old-configuration.md),
 [full-disk-prevents-replica-reads](full-disk-prevents-replica-reads.md),
 [full-disks-fail-studies](full-disks-fail-studies.md),
 [full-storage-nodes-cannot-move](full-storage-nodes-cannot-move.md),
+[group-addition-ignores-failed-mirror](group-addition-ignores-failed-mirror.md),
 [group-addition-left-manifests-unmirrored](group-addition-left-manifests-unmirrored.md),
+[group-addition-waits-for-other-group](group-addition-waits-for-other-group.md),
+[health-ignores-silent-supervisor](health-ignores-silent-supervisor.md),
 [idle-island-keeps-ramp](idle-island-keeps-ramp.md),
 [idle-island-misjudged](idle-island-misjudged.md),
 [import-island-infeasible](import-island-infeasible.md),
@@ -355,28 +372,37 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [intact-fuse-locks-capacitor](intact-fuse-locks-capacitor.md),
 [interrupted-move-skips-its-checks](interrupted-move-skips-its-checks.md),
 [interrupted-resume-keeps-revoked-token](interrupted-resume-keeps-revoked-token.md),
+[interrupted-resume-revives-token](interrupted-resume-revives-token.md),
 [island-ramps-up-unlimited](island-ramps-up-unlimited.md),
 [label-sets-etcd-version](label-sets-etcd-version.md),
+[late-study-after-withdrawal](late-study-after-withdrawal.md),
 [late-write-after-partition](late-write-after-partition.md),
 [limit-at-a-der-bound](limit-at-a-der-bound.md),
+[linked-grid-reads-other-files](linked-grid-reads-other-files.md),
+[load-between-sides-of-a-jump](load-between-sides-of-a-jump.md),
 [lost-correction-before-a-later-loss](lost-correction-before-a-later-loss.md),
 [lost-grid-cannot-be-added](lost-grid-cannot-be-added.md),
 [lost-manifest-shares-a-blob](lost-manifest-shares-a-blob.md),
 [lost-restoration-taken-for-deletion](lost-restoration-taken-for-deletion.md),
 [lost-retention-change-expires-results](lost-retention-change-expires-results.md),
 [lower-revision-never-compared](lower-revision-never-compared.md),
+[marginal-feeder-omitted](marginal-feeder-omitted.md),
 [marginal-imbalance-garbles-verdict](marginal-imbalance-garbles-verdict.md),
 [matpower-surplus-names](matpower-surplus-names.md),
 [migration-marks-tapped-load-internal](migration-marks-tapped-load-internal.md),
+[moved-member-lacks-predecessor](moved-member-lacks-predecessor.md),
 [nested-replay-starts-warm](nested-replay-starts-warm.md),
+[nonconvex-curve-breaks-ramp](nonconvex-curve-breaks-ramp.md),
 [note-with-commas-refused](note-with-commas-refused.md),
 [old-move-node-discards-last-copy](old-move-node-discards-last-copy.md),
+[old-storage-disk-revives-token](old-storage-disk-revives-token.md),
 [omitted-causes](omitted-causes.md),
 [only-reachable-member-is-corrupt](only-reachable-member-is-corrupt.md),
 [open-delta-false-infeasible](open-delta-false-infeasible.md),
 [open-ungrounded-capacitor](open-ungrounded-capacitor.md),
 [parallel-exports-lose-files](parallel-exports-lose-files.md),
 [paused-machine-shortens-retention](paused-machine-shortens-retention.md),
+[paused-parser-stops-grid](paused-parser-stops-grid.md),
 [piped-correction-refused](piped-correction-refused.md),
 [probe-read-as-success](probe-read-as-success.md),
 [rating-scale-overloads-shared-breaker](rating-scale-overloads-shared-breaker.md),
@@ -385,14 +411,18 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [rebuilt-cluster-uses-old-table-rules](rebuilt-cluster-uses-old-table-rules.md),
 [recovery-prefers-abandoned-log](recovery-prefers-abandoned-log.md),
 [refined-direction-not-finite](refined-direction-not-finite.md),
+[remaining-machine-keeps-its-share](remaining-machine-keeps-its-share.md),
+[renamed-domains-restart-replicas](renamed-domains-restart-replicas.md),
 [repair-interrupts-defragmentation](repair-interrupts-defragmentation.md),
 [repeated-addition-adds-second-group](repeated-addition-adds-second-group.md),
 [replaced-hosts-acknowledge-writes](replaced-hosts-acknowledge-writes.md),
 [reset-refuses-ungrounded-capacitor](reset-refuses-ungrounded-capacitor.md),
 [results-dearer-than-documented](results-dearer-than-documented.md),
 [resumed-host-ignores-deadlines](resumed-host-ignores-deadlines.md),
+[returning-host-undoes-revocation](returning-host-undoes-revocation.md),
 [reused-feeder-warnings](reused-feeder-warnings.md),
 [rows-above-header-dropped](rows-above-header-dropped.md),
+[screening-counts-reserve-twice](screening-counts-reserve-twice.md),
 [screening-extrapolates-curve](screening-extrapolates-curve.md),
 [shared-breaker-limit-exceeded](shared-breaker-limit-exceeded.md),
 [shunt-load-island-shut-down](shunt-load-island-shut-down.md),
@@ -400,20 +430,26 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [small-base-loses-verdicts](small-base-loses-verdicts.md),
 [stable-wye-load-refused](stable-wye-load-refused.md),
 [steady-download-disconnected](steady-download-disconnected.md),
+[stopped-cluster-accepts-every-move](stopped-cluster-accepts-every-move.md),
 [stored-storage-without-power-limit](stored-storage-without-power-limit.md),
 [straggler-among-unequal-replicas](straggler-among-unequal-replicas.md),
 [summary-after-dropped-page](summary-after-dropped-page.md),
 [surplus-called-infeasible](surplus-called-infeasible.md),
 [survivor-discards-mark-of-first-publications](survivor-discards-mark-of-first-publications.md),
 [survivor-discards-needed-mark](survivor-discards-needed-mark.md),
+[survivor-guesses-rebuild](survivor-guesses-rebuild.md),
 [survivors-refuse-restored-grid](survivors-refuse-restored-grid.md),
 [suspended-gateway-applies-late-write](suspended-gateway-applies-late-write.md),
 [suspended-host-keeps-cached-marks](suspended-host-keeps-cached-marks.md),
 [suspended-host-keeps-old-time](suspended-host-keeps-old-time.md),
+[suspended-host-serves-expired-results](suspended-host-serves-expired-results.md),
+[unconfirmed-clock-sets-stale](unconfirmed-clock-sets-stale.md),
 [unconfirmed-leader-keeps-its-lease](unconfirmed-leader-keeps-its-lease.md),
+[unit-and-curve-constraints](unit-and-curve-constraints.md),
 [unit-below-its-minimum](unit-below-its-minimum.md),
 [unit-limit-applies-to-each-machine](unit-limit-applies-to-each-machine.md),
 [unit-split-breaks-ramp](unit-split-breaks-ramp.md),
+[unnamed-column-ignored](unnamed-column-ignored.md),
 [unreachable-hosts-admit-saved-token](unreachable-hosts-admit-saved-token.md),
 [upgrade-changes-exported-generator](upgrade-changes-exported-generator.md),
 [upgrade-changes-saved-export](upgrade-changes-saved-export.md),
@@ -423,5 +459,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 [verify-blames-inputs-of-earlier-result](verify-blames-inputs-of-earlier-result.md),
 [violations-list-met-limits](violations-list-met-limits.md),
 [voltage-level-title-refused](voltage-level-title-refused.md),
+[vsc-exceeds-imax](vsc-exceeds-imax.md),
 [weakened-tests](weakened-tests.md),
 [write-fence-keys](write-fence-keys.md)

@@ -20,7 +20,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 it: a collection also commits expiry and rewrites records into the archive, so a wrong retention period or digest would become
 permanent. etcd's own corruption check is periodic, and leaves a window. `MajorityEtcdClient` repeats each read on every
 member at one revision and returns what a majority has identically. Two members that are damaged within one page of keys can
-prevent agreement; the collection then fails, and health says so.
+prevent agreement; the collection then fails, and health says so. That needs a damaged majority, which may cost availability.
 
 **One walk over one snapshot,** shared with backups. A manifest counts as lost only if two consecutive snapshots need it,
 because a concurrent collection may have replaced an archive page and deleted the old one. Treating a lost archive index like
