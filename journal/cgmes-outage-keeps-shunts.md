@@ -16,6 +16,6 @@ generator that shares its side of the open switches with a reactor or station su
 
 **Cost.** A stored model lacks the link, and needs `grid add`. Such an element must be returned to service in the model.
 
-**Open.** A load on the branch's side of its breaker stays on the bus. A forecast states only the bus's total, so its share is unknown.
+**Loads** had [the same defect](cgmes-outage-keeps-load.md).
 
 **Test.** `test_cgmes_half_open_outage.py` and `test_cgmes_line_reactors.py` in `tests/formats/powsybl`.

@@ -127,6 +127,7 @@ class Branches:
     # [branch, (from, to)]: the part of each bus's shunt that ends with an outage of the branch, but is not in its flow:
     # a reactor on its side of the breaker, or its own admittance if only that end is connected.
     bus_shunt_mva: ComplexArray | None = None
+    bus_load_mva: ComplexArray | None = None  # Likewise, the part of each bus's load on its side of the breaker.
 
 
 @dataclass(frozen=True, slots=True)

@@ -90,8 +90,48 @@ def test_line_outage_disconnects_a_reactor_beside_a_station_supply(tmp_path):
     assert network.buses.shunt_mvar.sum() == pytest.approx(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load on a line's side of its breaker is the bus's")
 def test_line_outage_disconnects_its_station_supply(tmp_path):
     model = create_model_with_line_reactor(is_open=False)
     model.add_equipment("StationSupply", "SUPPLY", ["B1"], {}, {"EnergyConsumer.p": 1, "EnergyConsumer.q": 0})
     assert apply_forecast(model, tmp_path, "element,in_service\nbranch.L2,false\n").buses.load_mw.sum() == 300
+
+
+def create_model_with_line_load():
+    model = create_model_with_line_reactor(is_open=False)
+    model.add_equipment("EnergyConsumer", "TAP", ["B1"], {}, {"p": 20, "q": 10})
+    return model
+
+
+@pytest.mark.parametrize(("cells", "expected_mva"), [("0.5,", 150 + 15j), (",250", 250 + 30j)])
+def test_line_outage_removes_a_scaled_load_but_keeps_a_stated_one(tmp_path, cells, expected_mva):
+    table = f"element,scale,p_mw,in_service\nbus.1000002,{cells},\nbranch.L2,,,false\n"
+    buses = apply_forecast(create_model_with_line_load(), tmp_path, table).buses
+    assert complex(buses.load_mw.sum(), buses.load_mvar.sum()) == pytest.approx(expected_mva)
+    assert buses.shunt_mvar.sum() == pytest.approx(0)
+
+
+@pytest.mark.parametrize("cells", ["0.5,,", ",160,20"])
+def test_screened_outage_disconnects_the_load(tmp_path, cells):
+    table = f"element,scale,p_mw,q_mvar,in_service\nbus.1000002,{cells},\ngen.G2,,,,false\n"
+    network = apply_forecast(create_model_with_line_load(), tmp_path, table)
+    solution = solve_transmission(network).solution
+    buses = replace(network.buses, voltage_min_pu=network.buses.voltage_max_pu + 1)  # Reports each voltage.
+    without_load = replace(
+        network,
+        buses=replace(buses, load_mw=150.0 * (buses.load_mw > 0), load_mvar=15.0 * (buses.load_mw > 0)),
+        branches=replace(network.branches, bus_load_mva=None),
+    )
+    actual, expected = (
+        OutageScreener(OperatingPoint(each, solution)).screen_outage(Outage(False, 1))
+        for each in (replace(network, buses=buses), without_load)
+    )
+    assert actual.lost_load_mw == pytest.approx(10)
+    assert [item.value for item in actual.violations] == pytest.approx([item.value for item in expected.violations])
+
+
+def test_outage_that_isolates_a_radial_load_is_refused(tmp_path):
+    model = CgmesModel(is_node_breaker=True)
+    model.add_transformer("T", "B", "C1")
+    model.add_equipment("EnergyConsumer", "TOWN", ["C1"], {}, {"p": 20, "q": 10})
+    with pytest.raises(InputError, match="20 MW of load but no generator"):
+        apply_forecast(model, tmp_path, "element,in_service\nbranch.T,false\n")

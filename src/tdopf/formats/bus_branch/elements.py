@@ -79,6 +79,7 @@ class Branch(Element):
     charging_pu: float = 0.0
     end_shunts_pu: tuple[complex, complex] = (0j, 0j)
     bus_shunts_mva: tuple[complex, complex] = (0j, 0j)
+    bus_loads_mva: tuple[complex, complex] = (0j, 0j)
     tap_ratio: float = 1.0
     shift_deg: float = 0.0
     max_rating_mva: float = math.inf

@@ -277,6 +277,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
     rating, end_shunts = _collect_field(items, "rating_mva"), _collect_field(items, "end_shunts_pu", complex)
     max_rating_mva = _collect_field(items, "max_rating_mva")
     bus_shunts = _collect_field(items, "bus_shunts_mva", complex)
+    bus_loads = _collect_field(items, "bus_loads_mva", complex)
     return Branches(
         from_index=_find_end_indices(items, 0, bus_index),
         to_index=_find_end_indices(items, 1, bus_index),
@@ -291,6 +292,7 @@ def _build_branches(items: list[Branch], bus_index: dict[Bus, int], warnings: li
         angle_max_deg=np.full(len(items), np.inf),
         end_shunt_pu=end_shunts if end_shunts.any() else None,
         bus_shunt_mva=bus_shunts if bus_shunts.any() else None,
+        bus_load_mva=bus_loads if bus_loads.any() else None,
         max_rating_mva=max_rating_mva if np.isfinite(max_rating_mva).any() else None,
         is_locked_out=_omit_if_all_false(~_collect_field(items, "can_close", bool)),
     )

@@ -44,6 +44,7 @@ from tdopf.formats.tables.reader import Column, ColumnKind, parse_table, read_fi
 from tdopf.formats.tables.threads import THREAD_COUNT, map_slices
 from tdopf.kernel_cache import compile_cached
 from tdopf.model.arrays import FloatArray, IndexArray, IntegerArray
+from tdopf.model.branch_loads import remove_branch_loads, scale_branch_loads
 from tdopf.model.branch_shunts import remove_branch_shunts
 from tdopf.model.converter_limits import apply_converter_current_limits
 from tdopf.model.element_index import DER_SECTION, DEVICE_SECTION, LIMITS_SECTION, LOAD_SECTION, GridIndex, index_grid
@@ -202,6 +203,7 @@ def _override_network(
 ) -> TransmissionNetwork:
     problems = ProblemList(source)
     network = apply_shared_limits(apply_transmission_overrides(own, values))
+    network = scale_branch_loads(own, network, values.get("scale"))
     check_load_limits(network.buses, values, problems)
     generators, limit_warnings = apply_generator_limits(network.generators, problems)
     generators, curve_warnings = limit_to_capability_curves(own.generators, generators, problems)
@@ -215,7 +217,9 @@ def _override_network(
     if "in_service" in values:
         check_restored_elements(own, network, values["in_service"], problems)
         _, branch_values = split_status_column(own, values["in_service"])
-        network = remove_branch_shunts(network, np.flatnonzero(branch_values == 0))
+        outage_rows = np.flatnonzero(branch_values == 0)
+        network, load_warnings = remove_branch_loads(remove_branch_shunts(network, outage_rows), outage_rows, values)
+        warnings += load_warnings
     problems.raise_if_any()
     return network
 

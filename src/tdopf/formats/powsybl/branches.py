@@ -8,6 +8,7 @@ from tdopf.formats.bus_branch.elements import BASE_MVA, Branch, Bus
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.boundaries import get_boundary_kv, list_boundary_points
 from tdopf.formats.powsybl.buses import BusTable
+from tdopf.formats.powsybl.injections import list_consumers
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,14 +63,27 @@ def list_branches(network: Any, buses: BusTable, archive: Archive) -> list[Branc
     two_ports = [*_list_two_ports(network, buses), *_list_boundary_two_ports(network, buses, archive)]
     shunts = filter(buses.is_connected, network.get_shunt_compensators(all_attributes=True).itertuples())
     siemens = {shunt.Index: complex(shunt.g, shunt.b) for shunt in shunts}
+    load_mva = {load.Index: complex(load.p0, load.q0) for load in list_consumers(network, buses, archive)}
 
     def sum_reactors(element: Any, side: str) -> complex:
         return sum(siemens.get(key, 0j) for key in buses.list_auxiliary_ids(buses.get_terminal(element, side)))
 
-    return [
-        item.convert_to_branch(buses.can_close(item.element), [sum_reactors(item.element, side) for side in "12"])
-        for item in two_ports
-    ]
+    def sum_loads(element: Any, side: str) -> complex:
+        if not (terminal := buses.get_terminal(element, side)) or not archive.is_connected(terminal):
+            return 0j
+        identifiers = buses.list_auxiliary_ids(terminal)
+        if len(identifiers) + 1 == buses.count_section_terminals(terminal):
+            return 0j  # The outage isolates the whole bus.
+        return sum(load_mva.get(key, 0j) for key in identifiers)
+
+    def convert_two_port(item: TwoPort) -> Branch:
+        element = item.element
+        branch = item.convert_to_branch(buses.can_close(element), [sum_reactors(element, side) for side in "12"])
+        if any(item.is_connected):
+            branch.bus_loads_mva = sum_loads(element, "1"), sum_loads(element, "2")
+        return branch
+
+    return list(map(convert_two_port, two_ports))
 
 
 def _list_two_ports(network: Any, buses: BusTable) -> Iterator[TwoPort]:

@@ -13,6 +13,7 @@ from tdopf.model.identifiers import normalize_name
 
 _BRANCH_TABLES = ("lines", "2_windings_transformers")
 _AUXILIARY_CLASSES = ("LinearShuntCompensator", "NonlinearShuntCompensator", "StationSupply")
+_LOAD_CLASSES = ("EnergyConsumer", "ConformLoad", "NonConformLoad", "AsynchronousMachine")
 _NETWORK_CLASSES = ("BusbarSection", "ACLineSegment", "PowerTransformer", "SeriesCompensator", "EquivalentBranch")
 _INJECTION_TABLES = (
     "busbar_sections",
@@ -130,10 +131,10 @@ class BusTable:
         )
 
     def list_auxiliary_ids(self, terminal: CimObject | None) -> list[str]:
-        """Return the shunts and station supplies that lose their voltage when ``terminal`` is switched off."""
+        """Return the shunts and loads that lose their voltage when ``terminal`` is switched off."""
 
         def is_auxiliary(item: CimObject) -> bool:
-            return self._archive.get_equipment(item).class_name in _AUXILIARY_CLASSES
+            return self._archive.get_equipment(item).class_name in (*_AUXILIARY_CLASSES, *_LOAD_CLASSES)
 
         graph = self._graph
         # A TopologicalNode hides its switches.
@@ -144,6 +145,9 @@ class BusTable:
         if not all(map(is_auxiliary, others)) or any(map(self.is_node_listed, nodes)):
             return []
         return sorted(self._archive.get_equipment(item).id for item in others)
+
+    def count_section_terminals(self, terminal: CimObject) -> int:
+        return len(self._graph.get_section_terminals(self._graph.get_node(terminal)))
 
     def get_terminal(self, element: Any, side: str = "") -> CimObject | None:
         return self.terminals.get((element.Index, side or "1"))

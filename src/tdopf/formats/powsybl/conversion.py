@@ -12,7 +12,7 @@ from tdopf.formats.powsybl import checks, injections
 from tdopf.formats.powsybl.archive import Archive, flatten_archive, read_archive
 from tdopf.formats.powsybl.branches import list_branches
 from tdopf.formats.powsybl.buses import BusTable
-from tdopf.formats.powsybl.generators import list_generators
+from tdopf.formats.powsybl.generators import energise_self_supplied_buses, list_generators
 from tdopf.formats.powsybl.limits import FlowLimits, apply_voltage_limits
 from tdopf.model.errors import InputError
 
@@ -64,8 +64,10 @@ def convert_network(network: Any, task: ConversionTask, archive: Archive) -> Con
     generators += sorted(injections.list_compensators(network, buses), key=get_id)
     generators.sort(key=lambda generator: generator.id in archive.battery_ids)
     generators += sorted(injections.list_scheduled_sources(network, buses, archive), key=get_id)
+    energise_self_supplied_buses(generators, archive)
     dc_lines = sorted(injections.list_dc_lines(network, buses, archive), key=get_id)
     checks.check_dc_schedules(archive, dc_lines)
     elements = Elements(list(buses.buses.values()), generators, branches, dc_lines, archive.warnings)
     FlowLimits(archive, network, buses, elements, fixed_mva).apply_limits()
+    elements.warnings.extend(injections.describe_unlimited_converters(dc_lines))
     return convert_elements(elements, task.bus_numbers)

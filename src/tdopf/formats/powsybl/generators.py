@@ -5,13 +5,15 @@ from typing import Any
 
 import numpy as np
 
-from tdopf.formats.bus_branch.elements import Generator
+from tdopf.formats.bus_branch.elements import Bus, Generator
 from tdopf.formats.powsybl.archive import Archive, CimObject
 from tdopf.formats.powsybl.buses import BusTable
 from tdopf.formats.powsybl.injections import convert_limits
 from tdopf.model.arrays import FloatArray
 from tdopf.model.capability import compute_curve_range, compute_reactive_extent
 from tdopf.model.errors import InputError
+
+_EQUIVALENT_CLASSES = ("ExternalNetworkInjection", "EquivalentInjection")
 
 
 def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Generator]:
@@ -28,6 +30,8 @@ def list_generators(network: Any, buses: BusTable, archive: Archive) -> list[Gen
         if _has_fixed_reactive_power(row, item):
             curves.pop(row.Index, None)
         generator = _convert_generator(row, item, buses, row.Index in curves)
+        if item.class_name in _EQUIVALENT_CLASSES and row.Index not in curves:
+            _replace_zero_ranges(generator, row, archive.warnings)
         generators.append(generator)
         if not generator.is_scheduled and (unit_id := item.properties.get("RotatingMachine.GeneratingUnit")):
             units[unit_id].append(generator)
@@ -70,6 +74,35 @@ def _convert_generator(row: Any, item: CimObject, buses: BusTable, has_curve: bo
         generator.p_limits_mw = (row.target_p, row.target_p)
         generator.is_scheduled, generator.requires_cost = True, False
     return generator
+
+
+def _replace_zero_ranges(generator: Generator, row: Any, warnings: list[str]) -> None:
+    """Hold an equivalent at its schedule where both limits are 0, which only fills these mandatory properties."""
+    schedules = []
+    if generator.p_limits_mw == (0, 0) and abs(row.target_p) > 0:
+        generator.p_limits_mw = (row.target_p, row.target_p)
+        generator.is_scheduled, generator.requires_cost = True, False
+        schedules.append(f"minP and maxP are 0, so it is fixed at its schedule of {row.target_p:g} MW")
+    if generator.q_limits_mvar == (0, 0) and abs(row.target_q) > 0:
+        generator.q_limits_mvar = (row.target_q, row.target_q)
+        schedules.append(f"minQ and maxQ are 0, so it is fixed at its schedule of {row.target_q:g} Mvar")
+    if generator.in_service:
+        warnings += map(generator.format_problem, schedules)
+
+
+def energise_self_supplied_buses(generators: list[Generator], archive: Archive) -> None:
+    """Put each bus without a busbar or branch in service whose generators can supply its consumers."""
+    by_bus: dict[Bus, list[Generator]] = defaultdict(list)
+    for generator in generators:
+        if generator.in_service and not generator.bus.in_service:
+            by_bus[generator.bus].append(generator)
+    for bus, sources in by_bus.items():
+        classes = {archive.get_object(load.id).class_name for load in bus.load_limits if load.power_mva}
+        lowest, highest = np.sum([(source.p_limits_mw, source.q_limits_mvar) for source in sources], axis=0).T
+        demand_mva = bus.load_mva + bus.shunt_mva.conjugate()
+        demand = np.array([demand_mva.real, demand_mva.imag])
+        can_balance = lowest[0] < highest[0] and ((lowest <= demand) & (demand <= highest)).all()
+        bus.in_service = bool(classes - {"StationSupply"} and can_balance)
 
 
 def _describe_reversed_range(item: CimObject, archive: Archive) -> str:

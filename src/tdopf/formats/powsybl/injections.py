@@ -32,20 +32,20 @@ def list_scheduled_sources(network: Any, buses: BusTable, archive: Archive) -> I
             yield generator
 
 
+def list_consumers(network: Any, buses: BusTable, archive: Archive) -> Iterator[Any]:
+    """Yield the rows of the connected loads that are no sources."""
+    loads = filter(buses.is_connected, network.get_loads(all_attributes=True).itertuples())
+    return (load for load in loads if not _is_source(load, archive))
+
+
 def add_fixed_injections(network: Any, buses: BusTable, archive: Archive) -> dict[str, float]:
     """Add the loads and the shunts at their present steps to ``buses``; return each one's MVA at nominal voltage."""
-
-    def list_connected(table: Any) -> Iterator[Any]:
-        return filter(buses.is_connected, table.itertuples())
-
     power_mva = {}
-    for load in list_connected(network.get_loads(all_attributes=True)):
-        if _is_source(load, archive):
-            continue
+    for load in list_consumers(network, buses, archive):
         buses.get_bus(load).load_mva += complex(load.p0, load.q0)
         buses.get_bus(load).load_limits.append(LoadLimit(load.Index, complex(load.p0, load.q0)))
         power_mva[load.Index] = abs(complex(load.p0, load.q0))
-    for shunt in list_connected(network.get_shunt_compensators(all_attributes=True)):
+    for shunt in filter(buses.is_connected, network.get_shunt_compensators(all_attributes=True).itertuples()):
         bus = buses.get_bus(shunt)
         bus.shunt_mva += complex(shunt.g, shunt.b) * bus.base_kv**2
         power_mva[shunt.Index] = abs(complex(shunt.g, shunt.b)) * bus.base_kv**2
@@ -89,6 +89,15 @@ def list_dc_lines(network: Any, buses: BusTable, archive: Archive) -> Iterator[D
             dc_mw=(dc_mw, received_mw),
             dc_amps=1e3 * dc_mw / line.nominal_v,
         )
+
+
+def describe_unlimited_converters(dc_lines: list[DcLine]) -> Iterator[str]:
+    for line in dc_lines:
+        for identifier, limits_mvar in zip(line.converter_ids, line.q_limits_mvar, strict=True):
+            if line.in_service and np.isinf(limits_mvar).any():
+                yield line.format_problem(
+                    f"converter {identifier!r} has no capability curve or permanent limit, so its Q is unlimited"
+                )
 
 
 def _get_reactive_range(station: Any, power_mw: float) -> Interval:

@@ -62,7 +62,8 @@ def _list_limits(archive: Archive, class_names: tuple[str, ...], *, is_dc: bool 
         direction = limit_type.get_literal("OperationalLimitType.direction")
         if direction == "low" and item.class_name == "ActivePowerLimit":
             value = abs(value)
-        if terminals and 0 < value < _UNLIMITED_VALUE:
+        is_upper_flow_limit = item.class_name in _FLOW_LIMIT_CLASSES and direction != "low"
+        if terminals and (value > 0 or is_upper_flow_limit) and value < _UNLIMITED_VALUE:
             kind = _get_limit_kind(limit_type, item, direction)
             yield OperationalLimit(item, kind, value, terminals, units.get(equipment_id))
 
@@ -131,7 +132,9 @@ class FlowLimits:
                 continue
             equipment = self._archive.get_equipment(limit.terminals[0])
             is_current = limit.item.class_name == "CurrentLimit"
-            if is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
+            if limit.value < 0:
+                self._add_problem(limit, f"its value is {limit.value:g}; expected at least 0")
+            elif is_current and equipment.class_name == "PowerTransformer" and len(limit.terminals) > 1:
                 if all(map(self._archive.is_connected, limit.terminals)):
                     self._add_problem(limit, "a transformer's current limit needs OperationalLimitSet.Terminal")
             elif limit.unit:
@@ -232,7 +235,7 @@ class FlowLimits:
 
     def _compute_largest_loading(self, limit: OperationalLimit, terminal: CimObject) -> float:
         power_mva = self._compute_largest_mva(limit, self._element_ids.get(terminal.id, ""))
-        return power_mva / self._convert_to_mva(limit, terminal)
+        return power_mva / self._convert_to_mva(limit, terminal) if limit.value else math.inf
 
     def _apply_limit(self, limit: OperationalLimit, terminals: list[CimObject]) -> None:
         branch_terminals = [item for item in terminals if self._element_ids.get(item.id) in self._branches]
@@ -246,7 +249,12 @@ class FlowLimits:
                 continue
             generator = self._generators.get(element_id)
             if branch := self._branches.get(element_id) or self._branches.get(self._find_series_element(terminal)):
-                branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
+                if limit_mva:
+                    branch.rating_mva = min(branch.rating_mva or math.inf, limit_mva)
+                elif branch.in_service:
+                    self._add_problem(limit, f"its value is 0, but {branch.id!r} is in service; correct or remove it")
+                else:
+                    branch.can_close = False
             elif generator and not generator.in_service:
                 generator.can_close = False
             else:

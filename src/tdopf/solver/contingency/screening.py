@@ -43,7 +43,9 @@ class OutageScreener:
         lost_generation_mw = float(self._sources.p_mw[is_stopped & self._sources.is_generator].sum())
         load_mw = compute_consumer_load(self._network.buses).real
         lost_generation_mw += float((load_mw - self._network.buses.load_mw)[is_lost].clip(min=0).sum())  # Imports.
-        losses = (int(is_lost.sum()), float(load_mw[is_lost].sum()), lost_generation_mw)
+        lost_load_mw = float(load_mw[is_lost].sum())
+        lost_load_mw += sum(power.real for bus, power in self._list_branch_loads(outage) if not is_lost[bus])
+        losses = (int(is_lost.sum()), lost_load_mw, lost_generation_mw)
         violation_count, violations = 0, list[OutageViolation]()
         for island in islands:
             if not island.is_energised.any():
@@ -58,10 +60,20 @@ class OutageScreener:
         status = OutageStatus.ISLANDING if is_lost.any() else OutageStatus.SOLVED
         return OutageResult(outage.name, status, *losses, violation_count, tuple(violations))
 
+    def _list_branch_loads(self, outage: Outage) -> list[tuple[int, complex]]:
+        """Return the bus index and the MVA of each load that the switches of ``outage`` disconnect."""
+        branches, row = self._network.branches, outage.row
+        if outage.is_generator or branches.bus_load_mva is None:
+            return []
+        ends = int(branches.from_index[row]), int(branches.to_index[row])
+        return list(zip(ends, branches.bus_load_mva[row].tolist(), strict=True))
+
     def _solve_island(
         self, outage: Outage, island: AffectedIsland, reserves_mw: FloatArray
     ) -> PowerFlowSolution | None:
-        has_surplus = self._sources.p_mw[island.is_stopped].sum() < self._network.buses.load_mw[island.is_lost].sum()
+        lost_load_mw = self._network.buses.load_mw[island.is_lost].sum()
+        lost_load_mw += sum(power.real for bus, power in self._list_branch_loads(outage) if island.is_energised[bus])
+        has_surplus = self._sources.p_mw[island.is_stopped].sum() < lost_load_mw
         reserve_mw = reserves_mw[int(has_surplus)] * island.is_running
         if not reserve_mw.any():  # Only loads and condensers remain, so any slack is reported as a shortage.
             reserve_mw = (island.is_running & ~self._sources.is_fixed).astype(float)
@@ -76,6 +88,8 @@ class OutageScreener:
             return np.bincount(sources.bus[is_running], values[is_running], len(model.load)) / self._network.base_mva
 
         model = model._replace(load=model.load - sum_by_bus(sources.p_mw))
+        for bus, power_mva in self._list_branch_loads(outage):
+            model.load[bus] -= power_mva / self._network.base_mva
         if not outage.is_generator:
             admittances = np.array([model.self_admittance, model.mutual_admittance])
             admittances[:, 2 * outage.row : 2 * outage.row + 2] = 0

@@ -1,0 +1,15 @@
+# A generator that supplied its own node got 0 MW
+
+**Found by** an independent test of the importers.
+
+**Symptom.** A generator and 40 MW of load at a node without a `BusbarSection`, behind an open breaker, were out of service. With a busbar, it ran at 40 MW.
+
+**Cause.** pypowsybl has no bus at such a node, and the importer took each one out of service.
+
+**Fix.** The node is in service if it has a consumer with load, and its generators' ranges cover that load.
+
+**Rejected.** Energising every such node: a stopped plant whose station supply is below its minimum output would make the whole grid infeasible.
+
+**Cost.** A forecast that stops this generator must also remove the load, as in any island.
+
+**Test.** `tests/formats/powsybl/test_cgmes_single_bus_island.py`.

@@ -1,0 +1,61 @@
+"""The parts of bus loads that end with the outage of a branch."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tdopf.model.arrays import FloatArray, IntegerArray
+from tdopf.model.transmission import TransmissionNetwork
+
+_ROUNDING_TOLERANCE_MVA = 1e-9
+
+
+def scale_branch_loads(
+    own: TransmissionNetwork, network: TransmissionNetwork, scale: FloatArray | None
+) -> TransmissionNetwork:
+    """Fit ``bus_load_mva`` to the forecast's ``network``. ``scale`` starts with the buses, and is NaN where not given.
+
+    Without a scale, each part takes its share of the change in its bus's load since the model ``own``.
+    """
+    branches = network.branches
+    if (load_mva := branches.bus_load_mva) is None:
+        return network
+    ends = np.column_stack([branches.from_index, branches.to_index])
+
+    def compute_change(part: FloatArray, own_total: FloatArray, total: FloatArray) -> FloatArray:
+        share = np.divide(part, own_total[ends], out=np.zeros(ends.shape), where=own_total[ends] != 0)
+        return share.clip(0, 1) * (total - own_total)[ends]
+
+    scaled_mva = load_mva + compute_change(load_mva.real, own.buses.load_mw, network.buses.load_mw)
+    scaled_mva += 1j * compute_change(load_mva.imag, own.buses.load_mvar, network.buses.load_mvar)
+    if scale is not None:
+        scaled_mva = np.where(np.isnan(scale[ends]), scaled_mva, scale[ends] * load_mva)
+    return replace(network, branches=replace(branches, bus_load_mva=scaled_mva))
+
+
+def remove_branch_loads(
+    network: TransmissionNetwork, rows: IntegerArray, columns: dict[str, FloatArray]
+) -> tuple[TransmissionNetwork, list[str]]:
+    """Return ``network`` without the ``bus_load_mva`` of the branches ``rows``, and a warning for each such load.
+
+    A bus keeps the ``p_mw`` and ``q_mvar`` that the forecast's ``columns`` state.
+    """
+    buses, branches = network.buses, network.branches
+    if branches.bus_load_mva is None or not branches.bus_load_mva[rows].any():
+        return network, []
+    ends = np.column_stack([branches.from_index[rows], branches.to_index[rows]])
+    lost_mva, remaining_mva = branches.bus_load_mva[rows], branches.bus_load_mva.copy()
+    remaining_mva[rows] = 0
+    load_mw, load_mvar = buses.load_mw.copy(), buses.load_mvar.copy()
+    for name, load, lost in (("p_mw", load_mw, lost_mva.real), ("q_mvar", load_mvar, lost_mva.imag)):
+        if name in columns:
+            lost[~np.isnan(columns[name][ends])] = 0
+        np.subtract.at(load, ends, lost)
+        load[abs(load) < _ROUNDING_TOLERANCE_MVA] = 0
+    warnings = [
+        f"{power.real:g} MW and {power.imag:g} Mvar of load are not served, behind the switches of branch.{row + 1}"
+        for row, power in zip(rows, lost_mva.sum(axis=1), strict=True)
+        if power
+    ]
+    buses = replace(buses, load_mw=load_mw, load_mvar=load_mvar)
+    return replace(network, buses=buses, branches=replace(branches, bus_load_mva=remaining_mva)), warnings
