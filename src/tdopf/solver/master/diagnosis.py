@@ -24,7 +24,7 @@ from tdopf.solver.protocol import Reply
 from tdopf.solver.transmission.iterate import MasterIterate
 from tdopf.solver.transmission.problem import NOMINAL_VOLTAGE_RADIUS, MasterProblem
 from tdopf.solver.transmission.report import list_violated_limits
-from tdopf.solver.transmission.start import mirror_dispatch
+from tdopf.solver.transmission.start import compute_reactive_peak_dispatch, mirror_dispatch
 
 _QUOTED_COUNT = 3
 _SEARCH_ATTEMPT_LIMIT = 2
@@ -113,6 +113,14 @@ def diagnose_case(
             verdict = _build_verdict(iterate, certificate)
     if is_surplus and _search_mirrored_dispatches(iterate, first_point, find_certificate):
         return None
+    if (dispatch := compute_reactive_peak_dispatch(iterate.problem, first_point)) is not None:
+        with suppress(ConvergenceError):
+            if not (certificate := find_certificate(dispatch, options.local_search_barrier)):
+                return None
+            if certificate.penalty < verdict.certificate.penalty and certificate.is_conclusive(
+                options.certificate_margin
+            ):
+                verdict = _build_verdict(iterate, certificate)
     if not verdict.certificate.is_conclusive(options.certificate_margin):
         raise ConvergenceError("did not converge: the search stopped where a redispatch still lowers the violation")
     return verdict
