@@ -1,13 +1,18 @@
-"""The current limits of DC converters, as limits of reactive power and voltage."""
+"""The current limits of DC converters and compensators, as limits of reactive power and voltage."""
 
 from dataclasses import replace
+from typing import TypeVar
 
 import numpy as np
 
+from tdopf.model.arrays import BoolArray, FloatArray
 from tdopf.model.errors import InputError
-from tdopf.model.transmission import TransmissionNetwork
+from tdopf.model.solution import TransmissionSolution
+from tdopf.model.transmission import DcLines, Generators, TransmissionNetwork
 
+_Elements = TypeVar("_Elements", Generators, DcLines)
 _ROUNDING_TOLERANCE_PU = 1e-9
+_RANGE_TOLERANCE_PU = 1e-6  # That of the release check.
 
 
 def apply_converter_current_limits(network: TransmissionNetwork) -> tuple[TransmissionNetwork, list[str]]:
@@ -38,3 +43,52 @@ def apply_converter_current_limits(network: TransmissionNetwork) -> tuple[Transm
         bound_mvar[ends] = np.where(is_exceeded, np.copysign(limit_mvar, bound_mvar[ends]), bound_mvar[ends])
     lines = replace(lines, q_min_mvar=q_min_mvar, q_max_mvar=q_max_mvar)
     return replace(network, buses=replace(buses, voltage_min_pu=lowest_pu), dc_lines=lines), warnings
+
+
+def restore_converter_ranges(model: TransmissionNetwork, network: TransmissionNetwork) -> TransmissionNetwork | None:
+    """Return ``network`` with the ``voltage_min_pu`` and ranges of Q of ``model`` wherever a lower one narrowed them.
+
+    Any solution of it meets the forecast's voltage limits and the current limits. Return None if no range was narrowed.
+    """
+    buses, generators, lines = network.buses, network.generators, network.dc_lines
+    lowest_pu = model.buses.voltage_min_pu
+    is_lowered = (buses.voltage_min_pu < lowest_pu) & (lowest_pu <= buses.voltage_max_pu)
+    is_restored = np.zeros_like(is_lowered)
+    if generators.q_voltage_exponent is not None:
+        is_selected = generators.in_service & (generators.q_voltage_exponent > 0) & is_lowered[generators.bus_index]
+        is_restored[generators.bus_index[is_selected]] = True
+        generators = _copy_reactive_ranges(model.generators, generators, is_selected)
+    if lines is not None and model.dc_lines is not None and lines.max_mva_per_pu is not None:
+        bus_index = np.column_stack([lines.from_index, lines.to_index])
+        is_narrowed = (lines.q_min_mvar > model.dc_lines.q_min_mvar) | (lines.q_max_mvar < model.dc_lines.q_max_mvar)
+        is_restored[bus_index[is_selected := is_narrowed & is_lowered[bus_index]]] = True
+        lines = _copy_reactive_ranges(model.dc_lines, lines, is_selected)
+    if not is_restored.any():
+        return None
+    buses = replace(buses, voltage_min_pu=np.where(is_restored, lowest_pu, buses.voltage_min_pu))
+    return apply_converter_current_limits(replace(network, buses=buses, generators=generators, dc_lines=lines))[0]
+
+
+def select_solved_network(
+    model: TransmissionNetwork, network: TransmissionNetwork, solution: TransmissionSolution
+) -> TransmissionNetwork:
+    """Return the network of ``restore_converter_ranges`` if ``solution`` needs its ranges of Q, or else ``network``."""
+    if (restored := restore_converter_ranges(model, network)) is None:
+        return network
+    excess_mvar = _compute_reactive_excess(network.generators, solution.generator_q_mvar)
+    if network.dc_lines is not None and solution.dc_line_power is not None:
+        excess_mvar = max(excess_mvar, _compute_reactive_excess(network.dc_lines, solution.dc_line_power[:, 2:]))
+    return restored if excess_mvar > _RANGE_TOLERANCE_PU * network.base_mva else network
+
+
+def _copy_reactive_ranges(source: _Elements, target: _Elements, is_selected: BoolArray) -> _Elements:
+    return replace(
+        target,
+        q_min_mvar=np.where(is_selected, source.q_min_mvar, target.q_min_mvar),
+        q_max_mvar=np.where(is_selected, source.q_max_mvar, target.q_max_mvar),
+    )
+
+
+def _compute_reactive_excess(elements: Generators | DcLines, q_mvar: FloatArray) -> float:
+    excess_mvar = np.maximum(elements.q_min_mvar - q_mvar, q_mvar - elements.q_max_mvar)
+    return float(excess_mvar[elements.in_service].max(initial=0.0))

@@ -1,0 +1,17 @@
+# Lowering a converter bus's voltage limit made a case `infeasible`
+
+**Found by** an independent test of the [fix of `IMAX`](vsc-exceeds-imax.md), before any release.
+
+**Symptom.** With `voltage_min_pu` lowered from 0.95 to 0.8, a converter lost its range of Q although its bus ran at 1.02 pu. Compensators did too.
+
+**Cause.** The current limit is evaluated at the voltage limit, not at the solved voltage.
+
+**Fix.** Such a failed case is solved again with the model's voltage limits and ranges at those buses. A result that needs the wider ranges is checked,
+exported and screened with both. So lowering a limit loses no case that the model's limits admit.
+
+**Not built.** A constraint between Q and the solved voltage would be exact. It needs a new kind of row in the condensed Newton system, and its own prices.
+
+**Cost.** A second solve after a failure. A case that the narrow ranges admit keeps them, and can cost more or be degraded. One that needs
+the lower voltage at one device and the wider range at another stays `infeasible`.
+
+**Test.** `tests/formats/raw/test_converter_relaxed_voltage.py`.
