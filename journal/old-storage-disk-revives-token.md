@@ -7,13 +7,14 @@ waited, but a gateway accepted the revoked token, and served the deleted grid an
 
 **Cause.** Any valid marks file counted as the node's own, so b and c were a majority for reads without a quorum.
 
-**Fix.** A storage node recognizes a copied directory as an etcd member does, and then needs as many peers as with an empty one. An etcd
-quorum ends that wait, because etcd is then the authority, and `cluster resume` must restore the service.
+**Fix.** Reads without a quorum use only verified nodes. A node is verified once it is current beside an etcd quorum, and from then on keeps
+its marks' checksum in `/dev/shm`. An image needs a reboot, which clears that, and any other restoration changes the checksum. The condition on
+etcd also excludes two empty nodes that have merged each other and a lagging third, and an empty node that one `ADVANCE_MARKS` gave a file.
 
-**Limit.** A disk image [looks like a reboot](reboot-beside-a-dead-host.md), as do a restore that skips unchanged files, such as `rsync` in place, and a
-copy from before the upgrade. The first two have strict expected failures. Untried for the second: recording the marks file's own change time.
-Distrusting every restarted node would close it, but two restarted hosts of three would then serve no saved result.
+**Failed attempt.** Recognizing a copy by a file's change time, as etcd does. It missed disk images and, as a second independent test showed, `rsync` in place.
+The supervisor's memory, which holds etcd's evidence, would not survive a restart of the service.
 
-**Cost.** After a `chown` of its directory, a node gives no such evidence until the missing peer or etcd is back.
+**Cost.** Two hosts of three serve no saved result after one has rebooted or its container has restarted, until etcd resumes.
+One empty file for each node's path stays in `/dev/shm` until a reboot.
 
-**Tests.** The last three in `tests/cluster/storage/test_missed_marks.py`.
+**Tests.** The last three in `tests/cluster/storage/test_missed_marks.py`, and the one for empty nodes in `tests/service/test_tokens_after_loss.py`.

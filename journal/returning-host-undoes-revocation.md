@@ -10,9 +10,7 @@ got 200 on every gateway, and the new one 401.
 **Fix.** Every new generation is at least the cluster time in milliseconds: that of a rotation, of an edit of `tokens.json`, and of a replacement
 by `resume` or `restore`.
 
-**Limit.** Until that rotation or the host's return, the old log's token is valid, because no reachable disk records its revocation. That has a strict
-expected failure. Replacing every token in each `resume --accept-data-loss` would close it. It was not built, because it would lock out all clients
-after a recovery that keeps them in 09ab128.
+The old log's own token is [replaced by `resume`](resumed-log-revives-token.md).
 
 **Cost.** None.
 

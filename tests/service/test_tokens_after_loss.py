@@ -1,5 +1,6 @@
 import time
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -9,7 +10,7 @@ from tdopf.cluster.etcd.recovery_plan import Assurance
 from tdopf.cluster.supervisor import operations
 from testbed.cluster import INFRASTRUCTURE_ROLES, wait_until
 from testbed.deployment import start_deployment
-from testbed.service import open_http
+from testbed.service import open_http, run_tdopf
 
 
 def rotate_read_token(cluster):
@@ -49,7 +50,64 @@ def test_returning_gateway_does_not_undo_a_revocation_that_followed_a_loss(clust
     assert (read_status(cluster, cluster.lost_token), read_status(cluster, new_token)) == (401, 200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no reachable disk records the revocation")
 def test_token_stays_revoked_while_every_record_of_that_is_lost_or_unreachable(cluster):
     wait_until(lambda: read_status(cluster, cluster.get_status().token) == 200)
     assert read_status(cluster, cluster.tokens.read) == 401
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with start_deployment(tmp_path, "abc", 0, (*INFRASTRUCTURE_ROLES, Role.GATEWAY)) as cluster:
+        wait_until(lambda: len(cluster.run(lambda context: context.blobs.read_marks())) == 3)
+        yield cluster
+
+
+def lose_rotation(cluster, erased_roles):
+    """Revoke the read token while host c is down, and restart all hosts without the other two's ``erased_roles``."""
+    cluster.get_host("c").stop()
+    rotate_read_token(cluster)
+    for host_name in "ab":
+        cluster.get_host(host_name).kill_all()
+        for node in cluster.config.get_host_nodes(host_name):
+            if node.role in erased_roles:
+                cluster.get_host(host_name).erase_disk(node.name)
+    for host_name in "abc":
+        cluster.start_host(host_name)
+    cluster.wait_until_ready("storage-0", "storage-1", "storage-2", "gateway-0")
+    wait_until(lambda: cluster.get_status().resume_command)
+
+
+def list_saved_token_statuses(cluster):
+    return [read_status(cluster, token) for token in (cluster.tokens.read, cluster.tokens.submit)]
+
+
+@pytest.mark.parametrize("options", [[], ["--keep-tokens"]])
+def test_resume_keeps_the_tokens_that_the_storage_nodes_confirm(deployment, options):
+    lose_rotation(deployment, (Role.ETCD, Role.GATEWAY))
+    run_tdopf("cluster", "resume", "--accept-data-loss", *options, "--data-dir", deployment.path)
+    assert list_saved_token_statuses(deployment) == [401, 200]
+
+
+def test_gateway_refuses_a_token_that_is_behind_the_storage_counter(deployment):
+    lose_rotation(deployment, (Role.ETCD, Role.GATEWAY))
+    with patch.object(operations, "_replace_saved_tokens"):
+        deployment.run(partial(operations.resume_cluster, assurance=Assurance.LOSS_IS_ACCEPTED, keeps_tokens=True))
+    wait_until(lambda: list_saved_token_statuses(deployment) == [503, 200])
+    run_tdopf("cluster", "resume", "--data-dir", deployment.path)
+    assert list_saved_token_statuses(deployment) == [401, 200]
+
+
+def test_majority_of_empty_storage_nodes_confirms_no_token_before_or_during_a_resume(deployment):
+    lose_rotation(deployment, (Role.ETCD, Role.GATEWAY, Role.STORAGE))
+    assert list_saved_token_statuses(deployment) == [503, 503]
+    interruption = patch.object(operations, "_replace_saved_tokens", side_effect=InterruptedError)
+    with interruption, pytest.raises(InterruptedError):
+        deployment.run(partial(operations.resume_cluster, assurance=Assurance.LOSS_IS_ACCEPTED))
+    assert list_saved_token_statuses(deployment) == [503, 503]
+    run_tdopf("cluster", "resume", "--data-dir", deployment.path)
+    assert list_saved_token_statuses(deployment) == [401, 401]
+
+
+def test_resume_replaces_the_initial_tokens_of_a_cluster_without_grids(deployment):
+    run_tdopf("cluster", "resume", "--accept-data-loss", "--data-dir", deployment.path)
+    wait_until(lambda: list_saved_token_statuses(deployment) == [401, 401])

@@ -151,7 +151,7 @@ def start_node(node_name: str, data_directory: Path, as_json: bool) -> None:
     "--keep-tokens",
     "keeps_tokens",
     is_flag=True,
-    help="If no member has a log: keep the saved tokens, none of which was rotated after the last backup.",
+    help="With --accept-data-loss: keep the tokens, none of which was rotated after the surviving log or backup.",
 )
 @data_directory_option
 @json_option

@@ -28,10 +28,18 @@ def ensure_cache_home(parent: Path | None = None) -> None:
         substitute = parent / _SUBSTITUTE_NAME
         substitute.mkdir(0o700, exist_ok=True)
         # The cache holds code that is run, so it must not be a directory that another user has prepared.
-        status = substitute.lstat()
-        if status.st_uid != os.geteuid() or not stat.S_ISDIR(status.st_mode) or status.st_mode & 0o077:
+        if not is_private_directory(substitute):
             substitute = Path(tempfile.mkdtemp(dir=parent), _SUBSTITUTE_NAME)
         os.environ[_VARIABLE] = str(substitute)
+
+
+def is_private_directory(path: Path) -> bool:
+    """Return whether ``path`` is a directory, not a link, that only this user can access."""
+    try:
+        status = path.lstat()
+    except OSError:
+        return False
+    return status.st_uid == os.geteuid() and stat.S_ISDIR(status.st_mode) and not status.st_mode & 0o077
 
 
 def _get_cache_home() -> Path:

@@ -12,7 +12,13 @@ from enum import IntEnum
 from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import confirm_reads
 from tdopf.cluster.catalog.checksums import has_valid_checksum
-from tdopf.cluster.catalog.evidence import advance_counter, format_token_counter, read_current_marks
+from tdopf.cluster.catalog.evidence import (
+    advance_counter,
+    format_token_counter,
+    get_token_generations,
+    read_current_marks,
+    read_min_token_generations,
+)
 from tdopf.cluster.catalog.tokens import (
     Rotations,
     compute_token_digest,
@@ -31,7 +37,7 @@ from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError
 from tdopf.cluster.etcd.read_batcher import ReadBatcher
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 from tdopf.cluster.runtime.context import NodeContext
-from tdopf.cluster.runtime.token_replacement import is_etcd_awaiting_token_replacement
+from tdopf.cluster.runtime.token_replacement import TOKEN_REPLACEMENT_PROBLEM, is_etcd_awaiting_token_replacement
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.transport.tasks import AttemptsFailedError, run_hedged
 from tdopf.filesystem.durability import write_durably
@@ -91,7 +97,8 @@ class AccessControl:
         self._etcd_rotations: Rotations = {}
         self._mod_revisions: dict[str, int] = {}
         self._keys_without_checksum: set[str] = set()
-        self._marked_generations: dict[str, int] = {}
+        self._marked_generations: dict[str, int] = {}  # As last read from the storage nodes.
+        self._is_replacement_pending = False  # Until a read of etcd that began after the replacement.
 
     async def follow_rotations(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -115,10 +122,14 @@ class AccessControl:
         if scheme.lower() != "bearer":
             raise HttpError(401, "the header 'Authorization: Bearer TOKEN' is required")
         token, is_outdated = token.strip(), time.monotonic() - self._confirmed_at > _PROPAGATION_SECONDS
+        if self._has_replacement_record():
+            raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
         if (needs_new_evidence or is_outdated) and not await self._confirmations.read(None):
             raise HttpError(
                 503, "this gateway cannot check any token until it reaches a majority of etcd or of the storage nodes"
             )
+        if self._is_replacement_pending or self._is_behind_counter(token):
+            await self._require_current_rotation(token)
         if not self._find_level(token):
             try:  # Another gateway may have just accepted the token.
                 await self.refresh_rotations()
@@ -160,16 +171,50 @@ class AccessControl:
         await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)
         await asyncio.sleep(max(_PROPAGATION_SECONDS - overlap_seconds, 0.0))
 
+    def _has_replacement_record(self) -> bool:
+        has_record = self._context.directory.has_token_replacement_record()
+        self._is_replacement_pending |= has_record
+        return has_record
+
+    def _is_behind_counter(self, token: str) -> bool:
+        """Return whether ``token`` is valid by a rotation whose successor the storage nodes record."""
+        scope = self._find_level(token).name.lower()
+        return scope in self._rotations and self._rotations[scope].generation < self._marked_generations.get(scope, 0)
+
+    async def _require_current_rotation(self, token: str) -> None:
+        await self.refresh_rotations()
+        if self._is_replacement_pending or self._is_behind_counter(token):
+            raise HttpError(503, TOKEN_REPLACEMENT_PROBLEM)
+
+    async def _refresh_counters(self, timeout: float) -> None:
+        if (generations := await read_min_token_generations(self._context.blobs, timeout)) is not None:
+            self._marked_generations = generations
+
+    async def _check_for_lost_rotations(self, is_new_etcd: bool) -> None:
+        """Ask the other hosts after an outage, because this one may have been unreachable during a ``resume``."""
+        await self._refresh_counters(_REFRESH_INTERVAL_SECONDS)
+        try:
+            is_pending = await is_etcd_awaiting_token_replacement(self._context)
+        except EtcdUnavailableError:
+            if is_new_etcd or self._is_replacement_pending:
+                raise
+            return
+        if is_pending:
+            self._is_replacement_pending = True
+            raise EtcdUnavailableError(TOKEN_REPLACEMENT_PROBLEM)
+
     async def _read_rotations(self, _: list[None]) -> list[None]:
         started_at, gets = time.monotonic(), [Get(keys.TOKENS + scope) for scope in self._rotations]
         known_revision = self.etcd_revision
+        if self._has_replacement_record():
+            raise EtcdUnavailableError(TOKEN_REPLACEMENT_PROBLEM)
         result = await self._etcd.transact([], gets, traffic_class=TrafficClass.READ_BATCH)
         items = [
             item for items in await confirm_reads(self._etcd, gets, result.reads, result.revision) for item in items
         ]
         is_new_etcd = not self.etcd_revision or len(items) < len(self._etcd_rotations)
-        if is_new_etcd and await is_etcd_awaiting_token_replacement(self._context):
-            raise EtcdUnavailableError("etcd has restarted empty; `tdopf cluster resume` must replace the tokens")
+        if is_new_etcd or time.monotonic() - self._refreshed_at > _PROPAGATION_SECONDS:
+            await self._check_for_lost_rotations(is_new_etcd)
         self._etcd_rotations = decode_rotations(items)
         self._mod_revisions = {item.key.removeprefix(keys.TOKENS): item.mod_revision for item in items}
         self._keys_without_checksum = {item.key for item in items if not has_valid_checksum(item)}
@@ -177,6 +222,7 @@ class AccessControl:
         if not known_revision <= result.revision <= self.etcd_revision:
             self.etcd_revision = result.revision
         self._adopt_rotations(self._etcd_rotations)
+        self._is_replacement_pending = False
         self._confirmed_at, self._refreshed_at = max(self._confirmed_at, started_at), time.monotonic()
         return [None]
 
@@ -194,11 +240,10 @@ class AccessControl:
     async def _confirm_with_storage_nodes(self) -> None:
         """The storage nodes give the newest generations. Any one etcd member's copy of those is right."""
         started_at = time.monotonic()
-        marks = await read_current_marks(self._context)
+        generations = get_token_generations(await read_current_marks(self._context))
 
         def is_current(scope: str) -> bool:
-            mark, rotation = marks.get(format_token_counter(scope)), self._stored.get(scope)
-            return mark is not None and rotation is not None and rotation.generation >= mark.incarnation
+            return scope in self._stored and self._stored[scope].generation >= generations.get(scope, math.inf)
 
         if not all(map(is_current, self._rotations)):
             for rotations in await read_replica_rotations(self._context):
@@ -226,6 +271,7 @@ class AccessControl:
             ):
                 await write_rotation(self._etcd, scope, rotation, self._mod_revisions.get(scope, 0))
                 await self.refresh_rotations()
+        await self._refresh_counters(DEFAULT_TIMEOUT)
         for scope, rotation in self._etcd_rotations.items():
             if rotation.generation > self._marked_generations.get(scope, -1):
                 await advance_counter(self._context.blobs, format_token_counter(scope), rotation.generation)

@@ -1,5 +1,5 @@
 from tdopf.cluster.catalog.tokens import compute_token_digest, resolve_rotations, rotate_token
-from tdopf.cluster.config.directory import Tokens
+from tdopf.cluster.config.directory import Tokens, generate_tokens
 from tdopf.cluster.runtime.clock import CLUSTER_CLOCK
 
 FILE_TOKENS = Tokens("read", "submit", "admin")
@@ -31,3 +31,10 @@ def test_edit_of_the_file_after_a_loss_overrides_the_lost_rotations(monkeypatch)
     monkeypatch.setattr(CLUSTER_CLOCK, "get_time", lambda: 1001.0)
     edited = resolve_rotations(Tokens("read", "submit", "edited"), {"admin": initial})["admin"]
     assert edited.generation > lost.generation
+
+
+def test_flipped_bit_in_a_generated_file_token_is_no_edit():
+    tokens = generate_tokens()
+    rotations = resolve_rotations(tokens, {})
+    damaged = Tokens(tokens.read[:-1] + chr(ord(tokens.read[-1]) ^ 1), tokens.submit, tokens.admin)
+    assert resolve_rotations(damaged, rotations) == rotations

@@ -1,4 +1,5 @@
 import asyncio
+import shutil
 from contextlib import suppress
 
 import pytest
@@ -9,8 +10,8 @@ from tdopf.cluster.storage.client import BlobClient
 from tdopf.cluster.storage.messages import StorageUnavailableError
 from tdopf.cluster.supervisor.operations import add_storage_group
 from tdopf.filesystem.origin import mark_as_original
+from tdopf.filesystem.volatile_record import VolatileRecord
 from testbed.cluster import INFRASTRUCTURE_ROLES, start_cluster
-from tests.support.known_failures import mark_known_failure
 
 
 @pytest.mark.xfail(
@@ -37,10 +38,7 @@ def test_group_that_was_cut_off_during_a_publication_does_not_answer_without_its
         assert not cluster.run(is_mark_missed)
 
 
-@pytest.mark.parametrize(
-    "is_image",
-    [False, pytest.param(True, marks=mark_known_failure("a disk image looks like a reboot", AssertionError))],
-)
+@pytest.mark.parametrize("is_image", [False, True])
 def test_replica_with_an_old_disk_does_not_confirm_outdated_marks(tmp_path, is_image):
     async def is_mark_missed(context):
         for _ in range(30):
@@ -58,6 +56,7 @@ def test_replica_with_an_old_disk_does_not_confirm_outdated_marks(tmp_path, is_i
         cluster.restore_disk("storage-1", old_disk)
         if is_image:
             mark_as_original(cluster.directory.get_node_directory("storage-1"))
+            shutil.rmtree(VolatileRecord(cluster.directory.get_node_directory("storage-1") / "marks-v1").directory)
         for name in ("storage-1", "storage-2"):
             cluster.start_node(name, wait=False)
         assert not cluster.run(is_mark_missed)
@@ -73,7 +72,6 @@ def test_copied_replica_serves_beside_a_stopped_one_while_etcd_has_a_quorum(tmp_
         assert cluster.run(lambda context: context.blobs.read_marks()) == {}
 
 
-@mark_known_failure("a restore that skips unchanged files keeps the origin's change time")
 def test_replica_that_is_restored_in_place_does_not_confirm_outdated_marks(tmp_path):
     async def is_mark_missed(context):
         for _ in range(30):

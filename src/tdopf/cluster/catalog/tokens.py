@@ -2,7 +2,7 @@
 
 import asyncio
 import hashlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
 from msgspec import DecodeError, Raw, Struct, json
@@ -12,7 +12,7 @@ from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.checked_reads import read_checked_prefix
 from tdopf.cluster.catalog.checksums import create_record_put, is_damaged
 from tdopf.cluster.catalog.errors import DamagedRecordError
-from tdopf.cluster.config.directory import Tokens, generate_tokens
+from tdopf.cluster.config.directory import Tokens, generate_tokens, is_generated_token
 from tdopf.cluster.config.schema import Role
 from tdopf.cluster.etcd.client import EtcdClient
 from tdopf.cluster.etcd.messages import Compare, EtcdError, EtcdUnavailableError, Get, KeyValue, get_prefix_end
@@ -85,11 +85,21 @@ def resolve_rotations(file_tokens: Tokens, rotations: Mapping[str, TokenRotation
         digest, rotation = compute_token_digest(token), rotations.get(scope)
         if rotation is None:
             rotation = TokenRotation(0, digest, token)
-        elif digest not in rotation.known_digests:
+        elif digest not in rotation.known_digests and not _is_damaged_token(token, rotation):
             generation = _compute_next_generation(rotation)
             rotation = TokenRotation(generation, digest, token, retired_digests=rotation.known_digests)
         resolved[scope] = rotation
     return resolved
+
+
+def _is_damaged_token(token: str, rotation: TokenRotation) -> bool:
+    """Return whether ``token`` differs in one bit from a generated token that ``rotation`` knows."""
+    variants = (
+        token[:index] + chr(ord(character) ^ (1 << bit)) + token[index + 1 :]
+        for index, character in enumerate(token)
+        for bit in range(7)
+    )
+    return not rotation.known_digests.isdisjoint(map(compute_token_digest, filter(is_generated_token, variants)))
 
 
 def retire_digests(rotation: TokenRotation, digests: Iterable[str]) -> TokenRotation:
@@ -156,20 +166,25 @@ async def read_revocations(etcd: EtcdClient) -> dict[str, float]:
     }
 
 
-async def apply_revocations(context: ClusterContext, revocations: Mapping[str, float]) -> tuple[str, ...]:
+async def apply_revocations(
+    context: ClusterContext, revocations: Mapping[str, float], replaced_scopes: Collection[str] = ()
+) -> tuple[str, ...]:
     """Replace each token in effect that ``revocations`` lists with a random one; return their scopes.
 
-    One transaction changes every scope. A token that a rotation in this cluster has reinstated stays.
+    One transaction changes every scope. A token that a rotation in this cluster has reinstated stays, unless its
+    scope is one of ``replaced_scopes``, whose tokens all end at once.
     """
     new_tokens = asdict(generate_tokens())
     now, _ = await measure_time_bounds(context)
     while True:
         items = await read_checked_prefix(context.etcd, keys.TOKENS)
         rotations = resolve_rotations(context.tokens, {}) | decode_rotations(items)
-        writes = [
-            create_record_put(keys.TOKENS + scope, rotation)
+        updated = {
+            scope: _revoke_digests(rotations[scope], revocations, token, now.earliest, scope in replaced_scopes)
             for scope, token in new_tokens.items()
-            if (rotation := _revoke_digests(rotations[scope], revocations, token, now.earliest)) != rotations[scope]
+        }
+        writes = [
+            create_record_put(keys.TOKENS + scope, each) for scope, each in updated.items() if each != rotations[scope]
         ]
         if not writes:
             return tuple(scope for scope, token in new_tokens.items() if rotations[scope].token == token)
@@ -178,10 +193,12 @@ async def apply_revocations(context: ClusterContext, revocations: Mapping[str, f
 
 
 def _revoke_digests(
-    current: TokenRotation, revocations: Mapping[str, float], new_token: str, now: float
+    current: TokenRotation, revocations: Mapping[str, float], new_token: str, now: float, is_replaced: bool
 ) -> TokenRotation:
     rotation, digest = retire_digests(current, revocations), compute_token_digest(current.token)
-    if digest not in revocations or digest in current.retired_digests:
+    is_revoked = is_replaced or (digest in revocations and digest not in current.retired_digests)
+    if current.token == new_token or not is_revoked:
         return rotation
-    generation, expiry_times = _compute_next_generation(current, now), {digest: revocations[digest]}
+    generation = _compute_next_generation(current, now)
+    expiry_times = {} if is_replaced else {digest: revocations[digest]}
     return TokenRotation(generation, current.file_token_digest, new_token, expiry_times, rotation.known_digests)

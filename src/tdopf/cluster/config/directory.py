@@ -1,6 +1,8 @@
 """The directory that holds one host's configuration, secrets, node data and logs."""
 
 import logging
+import os
+import re
 import secrets
 import ssl
 import time
@@ -33,6 +35,10 @@ class Tokens(msgspec.Struct, frozen=True):
 
 def generate_tokens() -> Tokens:
     return Tokens(*(f"{scope}-{secrets.token_hex(24)}" for scope in Tokens.__struct_fields__))
+
+
+def is_generated_token(token: str) -> bool:
+    return re.fullmatch(r"[a-z]+-[0-9a-f]{48}", token) is not None
 
 
 class ClusterDirectory:
@@ -79,6 +85,9 @@ class ClusterDirectory:
 
     def read_tokens(self) -> Tokens:
         return msgspec.json.decode(self.tokens_path.read_bytes(), type=Tokens)
+
+    def has_token_replacement_record(self) -> bool:
+        return os.access(self.token_replacement_path, os.F_OK)  # Unlike ``exists``, it does not raise on a failed disk.
 
     def has_adopted_config(self) -> bool:
         """Return False for a directory that an earlier release wrote, or that was rebuilt from saved files."""

@@ -16,11 +16,11 @@ from tdopf.cluster.etcd.member_client import MemberClient
 from tdopf.cluster.etcd.messages import EtcdError, Get
 from tdopf.cluster.etcd.process import build_common_options, run_etcd
 from tdopf.cluster.etcd.wal import list_segments, parse_file_index
+from tdopf.filesystem.volatile_record import MEMORY_DIRECTORY
 
 _POLL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 600.0
 _PEER_URL = "unix://peer:0"  # A socket in the working directory.
-_MEMORY_DIRECTORY = Path("/dev/shm")
 _PREALLOCATED_BYTES = 128 << 20  # etcd's current log file, and the next.
 
 
@@ -30,7 +30,7 @@ def get_scratch_directory(directory: ClusterDirectory) -> Path:
 
 def delete_scratch_copies(directory: ClusterDirectory) -> None:
     """Delete what a killed supervisor of ``directory`` has left."""
-    for path in [get_scratch_directory(directory), *_MEMORY_DIRECTORY.glob(f"{_format_prefix(directory)}*")]:
+    for path in [get_scratch_directory(directory), *MEMORY_DIRECTORY.glob(f"{_format_prefix(directory)}*")]:
         shutil.rmtree(path, ignore_errors=True)
 
 
@@ -45,8 +45,8 @@ def _choose_parent_directory(directory: ClusterDirectory, source_directory: Path
         paths = [*snapshot_directory.iterdir(), *_list_needed_segments(source_directory, snapshot_directory)]
         required_bytes = _PREALLOCATED_BYTES + sum(path.stat().st_size for path in paths)
         is_disk_full = shutil.disk_usage(directory.path).free < required_bytes
-        if is_disk_full and 2 * required_bytes < shutil.disk_usage(_MEMORY_DIRECTORY).free:
-            return _MEMORY_DIRECTORY
+        if is_disk_full and 2 * required_bytes < shutil.disk_usage(MEMORY_DIRECTORY).free:
+            return MEMORY_DIRECTORY
     get_scratch_directory(directory).mkdir(mode=0o700, exist_ok=True)
     return get_scratch_directory(directory)
 

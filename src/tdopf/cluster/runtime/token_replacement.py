@@ -1,7 +1,6 @@
-"""The hosts' record that etcd has restarted empty, and that the saved tokens are not replaced yet."""
+"""The hosts' record that etcd may have lost a revocation, and that the tokens are not replaced yet."""
 
 import asyncio
-from contextlib import suppress
 from types import NoneType
 
 from tdopf.cluster.config.schema import HostConfig, Role, compute_majority
@@ -9,9 +8,11 @@ from tdopf.cluster.etcd.messages import EtcdUnavailableError
 from tdopf.cluster.runtime.context import ClusterContext
 from tdopf.cluster.transport.method import Method, RpcError, UnavailableError, is_remote_error
 
-# While a replacement of the tokens is pending, a host runs no gateway. That state survives a restart.
+# While a replacement is pending, a host starts no gateway and accepts no token. That state survives a restart.
 GET_TOKEN_REPLACEMENT = Method("supervisor.get_token_replacement", NoneType, bool)
 SET_TOKEN_REPLACEMENT = Method("supervisor.set_token_replacement", bool, NoneType)
+
+TOKEN_REPLACEMENT_PROBLEM = "the saved tokens may have been revoked; run `tdopf cluster resume` to replace them"
 
 _READ_TIMEOUT_SECONDS = 2.0
 _UPDATE_TIMEOUT_SECONDS = 30.0
@@ -53,9 +54,14 @@ async def set_token_replacement(context: ClusterContext, *, is_pending: bool) ->
     reached_names = set[str]()
 
     async def call_supervisor(host: HostConfig) -> None:
-        with suppress(UnavailableError):
+        try:
             await context.rpc.call(host.address, SET_TOKEN_REPLACEMENT, is_pending, timeout=_UPDATE_TIMEOUT_SECONDS)
-            reached_names.add(host.name)
+        except UnavailableError:
+            return
+        except RpcError as error:
+            if not is_remote_error(error, NotImplementedError):  # A host of directory version 3 must not block it.
+                raise
+        reached_names.add(host.name)
 
     await asyncio.gather(*map(call_supervisor, context.config.hosts))
     members = context.config.get_nodes(Role.ETCD)

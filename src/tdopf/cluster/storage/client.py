@@ -170,10 +170,12 @@ class BlobClient:
         """Return, per grid, a mark at least as high as every acknowledged ``advance_mark``."""
         return messages.merge_marks(*await self._call_mark_quorum(messages.READ_MARKS, None, QUERY_TIMEOUT_SECONDS))
 
-    async def read_marks_of_every_group(self) -> dict[str, int]:
+    async def read_marks_of_every_group(
+        self, method: Method[None, messages.Marks] = messages.READ_MARKS
+    ) -> dict[str, int]:
         """Like ``read_marks``, but from a majority of each group."""
         groups = map(self._get_group, self._get_config().storage_groups)
-        calls = [group.call_group(messages.READ_MARKS, None, QUERY_TIMEOUT_SECONDS) for group in groups]
+        calls = [group.call_group(method, None, QUERY_TIMEOUT_SECONDS) for group in groups]
         return messages.merge_marks(*[marks for call in calls for marks in await call.gather_majority()])
 
     async def check_writable(self) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -14,7 +13,7 @@ from tdopf.cluster.storage.digest import HASH_BYTES
 from tdopf.cluster.storage.messages import GET_LOCAL_MARKS, READ_MARKS, Marks, merge_marks
 from tdopf.cluster.transport.client import RpcClient
 from tdopf.filesystem.durability import create_directory, sync_path, write_durably
-from tdopf.filesystem.origin import is_copied_directory, mark_as_original
+from tdopf.filesystem.volatile_record import VolatileRecord
 
 logger = logging.getLogger(__name__)
 
@@ -23,18 +22,24 @@ _TIMEOUT_SECONDS = 1.0
 
 
 class MarkStore:
-    """The file holds a checksum, then the marks as JSON. ``marks`` changes only after the file has."""
+    """The file holds a checksum, then the marks as JSON. ``marks`` changes only after the file has.
+
+    ``is_verified`` means that the file has not been lost or set back since the node was current beside an etcd quorum.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self.directory = path.parent
+        self._record = VolatileRecord(path)
         self._lock = asyncio.Lock()
         contents = path.read_bytes() if path.exists() else b""
         checksum, body = contents[:HASH_BYTES], contents[HASH_BYTES:]
         self.is_persisted = checksum == blake3(body).digest()
+        self.is_verified = self.is_persisted and self._record.has_checksum(checksum)
         self.marks: Marks = msgspec.json.decode(body, type=Marks) if self.is_persisted else {}
+        self._checksum = checksum
         if self.is_persisted:  # An earlier process may have been killed between the rename and its fsync.
             sync_path(path.parent)
+        self._record.remove_other_checksums(checksum)
 
     async def advance_marks(self, marks: Marks) -> None:
         async with self._lock:
@@ -43,11 +48,21 @@ class MarkStore:
                 await asyncio.to_thread(self._write_marks, merged)
                 self.marks, self.is_persisted = merged, True
 
+    async def mark_as_verified(self) -> None:
+        async with self._lock:
+            self._record.add_checksum(self._checksum)
+            self.is_verified = True
+
     def _write_marks(self, marks: Marks) -> None:
         if not self._path.parent.is_dir():
             create_directory(self._path.parent)
         body = msgspec.json.encode(marks)
-        write_durably(self._path, blake3(body).digest(), body)
+        checksum = blake3(body).digest()
+        if self.is_verified:
+            self._record.add_checksum(checksum)
+        write_durably(self._path, checksum, body)
+        self._record.remove_other_checksums(checksum)
+        self._checksum = checksum
 
 
 def count_required_peers(replica_count: int, has_own_marks: bool) -> int:
@@ -65,7 +80,7 @@ class MarkExchange:
     Other groups may have published while this node's whole group was down. Besides its own group, it must therefore
     hear from a majority of all storage nodes, or from one that is already current.
 
-    A copied directory may be old. It counts as lost while etcd has no quorum and reads rely on the marks alone.
+    Marks that are not verified may be old. They count as lost while etcd has no quorum.
     """
 
     def __init__(
@@ -83,13 +98,19 @@ class MarkExchange:
         self._has_etcd_quorum = has_etcd_quorum
         self.is_current = False
 
+    @property
+    def is_verified(self) -> bool:
+        return self.is_current and self.store.is_verified
+
     async def exchange_forever(self, interval_seconds: float) -> None:
         while True:
             try:
                 self.is_current |= await self._merge_marks()
+                if self.is_current and not self.store.is_verified and not await self._is_etcd_waiting():
+                    await self.store.mark_as_verified()
             except OSError as error:
                 logger.error("cannot store the high-water marks", extra={"error": str(error)})
-            await asyncio.sleep(interval_seconds if self.is_current else CATCH_UP_RETRY_SECONDS)
+            await asyncio.sleep(interval_seconds if self.is_verified else CATCH_UP_RETRY_SECONDS)
 
     async def _merge_marks(self) -> bool:
         """Return whether enough nodes answered for this one to be current."""
@@ -104,12 +125,11 @@ class MarkExchange:
             current_replies = await self._rpc.gather_replies(list(replies), READ_MARKS, None, _TIMEOUT_SECONDS)
             replies, is_current = replies | current_replies, bool(current_replies)
         await self.store.advance_marks(merge_marks(*replies.values()))
-        if is_current and not self.is_current:
-            with suppress(OSError):  # A full disk must not stop reads.
-                await asyncio.to_thread(mark_as_original, self.store.directory)
         return is_current
 
     async def _has_own_marks(self) -> bool:
-        if self.store.is_persisted and not self.is_current and is_copied_directory(self.store.directory):
-            return await self._has_etcd_quorum()
-        return self.store.is_persisted
+        return self.store.is_persisted and (self.is_current or self.store.is_verified or await self._has_etcd_quorum())
+
+    async def _is_etcd_waiting(self) -> bool:
+        """Until etcd has a quorum, the peers that were merged may have lost their marks too."""
+        return bool(self._get_config().get_nodes(Role.ETCD)) and not await self._has_etcd_quorum()

@@ -123,5 +123,6 @@ LIST_BUCKET = Method("storage.list_bucket", int, list[BlobRef])
 ADVANCE_MARKS = Method("storage.advance_marks", Marks, NoneType)
 GET_LOCAL_MARKS = Method("storage.get_local_marks", NoneType, Marks)  # Answered while catching up, too.
 READ_MARKS = Method("storage.read_marks", NoneType, Marks)
+READ_VERIFIED_MARKS = Method("storage.read_verified_marks", NoneType, Marks)  # Evidence without an etcd quorum.
 READ_CLOCK = Method("storage.read_clock", NoneType, NodeTime)
 SWEEP_BUCKET = Method("storage.sweep_bucket", SweepRequest, list[str])

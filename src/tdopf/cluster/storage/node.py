@@ -56,6 +56,7 @@ class StorageNode:
             messages.ADVANCE_MARKS: self._marks.store.advance_marks,
             messages.GET_LOCAL_MARKS: lambda _: self._marks.store.marks,
             messages.READ_MARKS: self._read_marks,
+            messages.READ_VERIFIED_MARKS: self._read_verified_marks,
             messages.READ_CLOCK: lambda _: messages.NodeTime(self._process_id, time.monotonic() - self._start_time),
             messages.SWEEP_BUCKET: self._sweep_bucket,
         }
@@ -124,6 +125,11 @@ class StorageNode:
     def _read_marks(self, _: None) -> messages.Marks:
         if not self._marks.is_current:
             raise RefusedError("this replica has not yet merged the marks of its peers")
+        return self._marks.store.marks
+
+    def _read_verified_marks(self, _: None) -> messages.Marks:
+        if not self._marks.is_verified:
+            raise RefusedError("this replica's directory may be an old copy, and it has seen no etcd quorum since")
         return self._marks.store.marks
 
     async def _sweep_bucket(self, request: messages.SweepRequest) -> list[str]:

@@ -21,6 +21,7 @@ from tdopf.cluster.runtime.roles import FORK_GROUPS
 from tdopf.cluster.runtime.token_replacement import (
     GET_TOKEN_REPLACEMENT,
     SET_TOKEN_REPLACEMENT,
+    TOKEN_REPLACEMENT_PROBLEM,
     is_token_replacement_pending,
 )
 from tdopf.cluster.runtime.upgrade import GET_COMMON_FORMAT_VERSION, GET_FORMAT_VERSION, RECORD_UPGRADE, confirm_upgrade
@@ -43,7 +44,6 @@ _CONFIG_PULL_INTERVAL_SECONDS = 15.0
 _LOG_ROTATION_INTERVAL_SECONDS = 60.0
 # An earlier release calls these without the vote and the checks that protect a majority's data.
 _UNSAFE_LEGACY_METHODS = (messages.ADOPT_CONFIG, STOP_MEMBER, CONFIRM_STOP, START_MEMBER)
-_TOKEN_REPLACEMENT_PROBLEM = "the saved tokens may have been revoked; run `tdopf cluster resume` to replace them"
 
 
 class Supervisor:
@@ -95,7 +95,7 @@ class Supervisor:
 
     def _get_handlers(self) -> Handlers:
         return {
-            messages.GET_PROCESSES: lambda _: list(self._states.values()),
+            messages.GET_PROCESSES: lambda _: self._list_states(),
             messages.STOP_NODE: lambda name: self._set_stopped(name, is_stopped=True),
             messages.START_NODE: lambda name: self._set_stopped(name, is_stopped=False),
             GET_FORMAT_VERSION: lambda _: DIRECTORY_FORMAT_VERSION,
@@ -109,12 +109,21 @@ class Supervisor:
             messages.GET_FILE_TOKENS: lambda _: self._directory.read_tokens(),
             messages.GET_CERTIFICATE: lambda _: self._directory.certificate_path.read_bytes(),
             messages.SET_CERTIFICATE: self._set_certificate,
-            GET_TOKEN_REPLACEMENT: lambda _: self._directory.token_replacement_path.exists(),
+            GET_TOKEN_REPLACEMENT: lambda _: self._directory.has_token_replacement_record(),
             SET_TOKEN_REPLACEMENT: self._set_token_replacement,
             READ_CLOCKS: lambda _: self._clock.read_clocks(),
             GET_CLOCK_STATE: lambda _: self._clock.get_state(),
             **self._etcd_members.get_handlers(),
         }
+
+    def _list_states(self) -> list[ProcessState]:
+        problems = self._get_token_problems()
+        return [replace(state, problem=state.problem or problems.get(name, "")) for name, state in self._states.items()]
+
+    def _get_token_problems(self) -> dict[str, str]:
+        is_pending = self._directory.has_token_replacement_record()
+        gateways = self._context.config.get_nodes(Role.GATEWAY)
+        return {node.name: TOKEN_REPLACEMENT_PROBLEM for node in gateways if is_pending}
 
     def _admits_legacy_call(self, method: Method[Any, Any]) -> bool:
         return method not in _UNSAFE_LEGACY_METHODS or not self._directory.are_hosts_upgraded()
@@ -128,7 +137,8 @@ class Supervisor:
         return self._reconcile_nodes()
 
     def _set_token_replacement(self, is_pending: bool) -> Awaitable[None]:
-        (write_durably if is_pending else remove_durably)(self._directory.token_replacement_path)
+        with self._directory.release_config_space():
+            (write_durably if is_pending else remove_durably)(self._directory.token_replacement_path)
         return self._reconcile_nodes()
 
     async def _set_certificate(self, pem: bytes) -> None:
@@ -150,8 +160,11 @@ class Supervisor:
             # A later node of the same name is another node.
             self._stopped_names &= {node.name for node in config.get_host_nodes(self._host_name)}
             stop_reasons = dict.fromkeys(self._stopped_names, messages.STOPPED_PROBLEM)
-            if self._directory.token_replacement_path.exists():
-                stop_reasons |= {node.name: _TOKEN_REPLACEMENT_PROBLEM for node in config.get_nodes(Role.GATEWAY)}
+            # A running gateway refuses every token itself, and its memory may hold the only copy of a lost mark.
+            running_names = {node.name for node in self._tasks}
+            stop_reasons |= {
+                name: text for name, text in self._get_token_problems().items() if name not in running_names
+            }
             if self._reconciled == (config, stop_reasons):
                 return
             # Any change to a node other than ``draining`` or ``failure_domain`` restarts it.

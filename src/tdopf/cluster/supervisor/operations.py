@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
+from tdopf.cluster.catalog import keys
 from tdopf.cluster.catalog.errors import CatalogError
 from tdopf.cluster.catalog.tokens import apply_revocations, compute_token_digest
 from tdopf.cluster.collection.collector import mirror_manifests
@@ -22,7 +24,11 @@ from tdopf.cluster.etcd.messages import EtcdError
 from tdopf.cluster.etcd.recovery import recover_cluster, survey_members
 from tdopf.cluster.etcd.recovery_plan import Assurance, RecoveryBlockedError
 from tdopf.cluster.runtime.context import ClusterContext
-from tdopf.cluster.runtime.token_replacement import is_token_replacement_pending, set_token_replacement
+from tdopf.cluster.runtime.token_replacement import (
+    is_etcd_awaiting_token_replacement,
+    is_token_replacement_pending,
+    set_token_replacement,
+)
 from tdopf.cluster.runtime.upgrade import announce_upgrade
 from tdopf.cluster.storage.messages import StorageError
 from tdopf.cluster.supervisor.config_changes import rebase_edit, update_config
@@ -32,6 +38,7 @@ from tdopf.cluster.supervisor.host_certificates import update_host_certificates
 from tdopf.cluster.supervisor.messages import GET_CONFIG_REVISION, GET_FILE_TOKENS, START_NODE, STOP_NODE, ClusterError
 from tdopf.cluster.supervisor.ports import is_port_free
 from tdopf.cluster.supervisor.status import wait_until_ready
+from tdopf.cluster.supervisor.token_evidence import list_outdated_scopes, read_newest_generations
 from tdopf.cluster.transport.method import Method
 from tdopf.filesystem.durability import remove_durably, write_durably
 from tdopf.model.errors import InputError
@@ -52,29 +59,40 @@ async def start_node(context: ClusterContext, node_name: str) -> None:
 
 
 async def resume_cluster(context: ClusterContext, assurance: Assurance, *, keeps_tokens: bool = False) -> None:
-    """Start etcd from the reachable members, on the operator's ``assurance``. A serving cluster is left alone.
+    """Start etcd from the reachable members, on the operator's ``assurance``. A serving etcd is left alone.
 
-    If every log is lost, so is the record of the revoked tokens. All tokens are then replaced, unless ``keeps_tokens``.
-    A repetition completes a replacement that was interrupted.
+    A loss may include a revocation. The tokens are then replaced, unless the storage nodes show that they are current,
+    or do not contradict ``keeps_tokens``. A repetition completes a replacement that was interrupted.
     """
     await pull_config(context)
     survey = await survey_members(context.config, context.rpc)
-    if survey.needs_recovery(is_election_overdue=True):
-        has_history = any(probe.disk.has_entries or probe.disk.may_bootstrap for probe in survey.probes.values())
+    needs_evidence = assurance is Assurance.LOSS_IS_ACCEPTED and not keeps_tokens
+    required_generations = dict.fromkeys(Tokens.__struct_fields__, math.inf)
+    if needs_recovery := survey.needs_recovery(is_election_overdue=True):
         try:
             survey.check_feasibility(assurance)
-            if not has_history:
+            if assurance is Assurance.LOSS_IS_ACCEPTED:
                 await announce_upgrade(context)
-            if not (has_history or keeps_tokens):
+            if needs_evidence:
+                if any(probe.disk.has_entries for probe in survey.probes.values()):
+                    required_generations |= await read_newest_generations(context)
                 await set_token_replacement(context, is_pending=True)
             await recover_cluster(context.config, context.rpc, survey.probes, assurance)
         except RecoveryBlockedError as error:
             advice = "pass --accept-data-loss to resume anyway" if error.required_assurance else "start more hosts"
             raise ClusterError(f"cannot resume: {error}; {advice}") from error
     await wait_until_ready(context, [context.config.get_node(name) for name in survey.probes])
-    if await is_token_replacement_pending(context):
-        if not keeps_tokens:
-            await _replace_saved_tokens(context)
+    has_record = await is_token_replacement_pending(context)
+    if not keeps_tokens and (
+        (needs_evidence and needs_recovery) or (has_record and await is_etcd_awaiting_token_replacement(context))
+    ):
+        await _replace_saved_tokens(context, required_generations)
+    elif needs_evidence and not (await context.etcd.get_prefix(keys.GRIDS)).items:
+        # The directories that `cluster init` wrote start an empty etcd by themselves, with tokens of generation 0.
+        await _replace_saved_tokens(context, dict.fromkeys(Tokens.__struct_fields__, 1))
+    else:
+        await _replace_saved_tokens(context, {})
+    if has_record:
         await set_token_replacement(context, is_pending=False)
 
 
@@ -208,14 +226,17 @@ async def _call_node_supervisor(context: ClusterContext, method: Method[str, Non
     await context.rpc.call(host.address, method, node_name, timeout=_COMMAND_TIMEOUT_SECONDS)
 
 
-async def _replace_saved_tokens(context: ClusterContext) -> None:
+async def _replace_saved_tokens(context: ClusterContext, min_generations: Mapping[str, float]) -> None:
+    if not (scopes := await list_outdated_scopes(context, min_generations)):
+        return
     addresses = [host.address for host in context.config.hosts]
     replies = await context.rpc.gather_replies(addresses, GET_FILE_TOKENS, None, _COMMAND_TIMEOUT_SECONDS)
-    tokens = {token for file_tokens in (context.tokens, *replies.values()) for token in astuple(file_tokens)}
-    await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0))
+    tokens = {getattr(file_tokens, scope) for file_tokens in (context.tokens, *replies.values()) for scope in scopes}
+    await apply_revocations(context, dict.fromkeys(map(compute_token_digest, tokens), 0.0), scopes)
     logger.warning(
-        "every token was replaced, because the saved ones may have been revoked; "
-        "`tdopf cluster status --json` prints the new ones"
+        "these tokens were replaced, because etcd may have lost their revocation: %s; "
+        "give the clients the new ones, which `tdopf cluster status --json` prints",
+        ", ".join(scopes),
     )
 
 
